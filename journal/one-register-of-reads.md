@@ -70,4 +70,4 @@ inherit them, or one job's conflict would leave a host out of an unrelated job.
 
 ## Not done
 
-MPI ranks are not traced. Two installations under different prefixes are compared only by the programs and libraries that the search paths give, and not by their modules.
+Two installations under different prefixes are compared only by the programs and libraries that the search paths give, and not by their modules.

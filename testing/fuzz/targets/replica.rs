@@ -118,6 +118,7 @@ fn mpi() -> Work {
         abi: None,
         trigger: Trigger::Call,
         restart_files: Vec::new(),
+        site_builds: false,
         mark: None,
         pins: Default::default(),
         output_dir: Some("out".into()),

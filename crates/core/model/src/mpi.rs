@@ -83,6 +83,9 @@ pub struct Mpi {
     /// The patterns of `--restart-files`.
     #[serde(default)]
     pub restart_files: Vec<String>,
+    /// The sites' own builds of the programs and libraries that ranks use are equivalent.
+    #[serde(default)]
+    pub site_builds: bool,
 }
 
 /// The terms of a job whose ranks work directly in their site's own file system.

@@ -89,6 +89,7 @@ pub fn arrive_as(
         abi: None,
         trigger: Trigger::Call,
         restart_files: Vec::new(),
+        site_builds: false,
         output_dir: Some("out".into()),
         max_restarts: 100,
         outage_limit,

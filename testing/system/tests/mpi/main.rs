@@ -14,6 +14,7 @@ mod one_site;
 mod origin;
 mod placing;
 mod programs;
+mod reads;
 mod restarts;
 mod rows;
 mod slots;

@@ -73,6 +73,9 @@ pub struct MpiOptions {
     /// A folder or an environment, or an archive of one, that the ranks need; its `bin` leads the PATH
     #[arg(long, value_name = "PATH")]
     software: Option<PathBuf>,
+    /// The sites' own builds of the programs and libraries that the ranks use are equivalent
+    #[arg(long)]
+    site_builds: bool,
     /// The MPI that an interpreter will load, if that is not Open MPI
     #[arg(long, value_parser = PossibleValuesParser::new(["openmpi", "mpich", "standard"])
         .map(|name| match &*name { "openmpi" => Abi::OpenMpi, "mpich" => Abi::Mpich, _ => Abi::STANDARD }))]
@@ -234,6 +237,7 @@ impl Client {
             abi: options.mpi,
             trigger,
             restart_files: options.restart_files.clone(),
+            site_builds: options.site_builds,
             output_dir: None,
             max_restarts: options.max_restarts.unwrap_or(if sharing.in_place {
                 0

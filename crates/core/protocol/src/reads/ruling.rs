@@ -10,6 +10,10 @@ use super::{Reads, Report, Rule, Source, State, Use};
 const REMEDY: &str = "Make it the same everywhere, or send it with --broadcast or --software. If \
                       the sites' own builds of a program are equivalent, give --site-builds";
 
+const REMEDY_FOR_RANKS: &str = "Make it the same everywhere, give the ranks yours with --share or \
+                                --software, or choose --sites. If the sites' own builds of a \
+                                program are equivalent, give --site-builds";
+
 /// What the log does with a report.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Ruling {
@@ -67,6 +71,35 @@ impl Reads {
             None if self.has(site, report) => Ruling::Known,
             None => Ruling::Add,
         }
+    }
+
+    /// For an MPI job. Its ranks depend on each other, so no version can win: a node whose ranks are
+    /// excluded fails the job.
+    pub fn rule_on_ranks(&self, site: Site, report: &Report) -> Ruling {
+        match self.objection_to_ranks(site, report) {
+            Some((used, why)) => Ruling::Exclude { used, why, settled: None },
+            None if self.has(site, report) => Ruling::Known,
+            None => Ruling::Add,
+        }
+    }
+
+    fn objection_to_ranks(&self, site: Site, report: &Report) -> Option<(Use, String)> {
+        report.uses.iter().find_map(|(used, &(state, rule))| {
+            let (path, host) = (used.path().display(), &report.host);
+            if rule != Rule::Loose && report.changed.contains(used) {
+                return Some((used.clone(), format!("{path} has changed at {site} under the job")));
+            }
+            let rival = self.version_of(used, site).filter(|_| rule == Rule::Everywhere);
+            let difference = match rival.filter(|rival| rival.0 != state.contents)? {
+                (_, source) if source == Source::Site(site) => format!(
+                    "has changed at {site} under the job, or differs between {host} and other hosts there"
+                ),
+                (None, source) => format!("is missing at {source}, and {site} has it"),
+                (_, source) if state.contents.is_none() => format!("is missing at {site}, and {source} has it"),
+                (_, source) => format!("differs between {source} and {site}"),
+            };
+            Some((used.clone(), format!("{path} {difference}. {REMEDY_FOR_RANKS}")))
+        })
     }
 
     /// The version that holds for the job, and the weightiest source of it.

@@ -6,7 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use gridspan_model::{Digest, JobId, Site, job::Kernel};
+use gridspan_model::{
+    Digest, JobId, Site,
+    job::{JobSpec, Kernel, Work},
+};
 use gridspan_protocol::{
     reads::{Depth, Reads, Report, Rule, Ruling, Source, State, Table, Use, Verdict},
     recovery::Record,
@@ -22,7 +25,7 @@ impl Catalog {
         // An ended job's attempts are salvaged, if they have used nothing new.
         let ended = entry.ending.as_ref().map(|_| self.reads_of(&entry.kept));
         let reads = ended.as_ref().unwrap_or(&entry.kept.reads);
-        match reads.rule_on(entry.spec.owner.site, site, report) {
+        match rule_on(reads, &entry.spec, site, report) {
             Ruling::Known => Some(Verdict::Admitted),
             _ if is_closed => Some(Verdict::Void),
             Ruling::Ask(uses) => Some(Verdict::Ask(uses)),
@@ -37,7 +40,7 @@ impl Catalog {
 
     pub(super) fn enter_reads(&mut self, job: JobId, site: Site, report: Report) {
         let Some(Entry { spec, kept, .. }) = self.open_mut(job) else { return };
-        match kept.reads.rule_on(spec.owner.site, site, &report) {
+        match rule_on(&kept.reads, spec, site, &report) {
             _ if kept.misfit.is_some() => {}
             Ruling::Known | Ruling::Ask(_) => {}
             Ruling::Add => kept.reads.add(site, report),
@@ -117,6 +120,13 @@ impl Catalog {
     /// What the job begins with that takes over the partials of one with this record.
     pub(super) fn record_after(&self, kept: &Record) -> Record {
         Record { reads: self.reads_of(kept), ..kept.clone().for_successor() }
+    }
+}
+
+fn rule_on(reads: &Reads, spec: &JobSpec, site: Site, report: &Report) -> Ruling {
+    match spec.work {
+        Work::Divisible(_) => reads.rule_on(spec.owner.site, site, report),
+        Work::Mpi(_) => reads.rule_on_ranks(site, report),
     }
 }
 

@@ -67,6 +67,7 @@ impl Consortium {
             abi: None,
             trigger: Trigger::Call,
             restart_files: Vec::new(),
+            site_builds: false,
             mark: None,
             pins: Default::default(),
             output_dir: Some("out".into()),

@@ -7,7 +7,7 @@ use gridspan_model::mpi::{Rank, Trigger};
 use gridspan_transport::wire;
 use tokio::io::AsyncWriteExt;
 
-use super::{RankLauncher, snapshots};
+use super::{RankLauncher, reads, snapshots};
 use crate::protocol::{ChannelToProxy, FromRankLauncher, Sweep};
 
 /// Serves `gridspan_checkpoint()`. Returns once all ranks have called it, or one never will.
@@ -59,6 +59,7 @@ pub async fn obey(launcher: &RankLauncher, sweep: Sweep) {
         return give_up(launcher, error).await;
     }
     snapshots::file(launcher, number).await;
+    reads::require_admitted(launcher).await;
     launcher.say(FromRankLauncher::Taken(number)).await;
     snapshots::wait_for_room(launcher).await;
 }

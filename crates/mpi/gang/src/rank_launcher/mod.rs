@@ -16,6 +16,7 @@ mod printing;
 mod private;
 mod program;
 mod ranks;
+mod reads;
 mod scratch;
 mod service;
 mod snapshots;
@@ -49,6 +50,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::{
     base::Readers,
     node::{Node, Services},
+    reads::{Misread, Register},
 };
 use self::{
     directory::Directory, fetched::FetchedFile, printing::Flushes, private::PrivateFolders,
@@ -83,6 +85,8 @@ struct RankLauncher {
     has_left: AtomicBool,
     /// What the ranks can see, once their sandbox has started.
     view: OnceLock<View>,
+    /// What they read outside their folder, once they are about to start.
+    reads: OnceLock<reads::Reads>,
     private: OnceLock<Arc<PrivateFolders>>,
     /// The user's files that had to be fetched, once they have been.
     fetched: OnceLock<Vec<FetchedFile>>,
@@ -210,6 +214,7 @@ impl RankLauncher {
             snapshots: Snapshots::new(spec.checkpoint),
             has_left: AtomicBool::new(false),
             view: OnceLock::new(),
+            reads: OnceLock::new(),
             private: OnceLock::new(),
             fetched: OnceLock::new(),
             software: OnceLock::new(),
@@ -270,6 +275,9 @@ impl RankLauncher {
 
     /// Ends the job for good, for a rank's own failure, unless a full disk may have caused that.
     async fn blame_rank(&self, exit_code: u8, message: String) {
+        if let Some(why) = reads::excuse(self) {
+            return self.say(FromRankLauncher::Lost(why)).await;
+        }
         let failure = failure(exit_code, message);
         match self.node.services.is_disk_full(None).await {
             true => self.cordon(format!("{}, and its disk is full", failure.message)).await,

@@ -5,10 +5,10 @@ use std::{io, path::PathBuf, sync::Arc};
 use futures::future::BoxFuture;
 use gridspan_executor::{
     Slots,
-    sandbox::{Isolation, Policy},
+    sandbox::{Isolation, Policy, View},
 };
 use gridspan_launcher::Interconnect;
-use gridspan_model::{Capacity, Site, User, ports::Ports};
+use gridspan_model::{Capacity, JobId, Site, User, job::Kernel, ports::Ports};
 use gridspan_protocol::{
     call::{Call, Machine},
     message::Hello,
@@ -16,7 +16,7 @@ use gridspan_protocol::{
 use gridspan_software::Store;
 use gridspan_transport::Stream;
 
-use super::Readers;
+use super::{Readers, Register};
 
 /// A node, as its rank launchers know it.
 pub struct Node {
@@ -43,6 +43,18 @@ pub trait Services: Send + Sync {
 
     /// What a user's ranks may do, which take `demand` of the node and keep their sandbox in `scratch`.
     fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy;
+
+    /// For [`Policy::traced_outside`].
+    fn traced_outside(&self, job: JobId) -> Option<Vec<PathBuf>>;
+
+    /// For ranks that are about to start with the words and the variables of `command`.
+    fn register(
+        self: Arc<Self>,
+        job: (JobId, User),
+        command: Kernel,
+        view: View,
+        allows_site_builds: bool,
+    ) -> Box<dyn Register>;
 
     /// The host's unpacked software.
     fn software(&self) -> Store;

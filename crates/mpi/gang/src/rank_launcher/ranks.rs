@@ -25,7 +25,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{RankLauncher, printing, program::Program, service, workspace::Workspace};
+use super::{RankLauncher, printing, program::Program, reads, service, workspace::Workspace};
 use crate::{
     lock,
     protocol::{Contribution, FromRankLauncher, HEARTBEAT},
@@ -69,6 +69,7 @@ pub async fn run(
     }
     while tasks.next().await.is_some() {}
     launcher.stop.cancelled().await;
+    reads::note_stop(launcher);
     launcher.publish_files().await;
     super::snapshots::list_strays(launcher).await;
     launcher.say(FromRankLauncher::Stopped).await;
@@ -113,6 +114,7 @@ async fn run_ranks<'a>(
     for _ in 0..launcher.spec.slots {
         workspace.slots.push(launcher.node.slots.take_for_rank(launcher.demand()).await);
     }
+    reads::watch(launcher, sandbox, workspace.as_kernel()).await;
     for (&rank, slot) in launcher.spec.ranks.keys().zip(workspace.slots.iter().cycle()) {
         let (socket, name) = service::bind(launcher, rank)?;
         let mut command = workspace.command(launcher, rank);
@@ -145,7 +147,7 @@ async fn run_ranks<'a>(
         }
         ranks.check_all_called_init().await;
     }
-    launcher.publish_files().await;
+    tokio::join!(launcher.publish_files(), reads::finish(launcher, sandbox));
     let waiting = lock(&launcher.waiting).values().copied().sum();
     launcher.say(FromRankLauncher::Finished(waiting)).await;
     Ok(())

@@ -16,6 +16,7 @@ use gridspan_folder::Tree;
 use gridspan_model::{
     Capacity,
     folder::SharedFolder,
+    job::Kernel,
     mpi::{Mpi, Rank, SOFTWARE_PATH, Trigger, stays_inside},
     software::Software,
 };
@@ -59,6 +60,7 @@ impl Workspace {
             launcher.scratch.private().into(),
             demand,
         );
+        policy.traced_outside = launcher.node.services.traced_outside(launcher.gang.job);
         launcher.snapshots.limit_to(policy.limits.scratch_bytes);
         let software = unpack_software(launcher).await?;
         policy.readable.extend(software.iter().map(|it| it.path.clone()));
@@ -121,6 +123,12 @@ impl Workspace {
                 .insert(program, Program::locate(launcher, words, search_path, &directory).await?);
         }
         Ok(Self { programs, environment, directory, sandbox, slots: Vec::new() })
+    }
+
+    /// All the programs' words, and the variables that they share.
+    pub fn as_kernel(&self) -> Kernel {
+        let arguments = self.programs.values().flat_map(|program| program.words.clone()).collect();
+        Kernel { arguments, environment: self.environment.clone(), ..Kernel::installed("env") }
     }
 
     /// A program with its words and its variables, for any of its ranks.

@@ -182,7 +182,7 @@ async fn ready(
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
     if !runner.is_traced() {
-        let named = job.reads.untraced(context, job).await;
+        let named = job.reads.untraced(context).await;
         *task.sightings.lock().unwrap() = named;
     }
     Ok((files, runner))
@@ -217,7 +217,7 @@ async fn judge(
         return Err(ChunkFault::Input);
     }
     if ran.is_ok()
-        && let Err(fault) = job.reads.admit(context, job, seen).await
+        && let Err(fault) = job.reads.admit_attempt(context, seen).await
     {
         tracing::warn!(job = %job.id, ?fault, "what the kernel uses outside the job does not fit");
         runner.stop_idle_kernels();

@@ -17,6 +17,7 @@ mod memory;
 mod node_set;
 mod parts;
 mod prepare;
+mod rank_reads;
 mod rank_services;
 mod reads;
 mod scope;
@@ -117,6 +118,7 @@ pub struct Context {
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
     digests: states::Digests,
+    disturbed: rank_reads::DisturbedJobs,
     /// By user, the latest first.
     compiled: Mutex<Vec<(User, Arc<CompiledCode>)>>,
     connections: Connections,
@@ -207,6 +209,7 @@ pub async fn run(
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
         digests: states::Digests::default(),
+        disturbed: rank_reads::DisturbedJobs::default(),
         compiled: Mutex::default(),
         loads: Semaphore::new(load::LOADS_AT_ONCE),
         leader: Mutex::default(),

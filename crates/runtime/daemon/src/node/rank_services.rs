@@ -3,14 +3,18 @@
 use std::{io, path::PathBuf, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use gridspan_executor::sandbox::Policy;
-use gridspan_gang::rank_launcher::{Node, Readers, Services};
-use gridspan_model::{Capacity, Priority, User};
+use gridspan_executor::sandbox::{Policy, View};
+use gridspan_gang::rank_launcher::{Node, Readers, Register, Services};
+use gridspan_model::{Capacity, JobId, Priority, User, job::Kernel};
 use gridspan_protocol::call::{Call, Machine};
 use gridspan_software::Store;
 use gridspan_transport::Stream;
 
-use super::{Context, full_disk};
+use super::{
+    Context, full_disk,
+    rank_reads::RankReads,
+    reads::{Reader, Watcher},
+};
 use crate::calls;
 
 pub fn describe(context: Arc<Context>) -> Arc<Node> {
@@ -36,6 +40,21 @@ impl Services for Context {
 
     fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
         self.policy_for_ranks(user, scratch, demand)
+    }
+
+    fn traced_outside(&self, job: JobId) -> Option<Vec<PathBuf>> {
+        (!self.disturbed.contains(job)).then(|| self.jobs_folders())
+    }
+
+    fn register(
+        self: Arc<Self>,
+        (job, owner): (JobId, User),
+        kernel: Kernel,
+        view: View,
+        allows_site_builds: bool,
+    ) -> Box<dyn Register> {
+        let reader = Reader { job, owner, kernel, allows_site_builds, ranks_view: Some(view) };
+        Box::new(RankReads { context: self, job, watcher: Watcher::new(reader) })
     }
 
     fn software(&self) -> Store {

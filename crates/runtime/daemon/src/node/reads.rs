@@ -12,8 +12,9 @@ use std::{
     },
 };
 
-use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings};
-use gridspan_model::{JobId, Peer, folder::RawPath, job::Kernel};
+use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings, View};
+use gridspan_gang::rank_launcher::Misread;
+use gridspan_model::{JobId, Peer, User, folder::RawPath, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
@@ -22,7 +23,7 @@ use gridspan_protocol::{
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
 
-use super::{Context, NodeJob, scope::Scope, states};
+use super::{Context, scope::Scope, states};
 use crate::{backoff::Backoff, tasks::blocking};
 
 /// A file that is touched once costs the running attempts. If that happens so often in a row, the
@@ -32,9 +33,19 @@ const MOST_UPSETS: usize = 3;
 /// Keeps a message and an entry of the log small.
 const MOST_REPORT_BYTES: usize = 512 << 10;
 
+/// The programs whose reads are watched.
+pub struct Reader {
+    pub job: JobId,
+    pub owner: User,
+    pub kernel: Kernel,
+    pub allows_site_builds: bool,
+    /// For the ranks of an MPI job: what they see.
+    pub ranks_view: Option<View>,
+}
+
 /// What one node knows of one job's reads.
-#[derive(Default)]
 pub struct Watcher {
+    reader: Reader,
     /// Tracing has disturbed a kernel, so the others run without.
     pub is_untraced: AtomicBool,
     scope: OnceCell<Arc<Scope>>,
@@ -82,6 +93,19 @@ struct Findings {
 }
 
 impl Watcher {
+    pub fn new(reader: Reader) -> Arc<Self> {
+        Arc::new(Self {
+            reader,
+            is_untraced: AtomicBool::default(),
+            scope: OnceCell::new(),
+            named: OnceCell::new(),
+            admitted: Mutex::default(),
+            upsets: Mutex::default(),
+            exclusion: Mutex::default(),
+            reporting: tokio::sync::Mutex::default(),
+        })
+    }
+
     pub fn is_traced(&self) -> bool {
         !self.is_untraced.load(Relaxed)
     }
@@ -97,36 +121,50 @@ impl Watcher {
     }
 
     /// For a kernel that is about to run without being traced.
-    pub async fn untraced(&self, context: &Arc<Context>, job: &Arc<NodeJob>) -> Sightings {
-        let (scope, job) = (self.scope(context, job).await, job.clone());
-        let list = || blocking(move || scope.named_by(&job.work.kernel).into());
+    pub async fn untraced(self: &Arc<Self>, context: &Arc<Context>) -> Sightings {
+        let (scope, own) = (self.scope(context).await, self.clone());
+        let list = || blocking(move || scope.named_by(&own.reader.kernel).into());
         let named = self.named.get_or_init(list).await.clone();
         let stamp = move || named.iter().map(|path| (path.clone(), path.find())).collect();
         Sightings::untraced(blocking(stamp).await)
     }
 
-    async fn scope(&self, context: &Arc<Context>, job: &Arc<NodeJob>) -> Arc<Scope> {
-        let (context, job) = (context.clone(), job.clone());
+    async fn scope(self: &Arc<Self>, context: &Arc<Context>) -> Arc<Scope> {
+        let (context, own) = (context.clone(), self.clone());
         let make = move || {
-            let allows_site_builds = job.work.acceptance.allowed.site_builds;
-            Arc::new(Scope::new(&context, job.owner, &job.work.kernel, allows_site_builds))
+            let Reader { owner, kernel, allows_site_builds, ranks_view, .. } = &own.reader;
+            let mut scope = Scope::new(&context, *owner, kernel, *allows_site_builds);
+            scope.view = ranks_view.clone().unwrap_or(scope.view);
+            Arc::new(scope)
         };
         self.scope.get_or_init(|| blocking(make)).await.clone()
     }
 
     /// Whether the output of a kernel that has used these, and has just ended, may count.
-    pub async fn admit(
-        &self,
+    pub async fn admit_attempt(
+        self: &Arc<Self>,
         context: &Arc<Context>,
-        job: &Arc<NodeJob>,
-        mut sightings: Sightings,
+        sightings: Sightings,
     ) -> Result<(), ChunkFault> {
-        let own = job.clone();
+        self.admit(context, sightings).await.map_err(|misread| match misread {
+            Misread::Unsteady(_) => ChunkFault::Input,
+            Misread::Refused(why) => ChunkFault::Kernel(why),
+        })
+    }
+
+    /// Whether work that has used these until now may count.
+    pub async fn admit(
+        self: &Arc<Self>,
+        context: &Arc<Context>,
+        mut sightings: Sightings,
+    ) -> Result<(), Misread> {
+        let own = self.clone();
         let sift = move || {
-            let doubtful = own.reads.doubtful(std::mem::take(&mut sightings.paths));
+            let doubtful = own.doubtful(std::mem::take(&mut sightings.paths));
             (!sightings.are_outdated()).then_some((doubtful, sightings))
         };
-        let (doubtful, sightings) = blocking(sift).await.ok_or(ChunkFault::Input)?;
+        let replaced = || Misread::Unsteady("a folder that was in use has been replaced".into());
+        let (doubtful, sightings) = blocking(sift).await.ok_or_else(replaced)?;
         let has_told_all = {
             let admitted = self.admitted.lock().unwrap();
             admitted.has_reported && (sightings.is_complete || admitted.is_partial)
@@ -136,12 +174,11 @@ impl Watcher {
                 true => Some(self.reporting.lock().await),
                 false => None,
             };
-            let scope = self.scope(context, job).await;
-            let (own, shared) = (job.clone(), context.clone());
-            let mut findings =
-                blocking(move || own.reads.examine(&shared, &scope, doubtful)).await?;
+            let scope = self.scope(context).await;
+            let (own, shared) = (self.clone(), context.clone());
+            let mut findings = blocking(move || own.examine(&shared, &scope, doubtful)).await?;
             findings.is_partial |= !sightings.is_complete;
-            self.report(context, job.id, findings).await?;
+            self.report(context, findings).await?;
         }
         self.upsets.lock().unwrap().clear();
         sightings.settle();
@@ -167,7 +204,7 @@ impl Watcher {
         context: &Context,
         scope: &Scope,
         paths: Vec<(Sighted, Found)>,
-    ) -> Result<Findings, ChunkFault> {
+    ) -> Result<Findings, Misread> {
         let mut findings = Findings { news: Vec::new(), is_partial: false };
         for (sighted, then) in self.doubtful(paths) {
             // That it is found to be as it was does not say that it was so all the while.
@@ -196,15 +233,16 @@ impl Watcher {
     }
 
     /// The fault of an attempt under which this path's stamp has moved.
-    fn upset(&self, sighted: &Sighted, then: Found) -> ChunkFault {
+    fn upset(&self, sighted: &Sighted, then: Found) -> Misread {
         let upsets = &mut *self.upsets.lock().unwrap();
         if upsets.len() < MOST_UPSETS && !upsets.contains(&then) {
             upsets.push(then);
         }
         if upsets.len() < MOST_UPSETS {
-            return ChunkFault::Input;
+            let path = sighted.path.display();
+            return Misread::Unsteady(format!("{path} was written or touched while it was in use"));
         }
-        ChunkFault::Kernel(format!(
+        Misread::Refused(format!(
             "{} keeps being written or touched while kernels read it: leave it alone during the job, \
              or send a copy with --broadcast",
             sighted.path.display()
@@ -215,9 +253,8 @@ impl Watcher {
     async fn report(
         &self,
         context: &Context,
-        job: JobId,
         Findings { news, mut is_partial }: Findings,
-    ) -> Result<(), ChunkFault> {
+    ) -> Result<(), Misread> {
         let (has_reported, was_partial, known) = {
             let admitted = self.admitted.lock().unwrap();
             (admitted.has_reported, admitted.is_partial, admitted.paths.len())
@@ -244,7 +281,7 @@ impl Watcher {
         }
         reports[0].is_partial = is_partial && !was_partial;
         for report in reports.into_iter().filter(|report| !has_reported || *report != blank) {
-            match ask(context, job, report).await {
+            match ask(context, &self.reader, report).await {
                 Verdict::Admitted => {}
                 Verdict::Excluded(used, why) => {
                     let cause = news.into_iter().find(|entry| entry.uses.contains(&used));
@@ -254,9 +291,11 @@ impl Watcher {
                         why: why.clone(),
                     };
                     *self.exclusion.lock().unwrap() = cause.map(exclusion);
-                    return Err(ChunkFault::Kernel(why));
+                    return Err(Misread::Refused(why));
                 }
-                Verdict::Ask(_) | Verdict::Void => return Err(ChunkFault::Input),
+                Verdict::Ask(_) | Verdict::Void => {
+                    return Err(Misread::Unsteady("the job has ended".into()));
+                }
             }
         }
         let admitted = &mut *self.admitted.lock().unwrap();
@@ -267,11 +306,11 @@ impl Watcher {
     }
 }
 
-/// Asks for as long as the node has the job.
-async fn ask(context: &Context, job: JobId, report: Report) -> Verdict {
-    let call = Call::Read(job, report);
+/// Asks for as long as the node has the job. A rank launcher drops the future when it ends.
+async fn ask(context: &Context, reader: &Reader, report: Report) -> Verdict {
+    let call = Call::Read(reader.job, report);
     let mut backoff = Backoff::default();
-    while context.job(job).is_some() {
+    while reader.ranks_view.is_some() || context.job(reader.job).is_some() {
         if let Some(verdict) = ask_gateways(context, &call).await {
             return verdict;
         }

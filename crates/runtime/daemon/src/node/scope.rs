@@ -22,7 +22,7 @@ use super::Context;
 pub const ELF: &[u8; 4] = b"\x7fELF";
 
 /// How the names begin of an MPI's libraries, and of the drivers of fabrics and GPUs.
-const SITE_LIBRARIES: [&str; 22] = [
+const SITE_LIBRARIES: [&str; 25] = [
     "libmpi.",
     "libmpi_",
     "libmpich",
@@ -34,6 +34,9 @@ const SITE_LIBRARIES: [&str; 22] = [
     "libpmi",
     "libmca_",
     "libhwloc",
+    "libevent_core",
+    "libevent_pthreads",
+    "libxpmem",
     "libucp.",
     "libucs.",
     "libuct.",
@@ -171,13 +174,17 @@ impl Scope {
             // Links are how a site arranges its disks. What is read through them is compared.
             Sight::Followed => Rule::Unchanged,
             // The loader looks whether these are there.
-            Sight::Looked if self.library_folders.iter().any(|folder| folder == path) => {
-                Rule::Unchanged
-            }
+            Sight::Looked if self.is_for_libraries(path) => Rule::Unchanged,
             _ if self.is_per_site(path) && is_listing => Rule::Loose,
             _ if self.is_per_site(path) || is_found_later() => Rule::Unchanged,
             _ => Rule::Everywhere,
         }
+    }
+
+    /// A program also names folders of its own, such as that of the MPI with which it was built.
+    fn is_for_libraries(&self, path: &Path) -> bool {
+        self.library_folders.iter().any(|folder| folder == path)
+            || ["lib", "lib64"].iter().any(|name| path.ends_with(name))
     }
 
     fn is_per_site(&self, path: &Path) -> bool {
@@ -333,6 +340,7 @@ mod tests {
             ("app", Opened, [Everywhere; 2]),
             ("app", Looked, [Everywhere; 2]),
             ("app/lib", Looked, [Unchanged; 2]),
+            ("other-mpi/lib", Looked, [Unchanged; 2]),
             ("app", Searched, [Loose; 2]),
             ("app/bin/solve", Opened, [Everywhere, Unchanged]),
             ("app/lib/libf.so", Opened, [Everywhere, Unchanged]),

@@ -6,6 +6,7 @@
 mod account;
 mod cgroup;
 mod child;
+mod detours;
 mod exec;
 mod firewall;
 mod folder_locks;
@@ -51,9 +52,11 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::{Deserialize, Serialize};
 
 use self::cgroup::Cgroup;
+pub(crate) use self::mishaps::{Mishaps, ProcessWatch};
 pub use self::{
     cgroup::Cgroups,
     child::{Child, SpawnError},
+    detours::PathUse,
     firewall::Firewall,
     helper::Helper,
     isolation::Isolation,
@@ -62,14 +65,11 @@ pub use self::{
     served::{HeldFolder, Programs, why_none_is_served},
     shield::can_shield,
     trace::{
-        BYTECODE_FOLDER, Found, Reach, Sight, Sighted, Sightings, Stamp, is_software, is_systems,
+        BYTECODE_FOLDER, Found, Reach, Sight, Sighted, Sightings, Stamp, Trace, is_software,
+        is_systems,
     },
     usage::Excess,
     view::{TEMPORARY_FOLDERS, View},
-};
-pub(crate) use self::{
-    mishaps::{Mishaps, ProcessWatch},
-    trace::Trace,
 };
 
 /// What the programs in a sandbox may do. Of the host's files they have only the system's programs
@@ -230,7 +230,8 @@ pub struct Sandbox {
     view: View,
     terminals: Option<OwnedFd>,
     firewall: Firewall,
-    pub(crate) trace: Option<Trace>,
+    /// `None` if it is not traced.
+    pub trace: Option<Trace>,
     pub(crate) processes: ProcessWatch,
     /// What was in its home and its temporary folder before any program ran.
     furniture: BTreeSet<PathBuf>,
@@ -453,13 +454,16 @@ impl Sandbox {
 
     /// What its programs have used so far. `None` if it is not traced.
     pub(crate) async fn sightings(&self) -> Option<Sightings> {
-        let trace = self.trace.as_ref()?;
-        if trace.is_interruptible() {
-            // An interrupted call shows only when the next one arrives, so have one made.
+        self.reveal_interruption().await;
+        self.trace.as_ref().map(Trace::sightings)
+    }
+
+    /// An interrupted call shows in the trace only when the next one arrives, so this has one made.
+    pub async fn reveal_interruption(&self) {
+        if self.trace.as_ref().is_some_and(Trace::is_interruptible) {
             let mut nothing = Command::new("nothing", "/");
             let _ = self.launch(nothing.env("PATH", "/proc"), &[]).await;
         }
-        Some(trace.sightings())
     }
 
     /// The program gets each of `descriptors` under the number beside it, and no other.

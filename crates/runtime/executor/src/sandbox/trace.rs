@@ -20,7 +20,13 @@ use libc::{c_int, c_long};
 use rustix::{io::Errno, process::Pid};
 
 use super::{
-    Command, Isolation, View, exec, imports::Imports, modes, seccomp::Call, timers::Timers,
+    Command, Isolation, View,
+    detours::{Detours, PathUse},
+    exec,
+    imports::Imports,
+    modes,
+    seccomp::Call,
+    timers::Timers,
     view::Access,
 };
 
@@ -74,6 +80,8 @@ const SHELLS: [&str; 7] = ["sh", "ash", "dash", "bash", "ksh", "zsh", "busybox"]
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Act {
     Looks,
+    /// The same, but not beyond a link at its end.
+    LooksAtLink,
     /// The same, unless this argument has `AT_EMPTY_PATH`.
     LooksUnlessEmpty(u8),
     /// With the flags in this argument.
@@ -81,6 +89,8 @@ pub(super) enum Act {
     Runs,
     /// The program goes on from where the path's links lead, and so no longer names them.
     Resolves,
+    /// The same, and it learns what the last of them says.
+    ReadsLink,
     /// It makes a link there to the path in the first argument.
     MakesLink,
     /// It gives the file another name, by which the program may then read it.
@@ -97,7 +107,7 @@ pub(super) const CALLS: &[(c_long, Option<u8>, u8, Act)] = &[
     (libc::SYS_faccessat2, Some(0), 1, Act::Looks),
     (libc::SYS_chdir, None, 0, Act::Looks),
     (libc::SYS_chdir, None, 0, Act::Resolves),
-    (libc::SYS_readlinkat, Some(0), 1, Act::Resolves),
+    (libc::SYS_readlinkat, Some(0), 1, Act::ReadsLink),
     (libc::SYS_execve, None, 0, Act::Runs),
     (libc::SYS_execveat, Some(0), 1, Act::Runs),
     (libc::SYS_symlinkat, Some(1), 2, Act::MakesLink),
@@ -107,11 +117,11 @@ pub(super) const CALLS: &[(c_long, Option<u8>, u8, Act)] = &[
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_stat, None, 0, Act::Looks),
     #[cfg(target_arch = "x86_64")]
-    (libc::SYS_lstat, None, 0, Act::Looks),
+    (libc::SYS_lstat, None, 0, Act::LooksAtLink),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_access, None, 0, Act::Looks),
     #[cfg(target_arch = "x86_64")]
-    (libc::SYS_readlink, None, 0, Act::Resolves),
+    (libc::SYS_readlink, None, 0, Act::ReadsLink),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_symlink, None, 1, Act::MakesLink),
     #[cfg(target_arch = "x86_64")]
@@ -280,7 +290,7 @@ impl Sightings {
 
 /// The notes on one sandbox.
 #[derive(Clone)]
-pub(crate) struct Trace(Arc<Shared>);
+pub struct Trace(Arc<Shared>);
 
 struct Shared {
     view: View,
@@ -321,11 +331,13 @@ struct Notes {
     has_missed_some: bool,
     imports: Imports,
     timers: Timers,
+    detours: Detours,
     /// A program has sent a signal.
     has_signals: bool,
     /// Such a signal has a handler, after which an interrupted call is not made again.
     has_interrupting_handler: bool,
     is_disturbed: bool,
+    restarts_calls: bool,
 }
 
 struct Note {
@@ -371,10 +383,16 @@ impl Trace {
     }
 
     /// For a kernel that is about to start.
-    pub(crate) fn restart(&self) {
+    pub fn restart(&self) {
         let notes = &mut *self.notes();
         let (places, clock) = (std::mem::take(&mut notes.places), notes.clock);
         *notes = Notes { places, clock, ..Notes::default() };
+    }
+
+    /// For programs that are too costly to run again if a signal makes a traced call fail: until the next
+    /// restart, compiled programs' handlers get `SA_RESTART`. Sleeps and `poll` are still interrupted.
+    pub fn restart_interrupted_calls(&self) {
+        self.notes().restarts_calls = true;
     }
 
     /// For a kernel that goes on to another job, which has yet to hear of all that it has used.
@@ -395,7 +413,8 @@ impl Trace {
         is_whole && seen.iter().all(holds)
     }
 
-    pub(crate) fn sightings(&self) -> Sightings {
+    /// What the programs have used so far.
+    pub fn sightings(&self) -> Sightings {
         let notes = self.notes();
         let is_due = |note: &Note| note.used_at > notes.settled_at || note.may_stay_open;
         let due = notes.seen.iter().filter(|(_, note)| is_due(note));
@@ -414,7 +433,7 @@ impl Trace {
     }
 
     /// Whether a signal can make a call fail while it is held up.
-    pub(super) fn is_interruptible(&self) -> bool {
+    pub fn is_interruptible(&self) -> bool {
         let notes = self.notes();
         (notes.has_signals || notes.timers.may_interrupt()) && notes.has_interrupting_handler
     }
@@ -473,33 +492,65 @@ impl Trace {
         }
         let mut rows = CALLS.iter().filter(|row| row.0 == call.number).peekable();
         let is_traced = rows.peek().is_some();
+        let started = self.notes().detours.started_by(call.thread);
+        started.inspect(|program| self.note(program, Sight::Opened));
         for &(_, folder, path, act) in rows {
             let argument = |place: u8| call.arguments[usize::from(place)];
             let folder = folder.map_or(libc::AT_FDCWD, |place| argument(place) as c_int);
-            match (call.full_path(folder, argument(path)), act) {
-                (Ok(path), Act::Opens(flags)) => {
-                    self.note_opening(call.thread, &path, argument(flags) as c_int)
+            let used = call.full_path(folder, argument(path));
+            match used.map(|path| PathUse::new(call, path, act)) {
+                Ok(used) if self.is_served(&used.path) => self.notes().detours.keep(call.id, used),
+                Ok(used) => {
+                    let is_unseen = act == Act::MakesLink && used.path.starts_with("/dev/shm");
+                    match is_unseen {
+                        true => self.note_unseen_link(&call.path(argument(0)).unwrap_or_default()),
+                        false => self.note_use(&used),
+                    }
+                    continue;
                 }
-                (Ok(path), Act::Runs) => self.note_program(&path, 0),
-                (Ok(path), Act::MakesLink) if path.starts_with("/dev/shm") => {
-                    self.note_unseen_link(&call.path(argument(0)).unwrap_or_default());
-                }
-                (Ok(_), Act::MakesLink) => {}
-                (Ok(path), Act::Shares) => self.note(&path, Sight::Opened),
-                (Ok(path), Act::Resolves) => self.note_links(&path),
-                (Ok(path), _) => {
-                    self.notes().imports.note_look(call.thread, &path);
-                    self.note(&path, Sight::Looked);
-                }
-                (Err(Errno::PERM | Errno::ACCESS), _) => {
+                Err(Errno::PERM | Errno::ACCESS) => {
                     let notes = &mut self.notes();
                     notes.has_missed_some |= !notes.is_launching;
                 }
                 // The call itself will fail.
-                (Err(_), _) => {}
+                Err(_) => continue,
+            }
+            if act == Act::Runs && self.0.view.has_served_folders() {
+                self.notes().detours.note_start(call.thread);
             }
         }
         is_traced
+    }
+
+    fn note_use(&self, PathUse { thread, path, act, flags, .. }: &PathUse) {
+        match act {
+            Act::Opens(_) => self.note_opening(*thread, path, *flags),
+            Act::Runs => self.note_program(path, 0),
+            Act::MakesLink => {}
+            Act::Shares => self.note(path, Sight::Opened),
+            Act::Resolves | Act::ReadsLink => self.note_links(path),
+            Act::Looks | Act::LooksAtLink | Act::LooksUnlessEmpty(_) => {
+                self.notes().imports.note_look(*thread, path);
+                self.note(path, Sight::Looked);
+            }
+        }
+    }
+
+    fn is_served(&self, path: &Path) -> bool {
+        let view = &self.0.view;
+        view.has_served_folders()
+            && (view.is_served(path) || self.place_of(path).is_none() && view.leads_to_served(path))
+    }
+
+    /// For the server of the sandbox's folders, before it says where a link leads: the paths that
+    /// programs may be following through those folders just now.
+    pub fn take_detours(&self) -> Vec<PathUse> {
+        self.notes().detours.take()
+    }
+
+    /// One of those has left the served folders, for `end`. It blocks.
+    pub fn note_detour(&self, used: PathUse, end: &Path) {
+        self.note_use(&used.leading_to(end));
     }
 
     /// A signal ends the wait of a call that is held up. The call is then made again if the handler
@@ -517,6 +568,12 @@ impl Trace {
         if handler <= libc::SIG_IGN as u64 {
             return;
         }
+        let restarts_calls = self.notes().restarts_calls;
+        let is_amended = flags != restarting
+            && restarts_calls
+            && !is_from_interpreter(call)
+            && call.write(address + 8, &restarting.to_ne_bytes()).is_ok();
+        let flags = if is_amended { restarting } else { flags };
         if signal as c_int != libc::SIGCHLD {
             self.notes().timers.note_handler(call.thread, signal as c_int, flags == restarting);
         }
@@ -578,6 +635,10 @@ impl Trace {
 
     fn note(&self, spelt: &Path, sight: Sight) {
         let Some(Place { named: path, reach, .. }) = self.place_of(spelt) else { return };
+        // The sandbox makes these where the host lacks them.
+        if sight == Sight::Looked && self.0.view.is_above_served(&path) {
+            return;
+        }
         if *path != *spelt {
             self.note_links(spelt);
         }
@@ -706,6 +767,15 @@ impl Trace {
     fn is_own(&self, path: &Path) -> bool {
         self.0.own.iter().any(|folder| path.starts_with(folder))
     }
+}
+
+/// An interpreter runs its script's handler only once the call has returned.
+fn is_from_interpreter(call: &Call) -> bool {
+    let program = std::fs::read_link(format!("/proc/{}/exe", call.thread.as_raw_nonzero()));
+    let program = program.unwrap_or_default();
+    let name = program.file_name().unwrap_or_default().to_string_lossy();
+    SHELLS.contains(&&*name)
+        || ["python", "pypy", "perl", "ruby"].iter().any(|start| name.starts_with(start))
 }
 
 fn is_from_shell(call: &Call) -> bool {

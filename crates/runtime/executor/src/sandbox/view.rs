@@ -298,6 +298,19 @@ impl View {
         self.rule(path).1 == Access::Temporary
     }
 
+    pub(super) fn is_served(&self, path: &Path) -> bool {
+        self.rule(path).1 == Access::Served && path.iter().all(|part| part != "..")
+    }
+
+    /// The same, once `..` and the host's links have been followed.
+    pub(super) fn leads_to_served(&self, path: &Path) -> bool {
+        self.resolve(path).is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices)
+    }
+
+    pub(super) fn is_above_served(&self, path: &Path) -> bool {
+        self.rules.iter().any(|(root, access)| *access == Access::Served && root.starts_with(path))
+    }
+
     pub(super) fn has_served_folders(&self) -> bool {
         self.rules.iter().any(|(_, access)| *access == Access::Served)
     }
@@ -312,7 +325,10 @@ impl View {
             (_, Access::Link | Access::Readable | Access::Writable) => Ok(path.to_owned()),
             (rest, Access::Temporary) => Ok(self.temporary.join(rest)),
             (_, Access::SharedMemory) => Err(io::Error::other("it is in the programs' /dev/shm")),
-            (_, Access::Served) => Err(io::Error::other("it is in the job's shared folder")),
+            (_, Access::Served) => Err(io::Error::new(
+                io::ErrorKind::CrossesDevices,
+                "it is in the job's shared folder",
+            )),
             (_, Access::Hidden) => Err(hidden()),
         }
     }

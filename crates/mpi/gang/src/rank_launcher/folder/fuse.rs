@@ -155,9 +155,7 @@ impl Filesystem for Mount {
         config
             .add_capabilities(locks)
             .map_err(|_| io::Error::other("this Linux has no locks in FUSE"))?;
-        for wanted in [InitFlags::FUSE_PARALLEL_DIROPS, InitFlags::FUSE_CACHE_SYMLINKS] {
-            let _ = config.add_capabilities(wanted);
-        }
+        let _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
         // The dropping has no flag of its own. It came with this one, in Linux 6.6.
         let drops = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
         self.0.drops_stale_pages.store(drops, Relaxed);
@@ -245,10 +243,7 @@ impl Filesystem for Mount {
         answer!(
             self,
             reply,
-            |it| match it.folder.attributes(it.id(inode)).await?.kind {
-                Kind::Link(target) => Ok(target),
-                _ => Err(Errno::EINVAL),
-            },
+            |it| it.folder.read_link(it.id(inode)).await,
             |target| reply.data(target.as_os_str().as_bytes())
         )
     }

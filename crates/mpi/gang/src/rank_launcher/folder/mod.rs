@@ -8,6 +8,7 @@ mod aliases;
 mod copies;
 mod fuse;
 mod handles;
+mod links;
 mod moves;
 mod names;
 mod open_file;
@@ -94,6 +95,7 @@ pub struct Folder {
     read: Mutex<BTreeMap<InodeId, u64>>,
     stubs: Mutex<Stubs>,
     mounts: Mounts,
+    links: links::Links,
     programs: SetOnce<Programs>,
     /// By the ids that they have in their sandbox.
     started: watch::Sender<BTreeMap<i32, Rank>>,
@@ -157,6 +159,7 @@ impl Folder {
             handles: Mutex::default(),
             cached: Mutex::default(),
             read: Mutex::default(),
+            links: links::Links::default(),
             stubs: Mutex::default(),
             mounts: Mounts::default(),
             programs: SetOnce::new(),
