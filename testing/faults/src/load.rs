@@ -16,9 +16,9 @@ use crate::{User, job::TestJob, pause};
 const FRAGILE_CELLS: usize = 256;
 /// A user starts another job if one takes longer, so that a side with no majority is asked anew.
 const WAIT_S: f64 = 4.0;
-/// But not while the scheduler says that the one so many jobs back is still running. The nodes are
-/// full long before that, and a slow machine would otherwise fall ever further behind.
-const MOST_OPEN_JOBS: usize = 4;
+/// It then cancels that job, if so many earlier ones may be running and the oldest surely is. The
+/// nodes are full long before that, and a slow machine would otherwise fall ever further behind.
+const MOST_OPEN_JOBS: usize = 3;
 
 /// How large the jobs of a busy user are.
 #[derive(Clone, Copy, clap::Args)]
@@ -47,12 +47,14 @@ pub fn work(user: &User, name: &str, size: Size, seed: u64, stop: &AtomicBool) -
         user.prepare(&spec)?;
         if submit(user, &spec, &mut random, stop)? {
             follow(user, &spec, &mut random)?;
-            accepted.push_front(spec.id);
+            accepted.push_back(spec.id);
         }
-        if let Some(oldest) = accepted.remove(MOST_OPEN_JOBS - 1) {
-            let runs = |answer| matches!(answer, Answer::Job { state: Some(State::Running), .. });
-            while !stop.load(Relaxed) && runs(user.status(&oldest)?) {
-                pause(0.5);
+        if accepted.len() > MOST_OPEN_JOBS {
+            if let Answer::Job { state: Some(State::Running), .. } = user.status(&accepted[0])? {
+                user.cancel(&accepted[MOST_OPEN_JOBS])?;
+                accepted.pop_back();
+            } else {
+                accepted.pop_front();
             }
         }
     }
