@@ -64,6 +64,8 @@ pub struct Night {
     /// The real processor time that the busiest gateway's and replica's state machines took.
     pub gateway: Option<CpuTime>,
     pub replica: Option<CpuTime>,
+    /// And that of the plans, which have a thread of their own.
+    pub planner: Option<CpuTime>,
     /// From a site leader's death or freeze until another gateway leads.
     pub longest_takeover_s: Option<f64>,
     pub notes: Vec<Note>,
@@ -253,6 +255,7 @@ impl Night {
             lanes,
             gateway: busiest(Role::Gateway),
             replica: busiest(Role::Replica),
+            planner: world.totals.planning,
             longest_takeover_s: world.totals.longest_takeover.map(|time| time.as_secs_f64()),
             notes: world.clients.job_record.notes.clone(),
             timeline: world.totals.timeline.clone(),
@@ -440,7 +443,9 @@ impl fmt::Display for Night {
         for (from, to, used) in self.lanes.iter().take(LANES_SHOWN) {
             write!(f, " {from}>{to} {:.0}%", 100.0 * used)?;
         }
-        for (role, cpu_time) in [("gateway", self.gateway), ("replica", self.replica)] {
+        for (role, cpu_time) in
+            [("gateway", self.gateway), ("replica", self.replica), ("planner", self.planner)]
+        {
             let Some(CpuTime { total, longest }) = cpu_time else { continue };
             let percent = 100.0 * total.as_secs_f64() / makespan_s;
             write!(

@@ -33,6 +33,8 @@ pub struct Totals {
     pub most_bytes_an_event: u64,
     /// Every run of a kernel, if wanted.
     pub kernels: Option<BTreeMap<u64, KernelRun>>,
+    /// The real processor time of the plans, if `cpu_time` is measured.
+    pub planning: Option<CpuTime>,
     pub timeline: Timeline,
 }
 
@@ -89,6 +91,13 @@ pub struct CpuTime {
     pub longest: Duration,
 }
 
+impl CpuTime {
+    fn add(&mut self, took: Duration) {
+        self.total += took;
+        self.longest = self.longest.max(took);
+    }
+}
+
 impl Totals {
     pub fn new(sites: usize) -> Self {
         Self {
@@ -101,6 +110,7 @@ impl Totals {
             copies: Transfers::default(),
             longest_takeover: None,
             cpu_time: None,
+            planning: None,
             #[cfg(test)]
             most_bytes_an_event: 0,
             kernels: None,
@@ -121,9 +131,13 @@ impl Totals {
 
     pub fn count_cpu_time(&mut self, pid: Pid, since: Option<Duration>) {
         if let (Some(began), Some(now), Some(all)) = (since, self.stopwatch(), &mut self.cpu_time) {
-            let (cpu_time, took) = (all.entry(pid).or_default(), now - began);
-            *cpu_time =
-                CpuTime { total: cpu_time.total + took, longest: cpu_time.longest.max(took) };
+            all.entry(pid).or_default().add(now - began);
+        }
+    }
+
+    pub fn count_planning_time(&mut self, since: Option<Duration>) {
+        if let Some((began, now)) = since.zip(self.stopwatch()) {
+            self.planning.get_or_insert_default().add(now - began);
         }
     }
 }

@@ -164,7 +164,9 @@ impl World {
 
     /// The answers come after the time that they would take, so that chunks start meanwhile.
     fn plan(&mut self, incarnation: Incarnation, questions: Questions) {
+        let began = self.totals.stopwatch();
         let answers = questions.answer();
+        self.totals.count_planning_time(began);
         let extra = self.processes[incarnation.pid].machine.extra_planning_time;
         let time = Duration::from_secs_f64(answers.effort() * PLANNING_S) + extra;
         self.later(incarnation, time, move |world| {
