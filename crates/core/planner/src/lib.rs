@@ -66,7 +66,7 @@ pub struct Plan {
     pub bottleneck: Bottleneck,
     /// Sites with chunks that no slot can reach.
     pub stranded: Vec<Site>,
-    /// The sum of the squared sizes of the linear programs that were solved for it.
+    /// An estimate of the solver's work for it, in rows visited.
     #[serde(skip)]
     pub effort: f64,
     /// The changes that bring the sites' shares near enough to the plan.

@@ -103,7 +103,10 @@ impl<'a> Program<'a> {
 
     fn limit(&mut self, limit: Limit, terms: &Terms, chunks: f64) {
         if !terms.is_empty() {
-            let row = self.solver.add_constraint(terms, ComparisonOp::Le, whole(chunks));
+            // A costly chunk counts as thousands of cheap ones, so the cap grows with the weights.
+            let heaviest = terms.iter().map(|&(_, weight)| weight).fold(1.0, f64::max);
+            let most = whole(chunks).min(UNLIMITED * heaviest);
+            let row = self.solver.add_constraint(terms, ComparisonOp::Le, most);
             self.limits.push((limit, row));
         }
     }
@@ -321,7 +324,7 @@ impl Attempt<'_> {
 
 /// Rounds down, but not what is all but whole: the least spread in a pace makes 20 starts 19.9999.
 fn whole(chunks: f64) -> f64 {
-    (((chunks + 0.01) as u64) as f64).min(UNLIMITED)
+    ((chunks + 0.01) as u64) as f64
 }
 
 fn once(variable: Variable) -> (Variable, f64) {

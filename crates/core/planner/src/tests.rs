@@ -62,6 +62,18 @@ fn shares_follow_compute_when_links_are_ample() {
 }
 
 #[test]
+fn millions_of_chunks_of_unlike_cost_are_all_planned() {
+    for chunks in [4_000_000, 1 << 27] {
+        let mut job = job(&[("home", "far", 1e6)], &[("home", 1_000), ("far", 2_000)]);
+        job.sources[0].chunks = (0..chunks).into();
+        job.costs = Costs::from_steps([(chunks / 10, 0.0), (chunks / 2, 1.0), (chunks, 250.0)]);
+        let plan = job.plan();
+        assert_near(plan.finish_s, job.costs.total(Some(0..chunks)) / 3_000.0);
+        assert_eq!(plan.share(site("home")) + plan.share(site("far")), chunks);
+    }
+}
+
+#[test]
 fn a_site_computes_no_more_than_it_can_send_back() {
     let links = [("home", "far", 100.0), ("far", "home", 40.0)];
     let mut job = job(&links, &[("home", 10), ("far", 30)]);
