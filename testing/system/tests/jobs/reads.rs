@@ -52,7 +52,7 @@ impl Sites {
             "kernel",
             format!(
                 "#!/bin/sh\napps=$(echo {backwards}x | rev | cut -c2-) shared={shared}\n\
-                 hold() {{ while [ $GRIDSPAN_CHUNK = 3 -a ! -e {gate} ]; do touch $shared/held; sleep .05; done; }}\n{script}\n"
+                 hold() {{ while [ $GRIDSPAN_CHUNK = 3 ] && [ ! -e {gate} ]; do touch $shared/held; sleep .05; done; }}\n{script}\n"
             ),
         );
         self.workstation.run("chmod +x kernel");

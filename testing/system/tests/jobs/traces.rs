@@ -111,7 +111,7 @@ fn a_resumed_stack_keeps_its_gathers_and_a_skipped_first_one_leaves_the_next_its
     workstation.write("survey", Kind::Ibm.survey());
     let (gate, runs) = (workstation.gate(), workstation.outside("runs"));
     let kernel = format!(
-        "echo $GRIDSPAN_CHUNK >>{}; [ $GRIDSPAN_CHUNK != 0 -o -e {} ] && cat",
+        "echo $GRIDSPAN_CHUNK >>{}; [ $GRIDSPAN_CHUNK != 0 ] || [ -e {} ] && cat",
         runs.display(),
         gate.display()
     );

@@ -34,3 +34,24 @@ fn a_replica_whose_file_system_has_no_locks_says_so() {
     let without_locks = format!("strace -f -o /dev/null -e inject=flock:error=ENOSYS {replica}");
     world.fails(who, &without_locks, "cannot lock the folder with flock");
 }
+
+#[test]
+fn work_is_not_reused_once_a_mark_in_a_writable_folder_has_come_or_gone() {
+    let world = World::whole("");
+    let run =
+        "timeout 120 gridspan run --json --incremental night --sites c --tasks 2 --reduce concat";
+    let kernel = "sh -c '[ -e $0/mark ] && echo with || echo without' $PWD/open";
+    for (change, expected, reused) in [
+        (":", "without\n", 0),
+        ("touch open/unused", "without\n", 2),
+        ("touch open/mark", "with\n", 0),
+        (":", "with\n", 2),
+        ("rm open/mark", "without\n", 0),
+        ("mkdir open/mark", "with\n", 0),
+    ] {
+        let status = world.run(USER, &format!("{change}; {run} -o out -- {kernel}"));
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        assert_eq!(fs::read_to_string(world.path("out")).unwrap(), expected.repeat(2), "{change}");
+        assert_eq!(status["reused"], reused, "{change}");
+    }
+}

@@ -219,20 +219,23 @@ impl Sighted {
             changed_at: (about.ctime(), about.ctime_nsec()),
         };
         let stamp = if is_opened { stamp } else { Stamp::default() };
-        // Where programs may write, empty files and folders come and go as locks and signals.
-        let is_writable = self.reach == Reach::Writable;
-        if about.is_dir() && (is_opened || !is_writable) {
+        if about.is_dir() {
             Found::Folder(stamp)
-        } else if about.is_file() && (about.len() > 0 || !is_writable) {
+        } else if about.is_file() {
             Found::File { bytes: about.len(), stamp }
         } else {
             Found::Nothing
         }
     }
 
-    /// Whether a program that has found this has read something where any program may write.
+    /// Whether a program that has found this has read something where any program may write. That
+    /// a folder or an empty file is there can be confirmed, like an absence.
     pub fn is_unvouched(&self, found: Found) -> bool {
-        self.reach == Reach::Writable && found != Found::Nothing
+        let is_only_there = matches!(
+            (found, self.sight),
+            (Found::Nothing | Found::File { bytes: 0, .. }, _) | (Found::Folder(_), Sight::Looked)
+        );
+        self.reach == Reach::Writable && !is_only_there
     }
 }
 

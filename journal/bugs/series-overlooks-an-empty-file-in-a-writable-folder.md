@@ -1,0 +1,11 @@
+# A series overlooks an empty file in a writable folder
+
+**Seen** by an independent search. A kernel applied statics once `statics.ready` existed, and `--incremental` reused the work from before, with exit 0.
+
+**Cause.** Where kernels may write, an empty file or a folder was entered as nothing, on the guess that it is a lock or a signal. That guess decided a result.
+
+**Fix.** It is entered as what it is. Work is reused only while the mark is still there, or still absent. A kernel under which a mark comes or goes is not reused at all.
+
+**Cost.** Two tests of `resume` had relied on the guess: every chunk looked at the gate, though only one waited for it. Now only that chunk looks.
+
+**Test.** `work_is_not_reused_once_a_mark_in_a_writable_folder_has_come_or_gone`.
