@@ -129,9 +129,10 @@ impl Swarm {
         fetcher: &Fetcher,
     ) -> BTreeMap<Provider, Expectation> {
         let passes_it_on = |site| self.is_wanted_whole && fetcher.knows(Holder::Site(site));
-        let tree =
-            graph::widest_tree(network, self.origin, |site| site == self.me || passes_it_on(site));
-        let asks_all = !tree.contains_key(&self.me) || fetcher.starved_for(now) >= STARVED;
+        let is_allowed = |site| site == self.me || passes_it_on(site);
+        let has_chain = network.link(self.origin, self.me).is_some()
+            || graph::widest_tree(network, self.origin, is_allowed).contains_key(&self.me);
+        let asks_all = !has_chain || fetcher.starved_for(now) >= STARVED;
         let mut providers = BTreeMap::new();
         for &site in self.sites.iter().filter(|&&site| site != self.me && self.me != self.origin) {
             if !asks_all && network.link(site, self.me).is_none() {

@@ -1,6 +1,6 @@
 //! Questions about the measured links.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BinaryHeap};
 
 use crate::{Link, Network, Site};
 
@@ -11,17 +11,31 @@ pub fn widest_tree(
     root: Site,
     allowed: impl Fn(Site) -> bool,
 ) -> BTreeMap<Site, Link> {
-    let mut inside = BTreeSet::from([root]);
+    let leaving = links_by_origin(network);
+    // The bits of floats that are not negative are in the order of their values.
+    let by_width =
+        |&index: &usize| (network.links[index].capacity.bytes_per_second.to_bits(), index);
+    let onward = |site| leaving.get(&site).into_iter().flatten().map(by_width);
+    let mut frontier = BinaryHeap::from_iter(onward(root));
     let mut tree = BTreeMap::new();
-    while let Some(link) = (network.links.iter())
-        .filter(|link| inside.contains(&link.from) && !inside.contains(&link.to))
-        .filter(|link| allowed(link.to))
-        .max_by(|a, b| a.capacity.bytes_per_second.total_cmp(&b.capacity.bytes_per_second))
-    {
-        inside.insert(link.to);
-        tree.insert(link.to, *link);
+    while let Some((_, index)) = frontier.pop() {
+        let link = &network.links[index];
+        if link.to != root && !tree.contains_key(&link.to) && allowed(link.to) {
+            tree.insert(link.to, *link);
+            frontier.extend(onward(link.to));
+        }
     }
     tree
+}
+
+/// The links that leave each site, as indexes into the network's.
+pub(crate) fn links_by_origin(network: &Network) -> BTreeMap<Site, Vec<usize>> {
+    let mut leaving = BTreeMap::<Site, Vec<usize>>::new();
+    let mut indexes = 0..;
+    for run in network.links.chunk_by(|one, next| one.from == next.from) {
+        leaving.entry(run[0].from).or_default().extend(indexes.by_ref().take(run.len()));
+    }
+    leaving
 }
 
 /// The direct link if there is one, or else the widest path, last link first. Empty without either.

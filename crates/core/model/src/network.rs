@@ -164,8 +164,9 @@ impl Network {
 
     /// The quickest round trip to each site that can be reached, through others if need be.
     pub fn round_trips(&self, from: Site) -> BTreeMap<Site, Duration> {
-        let onward = |&site: &Site| {
-            let links = self.links.iter().filter(move |link| link.from == site);
+        let leaving = crate::graph::links_by_origin(self);
+        let onward = |site: &Site| {
+            let links = leaving.get(site).into_iter().flatten().map(|&index| &self.links[index]);
             links.map(|link| (link.to, link.round_trip.as_nanos()))
         };
         let others = dijkstra_all(&from, onward).into_iter().map(|(site, (_, nanoseconds))| {
