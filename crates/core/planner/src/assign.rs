@@ -9,7 +9,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 use gridspan_model::{Chunk, ChunkSet, Site};
 
 use crate::{
-    Problem, Quotas,
+    Flows, Problem, Quotas,
     blocks::{Cutter, End, front, nearest_blocks},
     supply::{Kind, Supply},
     tuning::*,
@@ -28,6 +28,7 @@ struct Shares<'a> {
     problem: &'a Problem,
     supply: &'a Supply,
     quotas: &'a Quotas,
+    flows: Flows,
     finish_s: f64,
     grain: u64,
     /// With the chunks that are in no share under `None`.
@@ -48,7 +49,9 @@ pub(crate) fn moves(
     let mut chunks: BTreeMap<_, ChunkSet> = assigned.collect();
     chunks.insert(None, chunks.values().fold(problem.unstarted.clone(), ChunkSet::without));
     let grain = problem.grain();
-    let mut shares = Shares { problem, supply, quotas, finish_s, grain, chunks, moves: Vec::new() };
+    let flows = Flows::of(&problem.network);
+    let mut shares =
+        Shares { problem, supply, quotas, flows, finish_s, grain, chunks, moves: Vec::new() };
     (0..quotas.total.len()).for_each(|kind| shares.use_copies(kind));
     for kind in (0..quotas.total.len()).rev() {
         shares.assign_unassigned(kind);
@@ -324,7 +327,7 @@ impl Shares<'_> {
     fn fetching(&self, site: Site, kind: usize) -> (f64, f64) {
         let Kind { source, chunks, .. } = &self.supply.kinds[kind];
         let count = self.among(Some(site), chunks).without(&self.problem.sites[&site].held).count();
-        let rate = crate::max_flow(&self.problem.network, *source, site);
+        let rate = self.flows.between(*source, site);
         (
             count as f64,
             rate.time_for(self.problem.chunk_bytes).as_secs_f64() / self.problem.link_share,

@@ -10,6 +10,7 @@
 mod assign;
 mod blocks;
 mod bottleneck;
+mod flows;
 mod initial;
 mod layout;
 mod learn;
@@ -27,12 +28,13 @@ use std::collections::BTreeMap;
 
 pub use assign::Move;
 pub use bottleneck::{Bottleneck, Limit};
+pub use flows::{Flows, max_flow};
 use gridspan_model::{ChunkSet, Network, Site, cost::Costs, job::Source};
 pub use initial::InitialState;
 pub use layout::{Allotment, Candidate, Layout};
 pub use learn::Learner;
 pub use queue::ChunkQueue;
-pub use routes::{max_flow, open_links};
+pub use routes::open_links;
 use serde::Serialize;
 pub use slots::Slots;
 use supply::Supply;

@@ -1,12 +1,9 @@
 //! Flows through the links, as routes between sites.
 
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{borrow::Cow, collections::BTreeMap};
 
-use gridspan_model::{Network, Rate, Site, job::Source};
-use pathfinding::{directed::edmonds_karp::edmonds_karp_dense, prelude::bfs};
+use gridspan_model::{Network, Site, job::Source};
+use pathfinding::prelude::bfs;
 
 use crate::{Flow, Problem, Quotas, supply::Supply};
 
@@ -93,32 +90,4 @@ pub fn open_links<'a>(
         open.to_mut().links.retain(|link| sources.iter().any(|source| source.site == link.from));
     }
     open
-}
-
-/// The most that one site can send to another, over all routes at once.
-pub fn max_flow(network: &Network, from: Site, to: Site) -> Rate {
-    /// In bytes a second: more than any link, and small enough that sums do not overflow.
-    const UNLIMITED: f64 = 1e12;
-    if from == to {
-        return Rate { bytes_per_second: UNLIMITED };
-    }
-    let linked = network.links.iter().flat_map(|link| [link.from, link.to]);
-    let sites = Vec::from_iter(linked.chain([from, to]).collect::<BTreeSet<_>>());
-    // Each site is three vertices: its way in, itself, and its way out.
-    let vertex = |site| 3 * sites.binary_search(&site).expect("every site is listed") + 1;
-    let whole = |rate: Rate| rate.bytes_per_second.clamp(0.0, UNLIMITED) as i64;
-    let ways = sites.iter().flat_map(|&site| {
-        let at = vertex(site);
-        [
-            ((at - 1, at), whole(network.inbound(site))),
-            ((at, at + 1), whole(network.outbound(site))),
-        ]
-    });
-    let links = network.links.iter();
-    let links =
-        links.map(|link| ((vertex(link.from) + 1, vertex(link.to) - 1), whole(link.capacity)));
-    let vertices = Vec::from_iter(0..3 * sites.len());
-    let (_, bytes, _) =
-        edmonds_karp_dense(&vertices, &vertex(from), &vertex(to), ways.chain(links));
-    Rate { bytes_per_second: bytes as f64 }
 }

@@ -11,11 +11,14 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, Network, Site, Time, cost::scaled, planted::Bug};
-use gridspan_planner::max_flow;
+use gridspan_model::{
+    Chunk, Network, Site, Time,
+    cost::{Pace, scaled},
+    planted::Bug,
+};
 use gridspan_protocol::message::LARGE_BYTES;
 
-use super::{job::ScheduledJob, share::Share};
+use super::{forecast::Routes, job::ScheduledJob, share::Share};
 use crate::tuning::{JITTER, LONG_WAIT, SLICE, SPEED_RANGE};
 
 /// While nothing has been timed, a chunk is copied to no more sites than this, its own included.
@@ -25,6 +28,7 @@ const MOST_BLIND_SITES: usize = 3;
 struct Openings {
     /// When each comes free, with the chunks that wait there placed first.
     free: BinaryHeap<Reverse<Duration>>,
+    pace: Pace,
     /// How long a chunk takes to get here from each source.
     transfer: BTreeMap<Site, Duration>,
     /// The chunks that the links must bring here first.
@@ -39,12 +43,15 @@ impl ScheduledJob {
         if lagging.is_empty() || self.present().all(|(_, share)| share.report.idle_slots == 0) {
             return;
         }
-        let sites = self.present().map(|(site, share)| (site, self.openings(network, site, share)));
+        let routes = self.routes(network);
+        let sites = self.present().map(|(site, share)| (site, self.openings(&routes, site, share)));
         let mut sites: BTreeMap<Site, Openings> = sites.collect();
         let is_blind = !self.shares.keys().any(|&site| self.is_timed(site));
         for (left, chunk) in lagging {
+            let have_it = self.ledger.sites_with(chunk);
             let ends = sites
                 .iter()
+                .filter(|(site, _)| !have_it.contains(site))
                 .filter_map(|(&site, it)| Some((self.copy_time(chunk, site, it)?, site)));
             let Some((time, site)) = ends.min() else { continue };
             let openings = sites.get_mut(&site).expect("it was just chosen");
@@ -81,8 +88,8 @@ impl ScheduledJob {
             let longest = scaled(fastest * SPEED_RANGE, self.learner.estimate().costs.of(chunk));
             let may_hang = age > LONG_WAIT.max(longest);
             // A site that has it and does not list it is about to start it, is on time, or is done.
-            let is_open = self.sites_with(chunk) == times.len();
-            (is_open && (left >= plan_time || may_hang)).then_some((left, chunk))
+            let is_open = || self.sites_with(chunk) == times.len();
+            ((left >= plan_time || may_hang) && is_open()).then_some((left, chunk))
         });
         let mut lagging: Vec<_> = lagging.collect();
         lagging.sort_by(|a, b| b.cmp(a));
@@ -90,10 +97,11 @@ impl ScheduledJob {
     }
 
     fn sites_with(&self, chunk: Chunk) -> usize {
-        self.present().filter(|&(site, _)| self.ledger.is_in_share(chunk, site)).count()
+        let is_present = |site: &Site| self.shares.get(site).is_some_and(|share| share.present);
+        self.ledger.sites_with(chunk).into_iter().filter(is_present).count()
     }
 
-    fn openings(&self, network: &Network, site: Site, share: &Share) -> Openings {
+    fn openings(&self, routes: &Routes, site: Site, share: &Share) -> Openings {
         let report = &share.report;
         let idle = [(report.idle_slots as usize, Duration::ZERO)];
         let busy = self.busy_slots(site).map(|(count, left)| (count as usize, left.max(JITTER)));
@@ -111,7 +119,7 @@ impl ScheduledJob {
             free.push(Reverse(start + pace.scaled(costs.of(chunk)).mean.max(JITTER)));
         }
         let transfer = self.sources.iter().map(|source| {
-            let time = max_flow(network, source.site, site).time_for(self.chunk_bytes);
+            let time = routes.flows.between(source.site, site).time_for(self.chunk_bytes);
             (source.site, if site == source.site { Duration::ZERO } else { time })
         });
         // A copy that wins travels alone, and cuts the block that it came from into a partial for
@@ -120,9 +128,10 @@ impl ScheduledJob {
             if self.output_bytes() < LARGE_BYTES { 0 } else { report.slots.max(1).ilog2() };
         Openings {
             free,
+            pace,
             transfer: transfer.collect(),
             queued: waiting.without(&report.buffered).count(),
-            overhead: (JITTER + self.readiness(network, site, share))
+            overhead: (JITTER + self.readiness(routes, site, share))
                 .saturating_add(share.saving_time.saturating_mul(2 + pieces)),
         }
     }
@@ -130,14 +139,14 @@ impl ScheduledJob {
     /// How long a copy at the site would take until it is saved. `None` if it cannot run there.
     fn copy_time(&self, chunk: Chunk, site: Site, openings: &Openings) -> Option<Duration> {
         let report = &self.shares[&site].report;
-        let is_tried = self.ledger.is_in_share(chunk, site) || report.given_up.contains_key(&chunk);
+        let is_tried = report.given_up.contains_key(&chunk);
         let &Reverse(free) = openings.free.peek().filter(|_| !is_tried)?;
         let source = self.sources.iter().find(|source| source.chunks.contains(chunk))?;
         let fetching = match report.cached.contains(chunk) {
             true => Duration::ZERO,
             false => scaled(openings.transfer[&source.site], 1.0 + openings.queued as f64),
         };
-        let pace = self.pace(site).scaled(self.learner.estimate().costs.of(chunk));
+        let pace = openings.pace.scaled(self.learner.estimate().costs.of(chunk));
         Some((free + fetching + pace.mean).saturating_add(openings.overhead))
     }
 

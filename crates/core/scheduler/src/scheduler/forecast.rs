@@ -1,9 +1,9 @@
 //! Turns the sites' reports and the measured links into a plan, and the plan into shares.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
-use gridspan_planner::{Move, Plan, Problem, Slots, max_flow, open_links};
+use gridspan_planner::{Flows, Move, Plan, Problem, Slots, open_links};
 
 use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
 use crate::View;
@@ -17,7 +17,21 @@ const MOST_PACES: usize = 256;
 /// Work is saved once a day even over a link that is all but cut.
 const LONGEST_INTERVAL_S: f64 = 86_400.0;
 
+/// What a job asks of the network for every site, worked out once.
+pub(super) struct Routes<'a> {
+    network: &'a Network,
+    pub flows: Flows,
+    /// From the site that has the job's files.
+    round_trips: BTreeMap<Site, Duration>,
+}
+
 impl ScheduledJob {
+    pub(super) fn routes<'a>(&self, network: &'a Network) -> Routes<'a> {
+        let home = self.work.files_at().or(self.sources.first().map(|source| source.site));
+        let round_trips = home.map(|home| network.round_trips(home)).unwrap_or_default();
+        Routes { network, flows: Flows::of(network), round_trips }
+    }
+
     /// What a chunk has lately come to on the links, after compression.
     fn sent_bytes(&self) -> u64 {
         let parts: Vec<f64> =
@@ -60,7 +74,8 @@ impl ScheduledJob {
             }
         }
         let network = open_links(view.network, &self.sources, self.work.needs.may_relay);
-        let slots = |(site, share)| (site, self.slots_at(now, &network, site, share, fraction));
+        let routes = self.routes(&network);
+        let slots = |(site, share)| (site, self.slots_at(now, &routes, site, share, fraction));
         let is_listed =
             is_informed && self.learner.estimate().has_each_cost && self.has_few_rounds();
         let problem = Problem {
@@ -118,7 +133,7 @@ impl ScheduledJob {
     fn slots_at(
         &self,
         now: Time,
-        network: &Network,
+        routes: &Routes,
         site: Site,
         share: &Share,
         fraction: f64,
@@ -137,7 +152,7 @@ impl ScheduledJob {
             queued: (report.dispatched as f64 - running).max(0.0),
             pace,
             files_s: self
-                .files_time(network, site, share)
+                .files_time(routes, site, share)
                 .saturating_sub(report.stalled)
                 .as_secs_f64(),
             return_s: share.saving_time.as_secs_f64(),
@@ -145,13 +160,13 @@ impl ScheduledJob {
             assigned: share.queue.clone(),
         };
         let has_source = self.sources.iter().any(|source| source.site == site);
-        let ready_in_s = self.readiness(network, site, share).as_secs_f64() - age_s;
+        let ready_in_s = self.readiness(routes, site, share).as_secs_f64() - age_s;
         let in_hand = if has_source {
             u64::MAX
         } else {
             at.held.shared_with(&self.ledger.unassigned().with(&self.ledger.waiting(site))).count()
         };
-        let interval = network.inbound(site).time_for(self.sent_bytes());
+        let interval = routes.network.inbound(site).time_for(self.sent_bytes());
         at.add_idle(idle, ready_in_s, in_hand, interval);
         // Other jobs are using the rest of its fair share, and will free it after an unknown part
         // of a chunk's time. The guess varies by job and site, or all small jobs would choose the
@@ -170,24 +185,23 @@ impl ScheduledJob {
     }
 
     /// How long the job's files take to reach a site that lacks them.
-    pub(super) fn files_time(&self, network: &Network, site: Site, share: &Share) -> Duration {
-        let rate = || {
-            self.work.files_at().map_or(network.inbound(site), |home| max_flow(network, home, site))
+    pub(super) fn files_time(&self, routes: &Routes, site: Site, share: &Share) -> Duration {
+        let rate = || match self.work.files_at() {
+            Some(home) => routes.flows.between(home, site),
+            None => routes.network.inbound(site),
         };
         // It must be told of the job, and ask for the files.
-        let home = self.work.files_at().or(self.sources.first().map(|source| source.site));
-        let delay =
-            || home.and_then(|home| network.round_trips(home).remove(&site)).unwrap_or_default();
+        let delay = routes.round_trips.get(&site).copied().unwrap_or_default();
         let time = (!share.report.has_files).then(|| rate().time_for(self.work.file_bytes()));
-        time.and_then(|time| time.checked_add(delay().saturating_mul(2)))
+        time.and_then(|time| time.checked_add(delay.saturating_mul(2)))
             .filter(|&time| time < Duration::MAX)
             .unwrap_or_default()
     }
 
     /// The time that its files should still take. Whatever has held a site up beyond that is taken
     /// to hold it up for as long again.
-    pub(super) fn readiness(&self, network: &Network, site: Site, share: &Share) -> Duration {
-        share.report.stalled.abs_diff(self.files_time(network, site, share))
+    pub(super) fn readiness(&self, routes: &Routes, site: Site, share: &Share) -> Duration {
+        share.report.stalled.abs_diff(self.files_time(routes, site, share))
     }
 
     pub(super) fn output_bytes(&self) -> u64 {

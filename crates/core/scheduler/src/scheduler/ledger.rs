@@ -11,7 +11,7 @@
 //! a chunk first has it, wherever it was meant to go. An inherited chunk begins as `Awaited`, and
 //! becomes `Kept` or else `Unassigned`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::{Chunk, ChunkSet, Site};
 
@@ -107,6 +107,13 @@ impl Ledger {
     pub fn is_in_share(&self, chunk: Chunk, site: Site) -> bool {
         self.is(chunk, |state| state.owner() == Some(site))
             || self.copies.get(&site).is_some_and(|copies| copies.contains(chunk))
+    }
+
+    /// The sites in whose shares the chunk is.
+    pub fn sites_with(&self, chunk: Chunk) -> BTreeSet<Site> {
+        let owned = self.states.iter().filter_map(|(state, chunks)| Some((state.owner()?, chunks)));
+        let shares = owned.chain(self.copies.iter().map(|(&site, copies)| (site, copies)));
+        shares.filter(|(_, chunks)| chunks.contains(chunk)).map(|(site, _)| site).collect()
     }
 
     pub fn has_started_first(&self, chunk: Chunk, site: Site) -> bool {
@@ -229,16 +236,22 @@ impl Ledger {
 
     /// Gives chunks to the sites that have started them, or that were to copy them.
     fn settle(&mut self) {
-        for (site, started) in self.started.clone() {
-            let is_free = |state: State| state.is_unstarted() || state == State::Awaited;
+        let is_free = |state: State| state.is_unstarted() || state == State::Awaited;
+        // This follows every report, and most sites have started nothing that is still free.
+        let free = self.those(is_free);
+        let taken = self.started.iter().map(|(&site, started)| (site, free.shared_with(started)));
+        for (site, started) in Vec::from_iter(taken.filter(|(_, started)| !started.is_empty())) {
             self.change(&started, |state| is_free(state).then_some(State::Started(site)));
         }
         for (site, copies) in std::mem::take(&mut self.copies) {
             self.change(&copies, |state| {
                 (state == State::Unassigned).then_some(State::Assigned(site))
             });
-            let needless = self.those(|state| state.owner() == Some(site) || state >= State::Kept);
-            let copies = copies.without(&needless);
+            let needless = self.states.iter();
+            let needless =
+                needless.filter(|(state, _)| state.owner() == Some(site) || **state >= State::Kept);
+            let needless = Vec::from_iter(needless.map(|(_, chunks)| chunks.shared_with(&copies)));
+            let copies = needless.iter().fold(copies, ChunkSet::without);
             self.copies.extend((!copies.is_empty()).then_some((site, copies)));
         }
     }

@@ -42,8 +42,8 @@ impl ReducerSelection {
             senders.clone().flat_map(|from| view.voters.iter().map(move |to| (from, to.site)));
         if now >= self.next_flows || !pairs.clone().all(|pair| self.flows.contains_key(&pair)) {
             self.next_flows = now + FLOW_INTERVAL;
-            let flow =
-                |(from, to)| ((from, to), gridspan_planner::max_flow(view.network, from, to));
+            let flows = gridspan_planner::Flows::of(view.network);
+            let flow = |(from, to)| ((from, to), flows.between(from, to));
             self.flows = pairs.map(flow).collect();
             self.round_trips = senders.map(|site| (site, view.network.round_trips(site))).collect();
         }
