@@ -68,6 +68,4 @@ inherit them, or one job's conflict would leave a host out of an unrelated job.
 - A kernel that reads back its own files in a `writable` folder is no longer reused.
 - Files of 1 to 16 GiB are now always hashed whole. Whether one was "a model" used to be guessed from how many chunks read it.
 
-## Not done
-
-Two installations under different prefixes are compared only by the programs and libraries that the search paths give, and not by their modules.
+[Ranks](tracing-ranks.md) and [some further reads](bugs/reads-that-the-register-missed.md) came later.

@@ -39,3 +39,9 @@ The clock now chooses only between waiting longer and a failure that says what t
 - **A look at `/proc` is not atomic.** A shell moves its output to descriptor 10 and back around each redirection, and a process can fork and exit. So when a look finds no writer, all leftovers
   are stopped and looked at again. A kernel that leaves nothing pays one `waitid`.
 - **A long-lived kernel** says itself that its output is complete, when it asks for the next chunk. Its forked workers rightly keep the descriptor, so it is not looked at.
+
+## Watchdogs again
+
+Refusing `(sleep 600; kill $$) &` broke scripts that had worked. A shell that was started with `&`, and whose only child is a `sleep` of ten seconds or more, is now killed at once, as Slurm kills it.
+That depends on the `sleep`'s argument and not on the clock. `(sleep 20; solver) &` without `wait` loses its rows, as it does under Slurm. Ending the `sleep` early and letting the shell finish
+was considered: the watchdog's complaint would be in the output, and its clean-up would run.

@@ -5,13 +5,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_executor::sandbox::is_systems;
 use gridspan_model::{
     Digest, Site,
     folder::RawPath,
-    job::{Divisible, Program},
+    job::{Divisible, Kernel, Program, Work},
+    mpi::Mpi,
 };
 use gridspan_protocol::{
     client_api::ApiRequest,
@@ -44,20 +46,45 @@ impl Client {
         earlier: &JobStatus,
         programs: &OwnPrograms,
     ) -> Result<Comparison, Error> {
-        let Some(work) = earlier.spec.work.divisible() else { return Ok(Comparison::Same) };
         if !earlier.has_reads {
             return Ok(Comparison::Unknown("there is no record of what its kernels read".into()));
         }
-        let reads = match self.read(Request::Reads(earlier.spec.name.clone())).await? {
+        let mut reads = match self.read(Request::Reads(earlier.spec.name.clone())).await? {
             Response::Reads(job, reads) if job == earlier.job => reads,
             Response::Reads(..) | Response::NoSuchJob => {
                 return Ok(Comparison::Unknown("the job is gone".into()));
             }
             other => return Err(unexpected(other)),
         };
-        let request = ApiRequest::Present(work.kernel.clone(), reads.inputs());
+        let kernel = match &earlier.spec.work {
+            Work::Divisible(work) => work.kernel.clone(),
+            Work::Mpi(work) => {
+                keep_what_nodes_can_answer(&mut reads, work);
+                let (arguments, environment) = (work.command.clone(), work.environment.clone());
+                Kernel { arguments, environment, ..Kernel::installed("env") }
+            }
+        };
+        if reads.sites.values().all(|table| table.is_empty()) {
+            return Ok(compare_reads(&reads, programs, &PresentEverywhere::new()));
+        }
+        let request = ApiRequest::Present(kernel, reads.inputs());
         let now = self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
         Ok(compare_reads(&reads, programs, &now))
+    }
+}
+
+/// Nodes answer for what any of the user's programs would find. They know neither the search paths
+/// that ranks had, nor the folders that were opened to them in place. A site's own files are left out
+/// too, since attaching is how a user gets the job's files.
+fn keep_what_nodes_can_answer(reads: &mut Reads, work: &Mpi) {
+    let opened =
+        || work.in_place.iter().flat_map(|terms| terms.readable.iter().chain(&terms.writable));
+    for table in reads.sites.values_mut() {
+        Arc::make_mut(table).retain(|used, (_, rule)| {
+            *rule == Rule::Everywhere
+                && used.path.is_absolute()
+                && !opened().any(|folder| used.path.starts_with(folder))
+        });
     }
 }
 

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 pub use ruling::Ruling;
 
 /// Bounds a job's part of the log. Python with its scientific packages uses about 3,000 paths.
-/// Beyond it only each node's own check is left, and the job's work is not reused.
-pub const MOST_USES_A_SITE: usize = 20_000;
+/// A job that goes beyond it fails, unless the further paths may differ between sites anyway.
+pub const MOST_USES_A_SITE: usize = 50_000;
 
 /// A longer report is probably of software, which all slots and nodes are about to report too. So
 /// such reports take turns, and shorter ones do not wait.
@@ -43,7 +43,7 @@ pub struct Use {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Depth {
     /// The bytes of the program or library that the node's search paths give for this bare name.
-    /// Sites keep one program in different folders.
+    /// Sites keep one program in different folders. A module's name is its path below `modules/`.
     Named,
     /// A folder's names, or a file's bytes.
     Opened,
@@ -53,8 +53,12 @@ pub enum Depth {
     Searched,
     /// Where a link leads.
     Followed,
-    /// The order in which a folder's entries were written.
+    /// The order in which a folder's entries were written, or a file's date.
     Dated,
+    /// What a link says, through which nothing has been used.
+    Quoted,
+    /// The same as `Dated`, for a folder from which a kernel may have taken the newest.
+    Picked,
 }
 
 /// What is at a path. The default is nothing.
@@ -65,11 +69,14 @@ pub struct State {
     pub contents: Option<Digest>,
     /// In nanoseconds since 1970, if `contents` is of samples. Copies at other sites have their own.
     pub changed_at: u64,
+    /// The bits of its mode that a kernel has learnt. Copies at other sites may have their own.
+    #[serde(default)]
+    pub mode: u32,
 }
 
 impl From<Digest> for State {
     fn from(digest: Digest) -> Self {
-        Self { contents: Some(digest), changed_at: 0 }
+        Self { contents: Some(digest), ..Self::default() }
     }
 }
 
@@ -82,6 +89,14 @@ pub enum Rule {
     Unchanged,
     /// Such as the list of a site's packages: a change only keeps the work from being reused.
     Loose,
+}
+
+impl Rule {
+    /// A site's table takes no new entry with this rule once it has so many, so that what need not be
+    /// compared leaves room for what must.
+    pub fn most_uses(self) -> usize {
+        if self == Self::Everywhere { MOST_USES_A_SITE } else { MOST_USES_A_SITE * 2 / 5 }
+    }
 }
 
 /// What a node's kernels have newly used.
@@ -160,6 +175,11 @@ impl Use {
         &self.path
     }
 
+    /// For the variables that a node's operator gives all kernels. No host has this path.
+    pub fn of_site_variables() -> Self {
+        Self { path: RawPath::new("/proc/gridspan/kernel-env"), depth: Depth::Opened }
+    }
+
     /// For running the program of this name, or at this absolute path.
     pub fn of_program(path: &RawPath) -> Self {
         let depth = if path.is_absolute() { Depth::Opened } else { Depth::Named };
@@ -207,11 +227,11 @@ impl Reads {
     /// Whether [`Self::add`] would change nothing.
     fn has(&self, site: Site, report: &Report) -> bool {
         let Some(table) = self.sites.get(&site) else { return false };
-        let has = |(used, (state, _)): (&Use, &(State, Rule))| match table.get(used) {
+        let has = |(used, &(ref state, rule)): (&Use, &(State, Rule))| match table.get(used) {
             Some((states, _)) => {
                 states.contains(state) || self.is_partial && states.len() >= MOST_STATES
             }
-            None => self.is_partial && table.len() >= MOST_USES_A_SITE,
+            None => self.is_partial && table.len() >= rule.most_uses(),
         };
         (self.is_partial || !report.is_partial) && report.uses.iter().all(has)
     }
@@ -221,7 +241,7 @@ impl Reads {
         self.is_partial |= report.is_partial;
         let table = Arc::make_mut(self.sites.entry(site).or_default());
         for (used, (state, rule)) in report.uses {
-            if table.len() >= MOST_USES_A_SITE && !table.contains_key(&used) {
+            if table.len() >= rule.most_uses() && !table.contains_key(&used) {
                 self.is_partial = true;
                 continue;
             }
@@ -261,6 +281,14 @@ impl Reads {
                 self.exclusions.push(Exclusion { site, path: used.path, why, hosts: [host].into() })
             }
         }
+    }
+}
+
+impl fmt::Display for Use {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let part =
+            if self.depth == Depth::Picked { "the order of the files' dates in " } else { "" };
+        write!(f, "{part}{}", self.path.display())
     }
 }
 

@@ -4,13 +4,13 @@
 //! meets another's half-written library, or the lock of one that was killed.
 //!
 //! A kernel that finds its table in the folder no longer reads what that was made from. So a folder
-//! remembers the reads of the attempts that filled it, and they count for that command's later ones.
+//! remembers the reads of the attempts that filled it, and they count for that command's later ones,
+//! and for any other command that uses a file which they have made.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, BTreeSet, HashSet},
     fs::{self, File},
     io,
-    os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -29,8 +29,18 @@ const MOST_BYTES: u64 = 32 << 20;
 /// folder is emptied instead.
 const MOST_COMMANDS: usize = 16;
 
-/// For each command that has written to a folder, what it had read outside its job.
-type Sources = Vec<(Kernel, HashMap<Sighted, Found>)>;
+/// A command that has written to a folder, or has used what another had.
+struct Source {
+    kernel: Kernel,
+    /// What it had read outside its job.
+    reads: HashSet<(Sighted, Found)>,
+    made: BTreeSet<PathBuf>,
+}
+
+type Sources = Vec<Source>;
+
+/// Every name in a folder, with a file's digest. Empty if it holds only empty folders.
+type Contents = BTreeMap<PathBuf, Option<blake3::Hash>>;
 
 /// The variables by which compilers are told where their caches are, each with a folder's name.
 const VARIABLES: [(&str, &str); 7] = [
@@ -50,7 +60,7 @@ const IN_TEMPORARY: [&str; 2] = ["devito-jitcache-uid", "devito-codepy-uid"];
 pub struct CompiledCode {
     parent: PathBuf,
     /// Each with the digest of what its last kernel left, since a disk may rot.
-    idle: Mutex<Vec<(ScratchFolder, blake3::Hash, Sources)>>,
+    idle: Mutex<Vec<(ScratchFolder, Contents, Sources)>>,
 }
 
 /// A folder that one sandbox has.
@@ -58,9 +68,9 @@ pub(crate) struct Lease {
     owner: Arc<CompiledCode>,
     folder: Option<ScratchFolder>,
     /// `None` while a kernel has it.
-    digest: Option<blake3::Hash>,
+    digest: Option<Contents>,
     /// As that kernel found it.
-    opened_with: Option<blake3::Hash>,
+    opened_with: Option<Contents>,
     sources: Sources,
 }
 
@@ -110,10 +120,10 @@ impl Lease {
             tokio::task::spawn_blocking(has_moved).await?
         };
         self.opened_with = self.digest.take();
-        if let Some(expected) = self.opened_with
+        if let Some(expected) = &self.opened_with
             && (is_stale
                 || self.sources.len() > MOST_COMMANDS
-                || digest(self.path()).await != Some(expected))
+                || digest(self.path()).await.as_ref() != Some(expected))
         {
             self.sources.clear();
             self.opened_with = None;
@@ -133,20 +143,51 @@ impl Lease {
 
     /// What the folder's entries may have been made from, as far as this command has made them.
     pub(crate) fn sources_of(&self, kernel: &Kernel) -> Vec<(Sighted, Found)> {
-        let own = self.sources.iter().filter(|(known, _)| known == kernel);
-        own.flat_map(|(_, reads)| reads.clone()).collect()
+        let own = self.sources.iter().filter(|source| source.kernel == *kernel);
+        own.flat_map(|source| source.reads.clone()).collect()
+    }
+
+    /// The command has used these files, and so all that their makers had read.
+    pub(crate) fn adopt(&mut self, kernel: &Kernel, used: &BTreeSet<PathBuf>) {
+        let makers = self
+            .sources
+            .iter()
+            .filter(|source| source.kernel != *kernel && !source.made.is_disjoint(used));
+        let reads = Vec::from_iter(makers.flat_map(|source| source.reads.clone()));
+        if !reads.is_empty() {
+            self.source_for(kernel).reads.extend(reads);
+        }
+    }
+
+    fn source_for(&mut self, kernel: &Kernel) -> &mut Source {
+        let place = self.sources.iter().position(|source| source.kernel == *kernel);
+        let place = place.unwrap_or_else(|| {
+            self.sources.push(Source {
+                kernel: kernel.clone(),
+                reads: HashSet::new(),
+                made: BTreeSet::new(),
+            });
+            self.sources.len() - 1
+        });
+        &mut self.sources[place]
     }
 
     /// Its kernel has succeeded, having `seen` these. Returns whether the folder can serve another.
     pub(crate) async fn close(&mut self, kernel: &Kernel, seen: &Mutex<Sightings>) -> bool {
         self.digest = digest(self.path()).await;
-        if self.digest != self.opened_with && self.digest != Some(blake3::hash(&[])) {
-            let seen = seen.lock().unwrap();
-            let reads = seen.paths.iter().filter(|(path, _)| path.reach != Reach::Writable);
-            let reads = reads.cloned().chain(self.sources_of(kernel)).collect();
-            self.sources.retain(|(known, _)| known != kernel);
-            self.sources.push((kernel.clone(), reads));
+        let before = self.opened_with.take().unwrap_or_default();
+        let made =
+            self.digest.iter().flatten().filter(|&(path, now)| before.get(path) != Some(now));
+        let made = Vec::from_iter(made.map(|(path, _)| path.clone()));
+        if !made.is_empty() {
+            let (seen, source) = (seen.lock().unwrap(), self.source_for(kernel));
+            source.reads.extend(
+                seen.paths.iter().filter(|(path, _)| path.reach != Reach::Writable).cloned(),
+            );
+            source.made.extend(made);
         }
+        // A command that has made nothing adopts the same again, so it need not count for the limit.
+        self.sources.retain(|source| source.kernel == *kernel || !source.made.is_empty());
         self.digest.is_some()
     }
 }
@@ -154,30 +195,40 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         let sources = std::mem::take(&mut self.sources);
-        let kept =
-            self.folder.take().zip(self.digest).map(|(folder, digest)| (folder, digest, sources));
+        let kept = self
+            .folder
+            .take()
+            .zip(self.digest.take())
+            .map(|(folder, digest)| (folder, digest, sources));
         self.owner.idle.lock().unwrap().extend(kept);
     }
 }
 
-/// Of every name and byte in the folder. `None` if it is too full, or cannot be read.
-async fn digest(folder: &Path) -> Option<blake3::Hash> {
+/// `None` if it is too full, or cannot be read.
+async fn digest(folder: &Path) -> Option<Contents> {
     let is_empty = |it: fs::DirEntry| it.path().read_dir().is_ok_and(|mut it| it.next().is_none());
     if folder.read_dir().ok()?.flatten().all(is_empty) {
-        return Some(blake3::hash(&[]));
+        return Some(Contents::new());
     }
     let walk = walkdir::WalkDir::new(folder).sort_by_file_name();
     let hash = move || {
-        let (mut hasher, mut room) = (blake3::Hasher::new(), MOST_BYTES);
+        let mut room = MOST_BYTES;
+        let mut contents = Contents::new();
         for entry in walk {
             let entry = entry.ok()?;
             room = room.checked_sub(entry.metadata().ok()?.len().max(4096))?;
-            hasher.update(entry.path().as_os_str().as_bytes());
-            if entry.file_type().is_file() {
-                hasher.update_reader(File::open(entry.path()).ok()?).ok()?;
-            }
+            let digest = match entry.file_type().is_file() {
+                true => Some(
+                    blake3::Hasher::new()
+                        .update_reader(File::open(entry.path()).ok()?)
+                        .ok()?
+                        .finalize(),
+                ),
+                false => None,
+            };
+            contents.insert(entry.into_path(), digest);
         }
-        Some(hasher.finalize())
+        Some(contents)
     };
     tokio::task::spawn_blocking(hash).await.ok()?
 }

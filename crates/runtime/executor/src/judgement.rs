@@ -3,7 +3,7 @@
 //! | it counts if | unless the user gives | found by |
 //! | --- | --- | --- |
 //! | it exits with 0, within its limits | | `process` |
-//! | none of its processes crashed | | `sandbox::mishaps` |
+//! | none of its processes crashed, or was killed from outside | | `sandbox::mishaps` |
 //! | none failed to start a program | `--allow-missing-programs` | `sandbox::mishaps` |
 //! | it wrote something | `--allow-empty` | [`Runner::accept`] |
 //! | `--check` accepts the output | | [`Runner::accept`] |
@@ -28,6 +28,11 @@ use crate::{
 
 /// Why a kernel that has exited with 0 has failed all the same.
 fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<String> {
+    if mishaps.crash == Some(libc::SIGKILL) {
+        return Some(
+            "a process of the kernel was ended by SIGKILL, perhaps for want of memory".into(),
+        );
+    }
     if let Some(signal) = mishaps.crash {
         return Some(format!(
             "a process of the kernel crashed with {}",
@@ -94,7 +99,11 @@ impl Runner {
         let sandbox = &prepared.sandbox;
         let mut process = start(sandbox, &prepared.command, read_only.into(), None, None).await?;
         process.printed = std::mem::take(&mut prepared.printed);
-        self.judge_processes(sandbox, process.run_to_end(self.setup.kernel.timeout).await)?;
+        let ran = process.run_to_end(self.setup.kernel.timeout).await;
+        if let Some(seen) = self.sightings(sandbox, &mut prepared.compiled).await {
+            prepared.sightings.lock().unwrap().add(seen);
+        }
+        self.judge_processes(sandbox, ran)?;
         self.recycle(prepared.sandbox, prepared.compiled, &mut process, &prepared.sightings).await
     }
 }

@@ -176,7 +176,10 @@ impl Runner {
         };
         compiled.open(&self.setup.kernel).await?;
         sandbox.firewall().reset();
-        sandbox.trace.iter().for_each(|trace| trace.restart());
+        sandbox.trace.iter().for_each(|trace| {
+            trace.restart();
+            trace.watch_cache(compiled.path());
+        });
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let files = Vec::from_iter(self.setup.files.iter().cloned().chain(task.files()));
         let words = match line {
@@ -197,7 +200,7 @@ impl Runner {
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, sandbox, compiled, printed, sightings, _slot }: Prepared,
+        Prepared { command, sandbox, mut compiled, printed, sightings, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
@@ -209,14 +212,21 @@ impl Runner {
         process.printed = printed;
         let stderr = process.run_to_end(self.setup.kernel.timeout);
         let stderr = self.activity.during(&sandbox, stderr).await;
-        if let Some(mut seen) = sandbox.sightings().await {
-            seen.paths.extend(compiled.sources_of(&self.setup.kernel));
+        if let Some(seen) = self.sightings(&sandbox, &mut compiled).await {
             *sightings.lock().unwrap() = seen;
         }
         let stderr = self.judge_processes(&sandbox, stderr);
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
         self.recycle(sandbox, compiled, &mut process, &sightings).await.map(|()| stderr)
+    }
+
+    /// What a program that has just ended has used, itself or by way of the entries of its cache.
+    async fn sightings(&self, sandbox: &Sandbox, compiled: &mut Lease) -> Option<Sightings> {
+        let mut seen = sandbox.sightings().await?;
+        compiled.adopt(&self.setup.kernel, &sandbox.trace.as_ref()?.used_of_cache());
+        seen.paths.extend(compiled.sources_of(&self.setup.kernel));
+        Some(seen)
     }
 
     /// Keeps the sandbox in which the `process` has succeeded, if it can be cleared for another.

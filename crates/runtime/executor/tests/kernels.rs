@@ -158,10 +158,15 @@ async fn so_does_a_crash_where_linux_tells_of_it() {
     let is_seen = version.ge([6, 15]);
     for (script, signal) in [
         ("sh -c 'kill -SEGV $$' | cat", "SIGSEGV"),
+        ("sh -c 'kill -KILL $$' | cat", "SIGKILL"),
+        // Linux itself sends this one, and the script's own is for another process.
+        ("sleep 100 & kill -9 $!; (ulimit -t 1; exec yes >/dev/null) | cat", "SIGKILL"),
         ("sh -c 'kill -FPE $$'; for n in $(seq 300); do /bin/true; done", "SIGFPE"),
         ("python3 -c 'import os; os.wait() if os.fork() else os.abort()'", "SIGABRT"),
     ] {
-        for fault in faults_behind_a_wrapper(script).await {
+        for (place, fault) in faults_behind_a_wrapper(script).await.into_iter().enumerate() {
+            // Only the first is traced.
+            let is_seen = is_seen && (place == 0 || signal != "SIGKILL");
             let names_it = fault.as_ref().is_some_and(|why| why.contains(signal));
             assert_eq!(names_it, is_seen, "{script}: {fault:?}");
         }
@@ -174,6 +179,7 @@ async fn ordinary_scripts_have_neither_fault() {
         "yes | head -n 1",
         "command -v no-such-solver; type no-such-solver; false; cat <nothing",
         "sleep 100 & kill -9 $!; wait; timeout 0.01 sleep 100",
+        "timeout -s KILL 0.01 sleep 100; sleep 100 >/dev/null & true",
         "bash -lc true; sh -lc true",
         "python3 -c 'import sys; sys.stderr.write(\"model: not found\")'",
     ] {
@@ -257,6 +263,9 @@ if os.fork() == 0: time.sleep(0.3); ctypes.memmove(place, b\"rows\\n\", 5)'";
         // These leave nothing that can write it.
         "(sleep 600; echo late) & kill $!; echo rows",
         "sleep 600 & echo rows",
+        "(sleep 600; echo late; kill $$) & echo rows",
+        "sh -c '(sleep 10m && kill $$) & echo rows'",
+        "echo rows | while read it; do (sleep 600; echo late) & echo $it; done",
         "while :; do date; done >log & yes >/dev/null & echo rows",
     ];
     for isolation in isolations() {
@@ -294,12 +303,12 @@ async fn a_kernel_fails_if_it_leaves_an_idle_process_that_can_write_its_output()
         let runner = leaving(folder.path(), script, isolations()[0]);
         output(&runner, 0).await.unwrap_err().to_string()
     };
-    let (filter, watchdog) = tokio::join!(
+    let (filter, server) = tokio::join!(
         fault("sleep 600 | grep -c y & echo rows"),
-        fault("echo rows | while read it; do (sleep 600; echo late) & echo $it; done"),
+        fault("(tail -f /dev/null >/dev/null; echo late) & echo rows"),
     );
     assert!(filter.contains("left `grep` behind"), "{filter}");
-    assert!(watchdog.contains("left `bash` behind"), "{watchdog}");
+    assert!(server.contains("left `bash` behind"), "{server}");
 }
 
 #[tokio::test]

@@ -432,18 +432,18 @@ fn a_sandbox_is_given_up_once_a_folder_that_it_shows_has_been_replaced() {
 }
 
 #[test]
-fn a_large_file_in_a_named_folder_cannot_change_between_its_samples_unnoticed() {
+fn a_large_file_is_known_by_samples_only_if_it_is_a_sites_own_and_cannot_change_unnoticed() {
     use std::os::unix::fs::FileExt;
 
     let it = Sites::new();
-    it.install("models/velocity", "");
+    it.install("licences/velocity", "");
     let write = |salt: &str| {
-        let model = fs::File::create(it.path("models/velocity")).unwrap();
+        let model = fs::File::create(it.path("licences/velocity")).unwrap();
         model.set_len((16 << 30) + 1).unwrap();
         model.write_all_at(salt.as_bytes(), 100_000).unwrap();
         model.set_modified(SystemTime::UNIX_EPOCH).unwrap();
     };
-    let (read, models) = ("dd if=$1/velocity bs=1 skip=100000 count=1", it.path("models"));
+    let (read, models) = ("dd if=$1/velocity bs=1 skip=100000 count=1", it.path("licences"));
     it.kernel(read);
     for salt in ["1", "2"] {
         write(salt);
@@ -454,6 +454,40 @@ fn a_large_file_in_a_named_folder_cannot_change_between_its_samples_unnoticed() 
         ));
         assert_eq!(said, salt);
     }
+    fs::rename(it.path("licences/velocity"), it.path("velocity")).unwrap();
+    it.kernel("head -c 1 $apps/velocity");
+    let job = "gridspan run --sites west --tasks 1 --reduce concat -o out -- ./kernel";
+    it.workstation.fails(job, 1, &["velocity has over 16 GiB"]);
+}
+
+#[test]
+fn work_is_not_reused_after_a_change_of_a_mode_a_date_a_sites_variable_or_what_the_check_reads() {
+    let sites = Sites::new();
+    ["hook", "limits", "one/model", "two/model"].iter().for_each(|name| sites.install(name, "1"));
+    sites.kernel(
+        "[ $apps/one/model -nt $apps/two/model ]; [ -x $apps/hook ] && echo on || echo off",
+    );
+    let options = format!(
+        "--incremental night --sites west --check 'cat {}'",
+        sites.path("limits").display()
+    );
+    assert_eq!(sites.run(&options), ("on".into(), 0));
+    assert_eq!(sites.run(&options), ("on".into(), 4));
+    fs::set_permissions(sites.path("hook"), fs::Permissions::from_mode(0o644)).unwrap();
+    assert_eq!(sites.run(&options), ("off".into(), 0));
+    sites.install("one/model", "1");
+    assert_eq!(sites.run(&options), ("off".into(), 0));
+    let lab = &sites.workstation.lab;
+    for host in lab.options().all_hosts() {
+        for entry in lab.folder().disk(&host).read_dir().into_iter().flatten().flatten() {
+            if entry.path().extension().is_some_and(|end| end == "env") {
+                fs::write(entry.path(), "MODEL=new\n").unwrap();
+            }
+        }
+    }
+    assert_eq!(sites.run(&options), ("off".into(), 0));
+    sites.install("limits", "2");
+    assert_eq!(sites.run(&options), ("off".into(), 0));
 }
 
 #[test]

@@ -203,3 +203,44 @@ fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
         assert_eq!(status["made_from"]["sites"].as_array().unwrap().len(), 2, "{status}");
     }
 }
+
+#[test]
+fn dates_a_links_text_a_module_under_another_prefix_and_another_commands_cache_entry_are_compared()
+{
+    let sites = Sites::new();
+    for (site, prefix, version) in [("north", "a", "new"), ("east", "b", "old")] {
+        let module = (&*format!("{prefix}/solver.py"), &*format!("print('{version}')"));
+        sites.at(site, "apps", &[module, ("table", &format!("{version}\n"))]);
+        for name in ["old", "new"] {
+            let path = format!("{site}-apps/dated/{name}");
+            sites.install(&path, &format!("{name}\n"));
+            if name != version {
+                fs::File::open(sites.path(&path))
+                    .unwrap()
+                    .set_modified(std::time::UNIX_EPOCH)
+                    .unwrap();
+            }
+        }
+        symlink(version, sites.path(&format!("{site}-apps/current"))).unwrap();
+    }
+    let cache = "$GRIDSPAN_CACHE/table";
+    let fill = format!("cp $apps/apps/table {cache}; echo filled");
+    sites.submit("fill", "--sites east -x OTHER=1", &fill).expect("filled");
+    let [first, second] = ["apps/a", "apps/b"].map(|name| sites.path(name));
+    let options =
+        format!("--sites north,east -x PYTHONPATH={}:{}", first.display(), second.display());
+    // As if each site's own variables named its prefix.
+    let import = "[ $GRIDSPAN_SITE = north ] && own=a || own=b
+        PYTHONPATH=$apps/apps/$own /usr/bin/python3 -BSc 'import solver'";
+    for (id, file, script) in [
+        ("cached", "table", &*format!("cat {cache} || cat $apps/apps/table")),
+        ("newest", "dated", "cd $apps/apps/dated; cat $(ls -t | head -1)"),
+        ("text", "current", "readlink $apps/apps/current"),
+        ("module", "modules/solver.py", import),
+    ] {
+        let job = sites.submit(id, &options, script);
+        job.compute_at(&["north"]);
+        job.leave_out("east", file);
+        job.expect("new");
+    }
+}

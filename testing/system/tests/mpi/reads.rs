@@ -66,8 +66,11 @@ fn a_job_fails_if_its_ranks_find_two_versions_of_anything_but_what_rightly_diffe
     ] {
         user.fails(&job("", script), 1, words);
     }
-    let ordinary = job("", "cat $D/same $D/libmpi.so.40; ls -l >/dev/null");
+    let ordinary = job("--id ordinary", "cat $D/same $D/libmpi.so.40; ls -l >/dev/null");
     assert_eq!(user.mpirun(&ordinary), ["1", "1", "1", "2"]);
+    user.mpirun(&ordinary);
+    installed.install("same", [b"2\n"; 2]);
+    user.fails(&ordinary, 2, "common/same at ");
     assert_eq!(user.mpirun(&job("--site-builds", "$D/solver")), ["1", "2"]);
 }
 

@@ -1,4 +1,4 @@
-//! Tells whether an MPI job that is done would read the same from its folder if it ran now.
+//! Tells whether an MPI job that is done would read the same if it ran now.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,10 @@ use gridspan_model::{folder::Original, job::Work, status::Outcome};
 use gridspan_protocol::request::{JobStatus, different_job};
 use gridspan_storage::base::original;
 
-use crate::{Client, Error};
+use crate::{
+    Client, Error,
+    installations::{Comparison, OwnPrograms},
+};
 
 impl Client {
     /// Refuses if a file that the job's ranks have read, and have left as it was, has changed since.
@@ -15,10 +18,15 @@ impl Client {
         let (Work::Mpi(work), Some(Outcome::Saved(_))) = (&job.spec.work, &job.outcome) else {
             return Ok(());
         };
+        let id = &job.spec.name;
+        if let Comparison::Changed(what) =
+            self.compare_installations(job, &OwnPrograms::new()).await?
+        {
+            return Err(Error::Invalid(different_job(id, &format!("{what} has changed"))));
+        }
         let Some(folder) = work.folder.as_ref().filter(|folder| folder.site == self.site) else {
             return Ok(());
         };
-        let id = &job.spec.name;
         let Some(saved) = self.change_set(id).await? else { return Ok(()) };
         let changes = saved.changes.iter();
         let origins = changes.clone().filter_map(|change| Some(&change.origin.as_ref()?.path));

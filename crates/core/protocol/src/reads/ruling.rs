@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use gridspan_model::{Digest, Site};
 
-use super::{Reads, Report, Rule, Source, State, Use};
+use super::{MOST_USES_A_SITE, Reads, Report, Rule, Source, State, Use};
 
 const REMEDY: &str = "Make it the same everywhere, or send it with --broadcast or --software. If \
                       the sites' own builds of a program are equivalent, give --site-builds";
@@ -47,7 +47,8 @@ struct Claim<'a> {
 impl Reads {
     /// `home` is the submitter's site, and `site` the node's.
     pub fn rule_on(&self, home: Site, site: Site, report: &Report) -> Ruling {
-        let (mut failure, mut questions, mut winners) = (None, Vec::new(), Vec::new());
+        let mut failure = self.excess(site, report).map(|(_, why)| Ruling::Fail(why));
+        let (mut questions, mut winners) = (Vec::new(), Vec::new());
         for (used, &(state, rule)) in &report.uses {
             let claim = Claim { home, site, report, used, state };
             let objection = match rule {
@@ -76,7 +77,7 @@ impl Reads {
     /// For an MPI job. Its ranks depend on each other, so no version can win: a node whose ranks are
     /// excluded fails the job.
     pub fn rule_on_ranks(&self, site: Site, report: &Report) -> Ruling {
-        match self.objection_to_ranks(site, report) {
+        match self.objection_to_ranks(site, report).or_else(|| self.excess(site, report)) {
             Some((used, why)) => Ruling::Exclude { used, why, settled: None },
             None if self.has(site, report) => Ruling::Known,
             None => Ruling::Add,
@@ -85,7 +86,7 @@ impl Reads {
 
     fn objection_to_ranks(&self, site: Site, report: &Report) -> Option<(Use, String)> {
         report.uses.iter().find_map(|(used, &(state, rule))| {
-            let (path, host) = (used.path().display(), &report.host);
+            let (path, host) = (used, &report.host);
             if rule != Rule::Loose && report.changed.contains(used) {
                 return Some((used.clone(), format!("{path} has changed at {site} under the job")));
             }
@@ -100,6 +101,28 @@ impl Reads {
             };
             Some((used.clone(), format!("{path} {difference}. {REMEDY_FOR_RANKS}")))
         })
+    }
+
+    /// An entry that must be compared and for which the site's table has no room, and what to do.
+    fn excess(&self, site: Site, report: &Report) -> Option<(Use, String)> {
+        let table = self.sites.get(&site);
+        let mut length = table.map_or(0, |table| table.len());
+        let mut news = report
+            .uses
+            .iter()
+            .filter(|(used, _)| table.is_none_or(|table| !table.contains_key(used)));
+        let (used, _) = news.find(|&(_, &(_, rule))| {
+            let has_room = length < rule.most_uses();
+            length += usize::from(has_room);
+            !has_room && rule == Rule::Everywhere
+        })?;
+        let why = format!(
+            "the job uses over {MOST_USES_A_SITE} paths outside itself at {site}, such as {}, and so \
+             many cannot be compared between sites. Make them its input, send them with it, or have \
+             the operator list their folder as `per_site`",
+            used.path().display()
+        );
+        Some((used.clone(), why))
     }
 
     /// The version that holds for the job, and the weightiest source of it.
@@ -197,7 +220,7 @@ impl Claim<'_> {
     }
 
     fn difference(self, source: Source) -> String {
-        let (path, site) = (self.used.path().display(), self.site);
+        let (path, site) = (self.used, self.site);
         match self.state.contents {
             None => format!("{path} is missing there, and {source} has it. {REMEDY}"),
             Some(_) => format!("{path} differs between {source} and {site}. {REMEDY}"),
@@ -206,7 +229,7 @@ impl Claim<'_> {
 
     fn tie(self, source: Source) -> String {
         let Self { home, site, .. } = self;
-        let (path, host) = (self.used.path().display(), &self.report.host);
+        let (path, host) = (self.used, &self.report.host);
         let sides = match source == Source::Site(site) {
             true => format!("{host} and other hosts of {site}"),
             false => format!("{source} and {site}"),
@@ -280,6 +303,26 @@ mod tests {
 
     /// Two hosts at home, two at east and one at west, with every mix of three versions and nothing,
     /// and every order of up to four of them: some 400,000 cases.
+    #[test]
+    fn only_paths_that_need_no_comparing_may_be_left_out_of_a_full_register() {
+        let site: Site = "north".parse().unwrap();
+        let report = |count, rule: Rule| {
+            let path = |number| gridspan_model::folder::RawPath::new(format!("/{rule:?}/{number}"));
+            let entry = |number| (Use::of_program(&path(number)), (State::default(), rule));
+            Report { uses: (0..count).map(entry).collect(), ..Report::default() }
+        };
+        let room = MOST_USES_A_SITE - Rule::Unchanged.most_uses();
+        let mut reads = Reads::default();
+        for fitting in [report(MOST_USES_A_SITE, Rule::Unchanged), report(room, Rule::Everywhere)] {
+            assert_eq!(reads.rule_on(site, site, &fitting), Ruling::Add);
+            reads.add(site, fitting.clone());
+            assert_eq!(reads.rule_on(site, site, &fitting), Ruling::Known);
+        }
+        let excess = report(room + 1, Rule::Everywhere);
+        assert!(matches!(reads.rule_on(site, site, &excess), Ruling::Fail(_)));
+        assert!(matches!(reads.rule_on_ranks(site, &excess), Ruling::Exclude { .. }));
+    }
+
     #[test]
     fn no_order_of_reports_mixes_versions_and_the_submitters_wins_every_conflict() {
         let mut orders = vec![Vec::new()];

@@ -84,13 +84,16 @@ impl NodeJob {
             inputs: Inputs::new(folder.path(), memory_for_inputs),
             files: JobFiles::new(work.clone(), context.host.join(id)?),
             tiles: Tiles::default(),
-            reads: reads::Watcher::new(reads::Reader {
-                job: id,
-                owner,
-                kernel: work.kernel.clone(),
-                allows_site_builds: work.acceptance.allowed.site_builds,
-                ranks_view: None,
-            }),
+            reads: reads::Watcher::new(
+                context,
+                reads::Reader {
+                    job: id,
+                    owner,
+                    kernel: work.kernel.clone(),
+                    allows_site_builds: work.acceptance.allowed.site_builds,
+                    ranks_view: None,
+                },
+            ),
             work,
             chunks,
             unpacked: unpacked::Latest::default(),

@@ -54,7 +54,7 @@ impl Services for Context {
         allows_site_builds: bool,
     ) -> Box<dyn Register> {
         let reader = Reader { job, owner, kernel, allows_site_builds, ranks_view: Some(view) };
-        Box::new(RankReads { context: self, job, watcher: Watcher::new(reader) })
+        Box::new(RankReads { watcher: Watcher::new(&self, reader), context: self, job })
     }
 
     fn software(&self) -> Store {

@@ -18,7 +18,7 @@ use gridspan_model::{JobId, Peer, User, folder::RawPath, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
-    reads::{Depth, FEW_USES, MOST_USES_A_SITE, Present, Report, Rule, State, Use, Verdict},
+    reads::{Depth, FEW_USES, Present, Report, Rule, State, Use, Verdict},
 };
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
@@ -46,6 +46,8 @@ pub struct Reader {
 /// What one node knows of one job's reads.
 pub struct Watcher {
     reader: Reader,
+    /// As they were before any of the programs started.
+    site_variables: State,
     /// Tracing has disturbed a kernel, so the others run without.
     pub is_untraced: AtomicBool,
     scope: OnceCell<Arc<Scope>>,
@@ -93,9 +95,10 @@ struct Findings {
 }
 
 impl Watcher {
-    pub fn new(reader: Reader) -> Arc<Self> {
+    pub fn new(context: &Context, reader: Reader) -> Arc<Self> {
         Arc::new(Self {
             reader,
+            site_variables: states::of_site_variables(context),
             is_untraced: AtomicBool::default(),
             scope: OnceCell::new(),
             named: OnceCell::new(),
@@ -207,11 +210,19 @@ impl Watcher {
     ) -> Result<Findings, Misread> {
         let mut findings = Findings { news: Vec::new(), is_partial: false };
         for (sighted, then) in self.doubtful(paths) {
+            let rule = scope.rule_for(&sighted, then);
+            if rule == Rule::Everywhere && states::is_sampled(&sighted, then, scope) {
+                return Err(Misread::Refused(format!(
+                    "{} has over 16 GiB, and every node would have to read it whole to compare it \
+                     between sites. Make it the job's input, or send it with the job. To have it read \
+                     whole, give its full path in the command or in a variable",
+                    sighted.path.display()
+                )));
+            }
             // That it is found to be as it was does not say that it was so all the while.
             let is_steady = || sighted.find() == then && !sighted.is_unvouched(then);
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
             let state = state.filter(|_| is_steady());
-            let rule = scope.rule_for(&sighted, then);
             let earlier = self.admitted.lock().unwrap().paths.get(&sighted).map(|known| known.1);
             let state = match state {
                 None if rule != Rule::Loose => return Err(self.upset(&sighted, then)),
@@ -222,8 +233,7 @@ impl Watcher {
                 }
             };
             let path = &*sighted.path;
-            let search = (sighted.sight == Sight::Opened).then(|| scope.search_for(path)).flatten();
-            let name = search.filter(|(_, place)| place == path).map(|(name, _)| name);
+            let name = (sighted.sight == Sight::Opened).then(|| scope.name_of(path)).flatten();
             let by_name = name.map(|name| Use { path: RawPath::new(name), depth: Depth::Named });
             let by_path = Use { path: RawPath::new(path), depth: states::depth_of(sighted.sight) };
             let uses = [by_path].into_iter().chain(by_name).collect();
@@ -255,19 +265,21 @@ impl Watcher {
         context: &Context,
         Findings { news, mut is_partial }: Findings,
     ) -> Result<(), Misread> {
-        let (has_reported, was_partial, known) = {
+        let (has_reported, was_partial, mut known) = {
             let admitted = self.admitted.lock().unwrap();
             (admitted.has_reported, admitted.is_partial, admitted.paths.len())
         };
-        let mut room = MOST_USES_A_SITE.saturating_sub(known);
         let blank = Report { host: context.hello.address.ip().to_string(), ..Report::default() };
         let (mut reports, mut bytes) = (vec![blank.clone()], 0);
         for entry in news.iter().filter(|entry| entry.earlier != Some(entry.state)) {
-            if entry.earlier.is_none() && room == 0 {
+            if entry.earlier.is_none()
+                && entry.rule != Rule::Everywhere
+                && known >= entry.rule.most_uses()
+            {
                 is_partial = true;
                 continue;
             }
-            room = room.saturating_sub(1);
+            known += 1;
             bytes += entry.sighted.path.as_os_str().len() + size_of::<State>();
             if bytes > MOST_REPORT_BYTES {
                 reports.push(blank.clone());
@@ -278,6 +290,9 @@ impl Watcher {
                 report.uses.insert(used.clone(), (entry.state, entry.rule));
                 report.changed.extend(entry.earlier.map(|_| used.clone()));
             }
+        }
+        if !has_reported {
+            reports[0].uses.insert(Use::of_site_variables(), (self.site_variables, Rule::Loose));
         }
         reports[0].is_partial = is_partial && !was_partial;
         for report in reports.into_iter().filter(|report| !has_reported || *report != blank) {
@@ -341,7 +356,11 @@ pub async fn present(
 ) -> Option<Present> {
     blocking(move || {
         let scope = Scope::new(&context, user.user(), &kernel, false);
-        Some(uses.iter().map(|used| context.digests.state_of(used, &scope)).collect())
+        let state_of = |used: &Use| match *used == Use::of_site_variables() {
+            true => states::of_site_variables(&context),
+            false => context.digests.state_of(used, &scope),
+        };
+        Some(uses.iter().map(state_of).collect())
     })
     .await
 }

@@ -84,6 +84,11 @@ const INSTALLED: [&str; 10] = [
     "targets",
 ];
 
+/// The variables that name folders of modules, and what comes before a module's name in the register.
+const MODULE_PATHS: [&str; 4] = ["PYTHONPATH", "PERL5LIB", "R_LIBS", "JULIA_LOAD_PATH"];
+const MODULES: &str = "modules";
+const INSTALLERS_RECORDS: [&str; 4] = [".dist-info", ".egg-info", ".egg-link", ".pth"];
+
 /// Bounds the search for an untraced kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;
 
@@ -97,6 +102,8 @@ pub struct Scope {
     pub named: BTreeSet<PathBuf>,
     program_folders: Vec<PathBuf>,
     library_folders: Vec<PathBuf>,
+    /// Where interpreters look for modules, in order, apart from the system's folders.
+    module_folders: Vec<PathBuf>,
     /// What the operator has listed, and where that leads.
     per_site: Vec<PathBuf>,
     allows_site_builds: bool,
@@ -113,14 +120,23 @@ impl Scope {
                 text.lines().rev().find_map(|line| line.strip_prefix(wanted)?.strip_prefix('='));
             of_job.map(|(_, value)| &**value).or(of_site).map(String::from)
         };
-        let folders = |list: Option<String>| {
+        let folders = |list: Option<String>| -> Vec<PathBuf> {
             env::split_paths(&list.unwrap_or_default()).filter(|path| path.is_absolute()).collect()
         };
+        let program_folders = folders(variable("PATH").or_else(|| env::var("PATH").ok()));
+        let module_folders = MODULE_PATHS.into_iter().flat_map(|name| folders(variable(name)));
+        let module_folders = module_folders.chain(
+            program_folders
+                .iter()
+                .filter(|bin| !is_systems(bin))
+                .flat_map(|bin| packages_beside(bin)),
+        );
         let listed = &context.home.config.node.per_site;
         Self {
             view: context.policy(user, context.scratch.clone(), <_>::default()).view(),
             named: texts_of(kernel).flat_map(paths_in).collect(),
-            program_folders: folders(variable("PATH").or_else(|| env::var("PATH").ok())),
+            module_folders: module_folders.filter(|folder| !is_systems(folder)).collect(),
+            program_folders,
             library_folders: folders(variable("LD_LIBRARY_PATH")),
             per_site: listed.iter().flat_map(fs::canonicalize).chain(listed.clone()).collect(),
             allows_site_builds,
@@ -129,7 +145,7 @@ impl Scope {
 
     /// How a kernel would come upon this path. It blocks.
     pub fn sighted(&self, path: &Path, sight: Sight) -> Sighted {
-        let shown = path.parent().filter(|_| sight == Sight::Followed).unwrap_or(path);
+        let shown = path.parent().filter(|_| sight.is_of_link()).unwrap_or(path);
         // The user chooses the path, and may learn nothing of the host's own /tmp.
         let real = self.view.resolve(shown).ok();
         let real = real.filter(|real| !real.starts_with(self.view.temporary()));
@@ -137,11 +153,32 @@ impl Scope {
         Sighted { path: path.into(), sight, reach }
     }
 
-    /// The program or library that the search paths give for a bare name. It blocks.
+    /// The program or library that the search paths give for a bare name, or the module. It blocks.
     pub fn locate(&self, name: &Path) -> Option<PathBuf> {
+        if let Some(module) =
+            name.strip_prefix(MODULES).ok().filter(|rest| rest.file_name().is_some())
+        {
+            let mut places = self.module_folders.iter().map(|folder| folder.join(module));
+            return places.find(|path| self.view.open(path).is_ok());
+        }
         let mut places = self.folders_for(name).iter().map(|folder| folder.join(name));
         places
             .find(|path| self.view.open(path).is_ok() && (is_library(name) || is_executable(path)))
+    }
+
+    /// The name for which [`Self::locate`] gives this path, if any. It blocks.
+    pub fn name_of(&self, path: &Path) -> Option<PathBuf> {
+        let searched = self.search_for(path).filter(|(_, place)| place == path);
+        searched.map(|(name, _)| name.into()).or_else(|| {
+            let module =
+                self.module_folders.iter().find_map(|folder| path.strip_prefix(folder).ok())?;
+            // An installer's own records hold the prefix.
+            let first = module.iter().next()?.to_string_lossy();
+            let is_record = first.starts_with("__editable__")
+                || INSTALLERS_RECORDS.iter().any(|end| first.ends_with(end));
+            Some(Path::new(MODULES).join(module))
+                .filter(|name| !is_record && self.locate(name).is_some_and(|place| place == path))
+        })
     }
 
     fn folders_for(&self, name: &Path) -> &[PathBuf] {
@@ -149,7 +186,7 @@ impl Scope {
     }
 
     /// For a path in a folder of the search paths: its name, and what they give for that. It blocks.
-    pub fn search_for<'a>(&self, path: &'a Path) -> Option<(&'a Path, PathBuf)> {
+    fn search_for<'a>(&self, path: &'a Path) -> Option<(&'a Path, PathBuf)> {
         let name = Path::new(path.file_name()?);
         let is_searched = self.folders_for(name).iter().any(|folder| path.parent() == Some(folder));
         Some((name, is_searched.then(|| self.locate(name))??))
@@ -170,6 +207,9 @@ impl Scope {
         };
         match sighted.sight {
             Sight::Searched | Sight::Dated => Rule::Loose,
+            // An installer gives its files their dates.
+            Sight::Picked if self.is_build(path) => Rule::Loose,
+            Sight::Picked if self.is_per_site(path) => Rule::Loose,
             _ if is_index || sighted.reach == Reach::Writable => Rule::Loose,
             // Links are how a site arranges its disks. What is read through them is compared.
             Sight::Followed => Rule::Unchanged,
@@ -247,11 +287,23 @@ impl Scope {
         sighted.filter(|sighted| sighted.reach == Reach::Readable).collect()
     }
 
+    /// Whether it is a program, a library or a module. It blocks.
+    pub fn is_code(&self, path: &Path) -> bool {
+        is_software(path) || self.start_of(path).starts_with(ELF)
+    }
+
     fn start_of(&self, path: &Path) -> Vec<u8> {
         let mut start = Vec::new();
         let _ = self.view.open(path).and_then(|it| it.take(SHEBANG_BYTES).read_to_end(&mut start));
         start
     }
+}
+
+/// The folders of packages of a Python environment that has this folder of programs.
+fn packages_beside(programs: &Path) -> BTreeSet<PathBuf> {
+    let versions = programs.with_file_name("lib").read_dir().into_iter().flatten().flatten();
+    let versions = versions.filter(|entry| entry.file_name().as_bytes().starts_with(b"python"));
+    versions.map(|entry| entry.path().join("site-packages")).collect()
 }
 
 fn texts_of(kernel: &Kernel) -> impl Iterator<Item = &str> {
@@ -309,6 +361,7 @@ mod tests {
             named: BTreeSet::new(),
             program_folders: vec![folder.join("first"), folder.join("app/bin"), "/usr/bin".into()],
             library_folders: vec![folder.join("app/lib")],
+            module_folders: Vec::new(),
             per_site: vec![folder.join("licences")],
             allows_site_builds,
         }

@@ -4,19 +4,23 @@ use std::{
     collections::HashMap,
     fs::{self, File},
     io,
-    os::unix::{ffi::OsStrExt, fs::FileExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileExt, MetadataExt},
+    },
     sync::Mutex,
     time::UNIX_EPOCH,
 };
 
-use gridspan_executor::sandbox::{BYTECODE_FOLDER, Found, Sight, Sighted, View, is_software};
+use gridspan_executor::sandbox::{BYTECODE_FOLDER, Found, Sight, Sighted, View};
 use gridspan_model::Digest;
 use gridspan_protocol::reads::{Depth, State, Use};
 
-use super::scope::Scope;
+use super::{Context, scope::Scope};
 
 /// A larger file is probably a survey, of which each kernel reads a little and which every node would
-/// then read whole. Unless the command names it, it is known by samples and by its stamp.
+/// then read whole. Unless the command names it, it is known only by samples and by its stamp, which
+/// is enough only if it may differ between sites.
 const MOST_HASHED_BYTES: u64 = 16 << 30;
 const SAMPLES: u64 = 1024;
 const SAMPLE_BYTES: u64 = 64 << 10;
@@ -30,16 +34,30 @@ const MOST_REMEMBERED: usize = 50_000;
 #[derive(Default)]
 pub struct Digests(Mutex<HashMap<Found, Digest>>);
 
-const DEPTHS: [(Sight, Depth); 5] = [
+const DEPTHS: [(Sight, Depth); 7] = [
     (Sight::Opened, Depth::Opened),
     (Sight::Looked, Depth::Looked),
     (Sight::Searched, Depth::Searched),
     (Sight::Followed, Depth::Followed),
     (Sight::Dated, Depth::Dated),
+    (Sight::Quoted, Depth::Quoted),
+    (Sight::Picked, Depth::Picked),
 ];
 
 pub fn depth_of(sight: Sight) -> Depth {
     DEPTHS.iter().find(|pair| pair.0 == sight).expect("every sight has a depth").1
+}
+
+/// For [`Use::of_site_variables`].
+pub fn of_site_variables(context: &Context) -> State {
+    let text = context.options.kernel_environment.as_ref().and_then(|file| fs::read(file).ok());
+    Digest(blake3::hash(&text.unwrap_or_default()).into()).into()
+}
+
+pub fn is_sampled(sighted: &Sighted, found: Found, scope: &Scope) -> bool {
+    matches!(found, Found::File { bytes, .. } if bytes > MOST_HASHED_BYTES)
+        && sighted.sight == Sight::Opened
+        && !scope.named.iter().any(|named| scope.sighted(named, Sight::Opened).find() == found)
 }
 
 impl Digests {
@@ -62,33 +80,36 @@ impl Digests {
             (Found::Folder(_), Sight::Looked) => Ok(of(b"a folder")),
             (Found::File { bytes, .. }, Sight::Looked) => Ok(of(&bytes.to_le_bytes())),
             (Found::Folder(_), _) => names_in(sighted, &scope.view).map(|names| of(&names)),
-            (Found::File { bytes, stamp }, _)
-                if bytes > MOST_HASHED_BYTES && !scope.named.contains(&*sighted.path) =>
-            {
+            (Found::File { bytes, stamp }, _) if is_sampled(sighted, found, scope) => {
                 let (seconds, nanoseconds) = stamp.changed_at;
                 let changed_at =
                     seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds) as u64;
                 let digest = open().and_then(|file| samples(&file, bytes));
                 digest.map(|digest| State { changed_at, ..digest.into() })
             }
-            (Found::File { .. }, _) => {
-                open().and_then(|file| self.hash(file, sighted, found)).map(State::from)
-            }
+            (Found::File { .. }, _) => self.hash(sighted, found, scope).map(State::from),
         };
-        state.unwrap_or_else(|_| of(b"unreadable"))
+        let learnt = match (found, sighted.sight) {
+            (Found::File { .. }, Sight::Looked) => 0o7777,
+            (Found::File { .. }, _) => 0o111,
+            _ => 0,
+        };
+        let about = (learnt != 0).then(|| sighted.path.metadata().ok()).flatten();
+        let mode = about.map_or(0, |about| about.mode() & learnt);
+        State { mode, ..state.unwrap_or_else(|_| of(b"unreadable")) }
     }
 
     /// Data is always read, since a write through a mapping may leave its stamp as it was.
-    fn hash(&self, file: File, sighted: &Sighted, found: Found) -> io::Result<Digest> {
+    fn hash(&self, sighted: &Sighted, found: Found, scope: &Scope) -> io::Result<Digest> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
         let is_settled =
             matches!(found, Found::File { stamp, .. } if stamp.changed_at.0 < now - TICK_SECONDS);
-        let is_remembered = is_settled && is_software(&sighted.path);
-        if let Some(&digest) = self.0.lock().unwrap().get(&found).filter(|_| is_remembered) {
+        if let Some(&digest) = self.0.lock().unwrap().get(&found) {
             return Ok(digest);
         }
+        let file = scope.view.open(&sighted.path)?;
         let digest = Digest(blake3::Hasher::new().update_reader(file)?.finalize().into());
-        if is_remembered && sighted.find() == found {
+        if is_settled && scope.is_code(&sighted.path) && sighted.find() == found {
             let mut known = self.0.lock().unwrap();
             if known.len() >= MOST_REMEMBERED {
                 known.clear();

@@ -6,6 +6,7 @@
 mod account;
 mod cgroup;
 mod child;
+mod choice;
 mod detours;
 mod exec;
 mod firewall;

@@ -167,7 +167,7 @@ fn filter(
         rules.insert(libc::SYS_flock, vec![is_none_of(2, &[mark])?]);
     }
     if watches {
-        rules.extend(mishaps::calls()?);
+        rules.extend(mishaps::calls(traces)?);
     }
     if traces {
         for &(number, .., act) in trace::CALLS {
@@ -186,7 +186,8 @@ fn filter(
         };
         for &(number, place) in trace::SIGNAL_CALLS {
             let sends = |(test, signal)| SeccompRule::new(vec![condition(place, test, signal)?]);
-            rules.insert(number, own_signals().map(sends).collect::<Result<_, _>>()?);
+            let cases = own_signals().map(sends).collect::<Result<Vec<_>, _>>()?;
+            rules.entry(number).or_default().extend(cases);
         }
         let sets_handler = |(test, signal)| {
             let has_action = SeccompCondition::new(1, SeccompCmpArgLen::Qword, SeccompCmpOp::Ne, 0);

@@ -21,6 +21,7 @@ use rustix::{io::Errno, process::Pid};
 
 use super::{
     Command, Isolation, View,
+    choice::Choice,
     detours::{Detours, PathUse},
     exec,
     imports::Imports,
@@ -74,7 +75,7 @@ pub(super) const FIRST_REAL_TIME_SIGNAL: c_int = 34;
 pub(super) const SIGNAL_CALLS: &[(c_long, u8)] =
     &[(libc::SYS_kill, 1), (libc::SYS_tgkill, 2), (libc::SYS_rt_sigqueueinfo, 1)];
 
-const SHELLS: [&str; 7] = ["sh", "ash", "dash", "bash", "ksh", "zsh", "busybox"];
+pub(super) const SHELLS: [&str; 7] = ["sh", "ash", "dash", "bash", "ksh", "zsh", "busybox"];
 
 /// What a call does with a path.
 #[derive(Clone, Copy, PartialEq)]
@@ -143,7 +144,7 @@ pub enum Found {
     Folder(Stamp),
     /// With the digest of what it says.
     Link([u8; 32]),
-    /// The digest of a folder's names, in the order in which its entries were written.
+    /// The digest of a folder's names, in the order in which its entries were written, or of a file's date.
     Order([u8; 32]),
     File {
         bytes: u64,
@@ -194,8 +195,18 @@ pub enum Sight {
     Searched,
     /// Where the link at that path leads.
     Followed,
-    /// Which of a folder's entries is the newer.
+    /// Which of a folder's entries is the newer, or when a file was written.
     Dated,
+    /// What a link says that the program has read, and has used nothing through.
+    Quoted,
+    /// As [`Self::Dated`], where the program has then opened some of the files and not others.
+    Picked,
+}
+
+impl Sight {
+    pub fn is_of_link(self) -> bool {
+        matches!(self, Self::Followed | Self::Quoted)
+    }
 }
 
 impl Sighted {
@@ -204,14 +215,18 @@ impl Sighted {
         if self.reach == Reach::Hidden {
             return Found::Nothing;
         }
-        if self.sight == Sight::Followed {
+        if self.sight.is_of_link() {
             let target = self.path.read_link().map(|it| blake3::hash(it.as_os_str().as_bytes()));
             return target.map_or(Found::Nothing, |it| Found::Link(it.into()));
         }
         let is_opened = self.sight != Sight::Looked;
         let Ok(about) = self.path.metadata() else { return Found::Nothing };
-        if self.sight == Sight::Dated && about.is_dir() {
-            return Found::Order(order_in(&self.path));
+        if matches!(self.sight, Sight::Dated | Sight::Picked) {
+            let written_at = [about.mtime(), about.mtime_nsec()].map(i64::to_le_bytes);
+            return Found::Order(match about.is_dir() {
+                true => order_in(&self.path),
+                false => blake3::hash(written_at.as_flattened()).into(),
+            });
         }
         let stamp = Stamp {
             inode: (about.dev(), about.ino()),
@@ -264,7 +279,7 @@ pub struct Sightings {
     /// The tracing may have made one of the kernel's calls fail, so neither its output nor its
     /// failure counts. It must be run without.
     pub is_disturbed: bool,
-    origin: Option<(Trace, u64)>,
+    origins: Vec<(Trace, u64)>,
 }
 
 impl Sightings {
@@ -273,18 +288,27 @@ impl Sightings {
         Self { paths, ..Self::default() }
     }
 
+    /// Adds what another program of the same attempt has used.
+    pub(crate) fn add(&mut self, other: Self) {
+        self.paths.extend(other.paths);
+        self.is_complete &= other.is_complete;
+        self.is_disturbed |= other.is_disturbed;
+        self.origins.extend(other.origins);
+    }
+
     /// Whether the kernel has used a folder that the host has replaced since its sandbox began. It
     /// may then have read other bytes than the host has at those paths. It blocks.
     pub fn are_outdated(&self) -> bool {
-        let Some((trace, _)) = &self.origin else { return false };
         let is_replaced = |it: &Shown| it.is_used.load(Relaxed) && inode_at(&it.path) != it.inode;
-        trace.0.is_outdated.fetch_or(trace.0.shown.iter().any(is_replaced), Relaxed);
-        trace.is_outdated()
+        self.origins.iter().any(|(trace, _)| {
+            trace.0.is_outdated.fetch_or(trace.0.shown.iter().any(is_replaced), Relaxed);
+            trace.is_outdated()
+        })
     }
 
     /// A long-lived kernel's later chunks need not list the same software again.
     pub fn settle(&self) {
-        if let Some((trace, clock)) = &self.origin {
+        for (trace, clock) in &self.origins {
             let notes = &mut trace.0.notes.lock().unwrap();
             notes.settled_at = notes.settled_at.max(*clock);
         }
@@ -335,12 +359,25 @@ struct Notes {
     imports: Imports,
     timers: Timers,
     detours: Detours,
+    /// The sandbox's cache, and the paths in it that programs have used.
+    cache: Option<(PathBuf, BTreeSet<PathBuf>)>,
+    /// The links whose text programs have asked for.
+    read_links: BTreeSet<PathBuf>,
     /// A program has sent a signal.
     has_signals: bool,
     /// Such a signal has a handler, after which an interrupted call is not made again.
     has_interrupting_handler: bool,
     is_disturbed: bool,
     restarts_calls: bool,
+}
+
+impl Notes {
+    /// Whether a link's text is all that programs have had from it, which makes that data.
+    fn is_only_read(&self, link: &Path) -> bool {
+        let is_through =
+            |other: &Sighted| other.path.starts_with(link) && !other.sight.is_of_link();
+        self.read_links.contains(link) && !self.seen.keys().any(is_through)
+    }
 }
 
 struct Note {
@@ -398,6 +435,15 @@ impl Trace {
         self.notes().restarts_calls = true;
     }
 
+    /// Until the next restart, also notes which paths programs use in this folder of the job's own.
+    pub(crate) fn watch_cache(&self, folder: &Path) {
+        self.notes().cache = Some((folder.into(), BTreeSet::new()));
+    }
+
+    pub(crate) fn used_of_cache(&self) -> BTreeSet<PathBuf> {
+        self.notes().cache.clone().unwrap_or_default().1
+    }
+
     /// For a kernel that goes on to another job, which has yet to hear of all that it has used.
     pub(crate) fn pass_on(&self) {
         let notes = &mut *self.notes();
@@ -421,9 +467,17 @@ impl Trace {
         let notes = self.notes();
         let is_due = |note: &Note| note.used_at > notes.settled_at || note.may_stay_open;
         let due = notes.seen.iter().filter(|(_, note)| is_due(note));
+        let choice = Choice::among(notes.seen.iter().map(|(sighted, note)| (sighted, note.found)));
+        let due = due.filter(|(sighted, _)| choice.may_depend_on(sighted));
         let judged = |sighted: &Sighted| match sighted.sight {
             Sight::Searched if notes.imports.was_fruitless(&sighted.path) => {
                 Sighted { sight: Sight::Opened, ..sighted.clone() }
+            }
+            Sight::Followed if notes.is_only_read(&sighted.path) => {
+                Sighted { sight: Sight::Quoted, ..sighted.clone() }
+            }
+            Sight::Dated if choice.was_made_in(&sighted.path) => {
+                Sighted { sight: Sight::Picked, ..sighted.clone() }
             }
             _ => sighted.clone(),
         };
@@ -431,7 +485,7 @@ impl Trace {
             paths: due.map(|(sighted, note)| (judged(sighted), note.found)).collect(),
             is_complete: !notes.has_missed_some,
             is_disturbed: notes.is_disturbed,
-            origin: Some((self.clone(), notes.clock)),
+            origins: vec![(self.clone(), notes.clock)],
         }
     }
 
@@ -531,7 +585,14 @@ impl Trace {
             Act::Runs => self.note_program(path, 0),
             Act::MakesLink => {}
             Act::Shares => self.note(path, Sight::Opened),
-            Act::Resolves | Act::ReadsLink => self.note_links(path),
+            Act::Resolves => self.note_links(path),
+            Act::ReadsLink => {
+                self.note_links(path);
+                let notes = &mut *self.notes();
+                if notes.aliases.iter().any(|(_, link)| link == path) {
+                    notes.read_links.insert(path.clone());
+                }
+            }
             Act::Looks | Act::LooksAtLink | Act::LooksUnlessEmpty(_) => {
                 self.notes().imports.note_look(*thread, path);
                 self.note(path, Sight::Looked);
@@ -666,6 +727,13 @@ impl Trace {
     /// A program that lists a folder and looks at several of its entries may be picking the newest.
     fn note_comparing(&self, entry: &Arc<Path>) {
         let Some(folder) = entry.parent().filter(|_| !is_software(entry)) else { return };
+        if entry.is_file() {
+            self.insert(Sighted {
+                path: entry.clone(),
+                sight: Sight::Dated,
+                reach: Reach::Readable,
+            });
+        }
         let listing = Sighted { path: folder.into(), sight: Sight::Opened, reach: Reach::Readable };
         let is_second = {
             let notes = &mut *self.notes();
@@ -707,7 +775,9 @@ impl Trace {
             && !is_software(&sighted.path);
         let notes = &mut *self.notes();
         notes.clock += 1;
-        if known.is_some() || notes.seen.len() < MOST_PATHS {
+        // What is not compared must leave room for what is.
+        let room = if sighted.reach == Reach::Writable { MOST_PATHS / 4 } else { MOST_PATHS };
+        if known.is_some() || notes.seen.len() < room {
             notes.seen.insert(sighted, Note { found, used_at: notes.clock, may_stay_open });
         } else {
             notes.has_missed_some = true;
@@ -727,6 +797,12 @@ impl Trace {
             if shown_real.into_iter().chain([path]).any(|it| it.starts_with(&shown.path)) {
                 shown.is_used.store(true, Relaxed);
             }
+        }
+        if let (Some(real), Some((cache, used))) = (shown_real, &mut self.notes().cache)
+            && real.starts_with(cache)
+            && real.is_file()
+        {
+            used.insert(real.into());
         }
         // Programs can redirect such a path, so only where it leads now is the host's.
         let is_redirectable = [path]
