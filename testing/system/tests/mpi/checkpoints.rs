@@ -5,7 +5,7 @@ use std::{fs, process::Command};
 use gridspan_checkers::folder::Tree;
 use gridspan_lab::testing::{STOCK_MPIRUN, wait_until};
 
-use crate::{MPIS, Running, SOURCES, User, files::at_first, signal};
+use crate::{MPIS, Running, SOURCES, User, files::at_first};
 
 const TWO_SITES: &str = "--sites north,east --map-by round-robin";
 
@@ -25,9 +25,7 @@ fn end_from(job: &mut Running, number: u64, code: i32) {
     if number > 0 {
         wait_for_checkpoint(job, number);
     }
-    for process in job.processes("GRIDSPAN_RANK=0").into_iter().take(1) {
-        signal(process, libc::SIGKILL);
-    }
+    job.kill_rank(0);
     job.expect_exit(code);
     assert_eq!(job.status()["mpi"]["incarnations"][1]["from_checkpoint"], number);
 }

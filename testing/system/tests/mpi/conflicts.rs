@@ -4,7 +4,7 @@ use std::fs;
 
 use gridspan_lab::testing::wait_until;
 
-use crate::{User, files::at_first, signal};
+use crate::{User, files::at_first};
 
 /// The checks share one lab.
 #[test]
@@ -61,7 +61,7 @@ fn a_restart_repeats_no_row(user: &User) {
     let mut job = user.start("marked", &format!("-n 1 sh -c '{first}; echo 2'"));
     job.wait_for_lines(2);
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.kill_rank(0);
     job.expect_exit(0);
     assert_eq!(job.output(), "1\n2\n");
 }

@@ -4,7 +4,7 @@ use std::{fs, thread, time::Duration};
 
 use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 
-use crate::{BINARY, User, signal};
+use crate::{BINARY, User};
 
 /// The start of a script whose first incarnation does `action` and is then killed.
 pub fn at_first(action: &str) -> String {
@@ -147,7 +147,7 @@ fn across_a_restart(save: &str, load: &str) -> String {
     );
     let mut job = user.start("job", &format!("-n 1 --checkpoint-each state sh -c '{script}'"));
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.kill_rank(0);
     job.expect_exit(0);
     job.output()
 }

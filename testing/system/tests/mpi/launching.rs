@@ -141,7 +141,7 @@ fn a_node_keeps_no_files_of_pmix_that_its_death_would_leave_behind() {
         read(process, "status")?.lines().find_map(|it| it.strip_prefix("PPid:\t"))?.parse().ok()
     };
     let has_pmix = |process: &i32| read(process, "maps").is_some_and(|it| it.contains("libpmix"));
-    let mut ancestors = successors(parent(&job.processes("GRIDSPAN_RANK=0")[0]), parent);
+    let mut ancestors = successors(parent(&job.rank(0)), parent);
     let node = ancestors.find(has_pmix).unwrap();
     let all = procfs::process::all_processes().unwrap().flatten().map(|it| it.pid);
     let family = Vec::from_iter(all.filter(|it| *it == node || parent(it) == Some(node)));

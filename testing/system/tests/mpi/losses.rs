@@ -87,7 +87,7 @@ fn so_is_one_that_was_there_at_a_checkpoint_however_often_the_job_restarts() {
     for checkpoint in [1, 2] {
         job.wait_for_lines(1);
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == checkpoint);
-        signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+        job.kill_rank(0);
     }
     job.expect_exit(5);
     assert_eq!(user.read("survey"), "shots\n");
@@ -103,7 +103,7 @@ fn so_is_one_that_a_node_without_rank_0_had_there_at_a_checkpoint() {
     let options = "-n 2 --sites north,east --map-by round-robin --checkpoint-on state";
     let mut job = user.start("job", &format!("{options} sh -c '{script}'"));
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.kill_rank(0);
     job.expect_exit(5);
     assert_eq!(user.read("survey"), "shots\n");
 }
@@ -117,7 +117,7 @@ fn a_restart_file_is_not_taken_for_the_one_before_it_that_was_moved_to_scratch()
     let mut job = user.start("job", &format!("-n 1 --checkpoint-on 'restart.*' sh -c '{script}'"));
     for checkpoint in [1, 2] {
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == checkpoint);
-        signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+        job.kill_rank(0);
     }
     job.expect_exit(0);
     assert!(!user.path("restart.1").exists());
@@ -220,7 +220,7 @@ fn a_restart_keeps_what_was_written_before_the_checkpoint_and_nothing_after_it()
         let mut job = user.start(site, &format!("{options} sh -c '{script}'"));
         job.wait_for_lines(1);
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-        signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+        job.kill_rank(0);
         job.expect_exit(0);
         assert_eq!(user.run("cat early log; rm early log state; [ ! -e late ]"), "1\n1\n2\n");
     }

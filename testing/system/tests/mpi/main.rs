@@ -29,6 +29,7 @@ use std::{
 };
 
 use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
+use procfs::process::Process;
 use serde_json::Value;
 
 const BINARY: &str = env!("GRIDSPAN_PROGRAM");
@@ -117,10 +118,17 @@ impl User {
 }
 
 impl Running<'_> {
+    /// Waits for the job to be accepted, and for a scheduler to answer.
+    #[track_caller]
     fn status(&self) -> Value {
-        let status =
-            self.user.lab.attempt(self.user.at, &format!("gridspan status {} --json", self.id));
-        serde_json::from_slice(&status.stdout).unwrap_or_default()
+        let mut status = Value::Null;
+        wait_until("the job has a status", || {
+            let said =
+                self.user.lab.attempt(self.user.at, &format!("gridspan status {} --json", self.id));
+            status = serde_json::from_slice(&said.stdout).unwrap_or_default();
+            !status["state"].is_null()
+        });
+        status
     }
 
     fn output(&self) -> String {
@@ -129,7 +137,7 @@ impl Running<'_> {
 
     #[track_caller]
     fn wait_for_lines(&self, count: usize) {
-        wait_until("the ranks have printed", || self.output().lines().count() >= count);
+        wait_until("the ranks have printed", || self.output().matches('\n').count() >= count);
     }
 
     /// The processes of the ranks that have this in their environment, by the machine's own ids.
@@ -146,12 +154,50 @@ impl Running<'_> {
         folders.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
     }
 
+    /// The rank's first process. One look may miss it, since a process shows no environment during
+    /// an `exec`, and its children may have lower ids.
+    #[track_caller]
+    fn rank(&self, rank: usize) -> i32 {
+        let mut first = None;
+        wait_until(&format!("rank {rank} is running"), || {
+            let mut found = self.processes(&format!("GRIDSPAN_RANK={rank}")).into_iter();
+            first = found.find(|&process| is_child_of_sandbox(process).unwrap_or(false));
+            first.is_some()
+        });
+        first.unwrap()
+    }
+
+    #[track_caller]
+    fn kill_rank(&self, rank: usize) {
+        signal(self.rank(rank), libc::SIGKILL);
+    }
+
     #[track_caller]
     fn expect_exit(&mut self, code: i32) {
         wait_until("mpirun has ended", || self.command.try_wait().unwrap().is_some());
         let said = self.user.read(&format!("{}.err", self.id));
         assert_eq!(self.command.wait().unwrap().code(), Some(code), "{}{said}", self.output());
     }
+}
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let script =
+                format!("timeout 10 tail {0}.out {0}.err; timeout 10 gridspan status {0}", self.id);
+            let said = self.user.lab.shell(self.user.at, &script).output();
+            eprintln!(
+                "{}",
+                String::from_utf8_lossy(&said.map(|said| said.stdout).unwrap_or_default())
+            );
+        }
+    }
+}
+
+/// A sandbox's first process has the id 1 there.
+fn is_child_of_sandbox(process: i32) -> procfs::ProcResult<bool> {
+    let parent = Process::new(Process::new(process)?.stat()?.ppid)?;
+    Ok(parent.status()?.nspid.is_some_and(|ids| ids.ends_with(&[1])))
 }
 
 fn signal(process: i32, signal: i32) {

@@ -56,7 +56,7 @@ fn finish(mut job: Running, restarts: u32) {
 fn a_killed_rank_node_or_gateway_costs_a_restart_each() {
     let user = User::at("north");
     let job = half_way(&user, "openmpi", "call", "--outage-limit 600");
-    signal(job.processes("GRIDSPAN_RANK=3")[0], libc::SIGKILL);
+    job.kill_rank(3);
     expect_restart(&job, 1, "rank 3 at east was killed");
     user.lab.event(r#"{ do = "kill", what = "nodes", site = "west", fraction = 0.5 }"#);
     expect_restart(&job, 2, "at west died");
@@ -86,7 +86,7 @@ fn a_rank_behind_a_script_that_is_killed_or_paused_costs_a_restart() {
 
 /// Rank 3's copies of checkpoints now lie on a disk with no room for a file. Returns its host's name.
 fn fail_next_checkpoint(job: &Running) -> String {
-    let rank = job.processes("GRIDSPAN_RANK=3")[0];
+    let rank = job.rank(3);
     let parent = |id| procfs::process::Process::new(id).unwrap().stat().unwrap().ppid;
     let enter = format!("nsenter -t {} --all --preserve-credentials", parent(parent(rank)));
     let fill = format!(
@@ -115,13 +115,11 @@ fn an_error_of_a_nodes_disk_costs_one_restart() {
     let mut job = user.start("bad", &format!("-n 1 sh -c '{script}'"));
     wait_until("it runs", || job.output().contains("waiting"));
     let process = |id| procfs::process::Process::new(id).ok();
-    let node = job.processes("GRIDSPAN_RANK=0").into_iter().find_map(|rank| {
-        let ancestors = std::iter::successors(process(rank), |it| process(it.stat().ok()?.ppid));
-        // The sandbox's first process is a fork of the node.
-        ancestors
-            .filter(|it| it.cmdline().is_ok_and(|it| it.get(1).is_some_and(|it| it == "node")))
-            .last()
-    });
+    let ancestors = std::iter::successors(process(job.rank(0)), |it| process(it.stat().ok()?.ppid));
+    // The sandbox's first process is a fork of the node.
+    let node = ancestors
+        .filter(|it| it.cmdline().is_ok_and(|it| it.get(1).is_some_and(|it| it == "node")))
+        .last();
     let log = user.lab.shared().join("strace");
     let mut strace = Command::new("strace")
         .args(
@@ -199,7 +197,7 @@ fn a_job_within_one_site_notices_its_gateways_death_and_restarts_only_so_often()
     job.wait_for_lines(2);
     user.lab.event(r#"{ do = "kill", what = "leader", site = "east" }"#);
     job.wait_for_lines(4);
-    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.kill_rank(0);
     job.expect_exit(1);
     assert!(user.read("brief.err").contains("--max-restarts 1 allows no more"));
 }
@@ -218,7 +216,7 @@ fn ranks_that_are_cut_off_stop_by_themselves_and_the_rest_share_nodes() {
 fn a_paused_rank_or_node_is_given_up_and_cannot_come_back() {
     let user = User::at("north");
     let job = half_way(&user, "openmpi", "on", "--checkpoint-on 'state*' --outage-limit 3");
-    signal(job.processes("GRIDSPAN_RANK=4")[0], libc::SIGSTOP);
+    signal(job.rank(4), libc::SIGSTOP);
     expect_restart(&job, 1, "rank 4 at west was paused");
     user.lab.event(r#"{ do = "pause", what = "nodes", site = "north", fraction = 1.0 }"#);
     expect_restart(&job, 2, "at north was silent");

@@ -2,7 +2,7 @@
 
 use gridspan_lab::testing::wait_until;
 
-use crate::{MPIS, User, signal};
+use crate::{MPIS, User};
 
 #[test]
 fn long_lines_of_ranks_at_several_sites_stay_whole() {
@@ -44,7 +44,7 @@ fn the_rows_of_all_ranks_are_cut_just_before_the_next_restart_file() {
         let mut job = user.start(mpi, "-n 6 --checkpoint-on restart ./rows");
         job.wait_for_lines(6 * 7);
         wait_until("the checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-        signal(job.processes("GRIDSPAN_RANK=3")[0], libc::SIGKILL);
+        job.kill_rank(3);
         job.expect_exit(0);
         let output = job.output();
         for rank in 0..6 {

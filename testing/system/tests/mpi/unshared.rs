@@ -5,7 +5,7 @@ use std::fs;
 
 use gridspan_lab::testing::wait_until;
 
-use crate::{User, files::at_first, signal};
+use crate::{User, files::at_first};
 
 const COPIED: &str = "--no-shared-folder --map-by site";
 
@@ -40,7 +40,7 @@ fn no_checkpoint_holds_part_of_an_ended_ranks_changes(user: &User) {
     job.wait_for_lines(1);
     fs::write(gate, "").unwrap();
     wait_until("it is skipped", || user.read("ended.err").contains("is skipped"));
-    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.kill_rank(0);
     job.expect_exit(0);
     assert_eq!(user.run("ls -A | grep -m3 gridspan-job || true"), "");
     assert_eq!(user.run("cat parts/*; rm -r parts"), "old\n".repeat(500));
@@ -175,7 +175,7 @@ fn a_restart_keeps_a_ranks_changes_up_to_its_checkpoint_or_fails_the_job_by_name
     for site in ["east", "north"] {
         let mut job = user.start(site, &format!("{COPIED} -n 1 --sites {site} sh -c '{script}'"));
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-        signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+        job.kill_rank(0);
         job.expect_exit(0);
         assert_eq!(user.run("cat early log again; rm early log again"), "1\n1\n2\n1\n2\n");
     }
@@ -186,7 +186,7 @@ fn a_restart_keeps_a_ranks_changes_up_to_its_checkpoint_or_fails_the_job_by_name
     );
     let mut job = user.start("two", &format!("{COPIED} -n 2 sh -c '{script}'"));
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-    signal(job.processes("GRIDSPAN_RANK=0")[0], libc::SIGKILL);
+    job.kill_rank(0);
     job.expect_exit(1);
     assert_eq!(user.run("cat both both.from-rank-1"), "0\n1\n");
 }
