@@ -1,6 +1,6 @@
 //! What becomes of the ranks' changes to their folder when disks fill and jobs end badly.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use gridspan_lab::testing::{site, wait_until};
 
@@ -103,6 +103,26 @@ fn a_job_that_an_operator_cancels_keeps_its_files_and_says_who_did_it() {
         "gridspan fetch revoked --output fetched; cat fetched/result; cat fetched/log* | tail -1";
     let join = format!("export GRIDSPAN_HOME=$PWD/anew; gridspan join {} >&2", invitation.trim());
     assert_eq!(user.run(&format!("{join}; {fetch}")), "\0more\n");
+}
+
+#[test]
+fn a_cancel_waits_for_a_site_that_is_away_and_then_saves_its_files() {
+    let user = User::at("north");
+    let script = r#"printf "\0" >$GRIDSPAN_SITE; echo up; exec sleep 600"#;
+    let options = "-n 2 --sites north,east --map-by round-robin --outage-limit 600";
+    let mut job = user.start("away", &format!("{options} sh -c '{script}'"));
+    job.wait_for_lines(2);
+    let near = format!("/proc/{}", job.rank(0));
+    user.lab.event(r#"{ do = "partition", sites = ["east"] }"#);
+    wait_until("it is known", || job.status()["waiting_for"] == "east is out of reach");
+    let mut cancel = user.lab.shell("north", "gridspan cancel away").spawn().unwrap();
+    wait_until("the rank at north is gone", || !fs::exists(&near).unwrap());
+    // Longer than the change of a site's leader takes, which is waited for anyway.
+    thread::sleep(Duration::from_secs(7));
+    user.lab.event(r#"{ do = "heal" }"#);
+    assert!(cancel.wait().unwrap().success());
+    job.expect_exit(1);
+    assert_eq!(["north", "east"].map(|name| user.read(name)), ["\0"; 2]);
 }
 
 /// The user's folder is in no export, so only their command could give the start of `log`.

@@ -73,9 +73,9 @@ impl AvailabilityTable {
     }
 
     /// The slots that each site in reach has for the job's ranks, whoever holds them now.
-    pub fn capacities(&self, now: Time, view: View, work: &Mpi) -> Vec<(Peer, u32)> {
-        let sites = view.site_leaders().map(|leader| leader.site);
-        let counted = sites.filter_map(|site| self.availability(now, view, site));
+    pub fn capacities(&self, view: View, work: &Mpi) -> Vec<(Peer, u32)> {
+        let leaders = view.site_leaders().filter(|leader| view.network.reachable.contains(leader));
+        let counted = leaders.filter_map(|leader| Some((leader, self.latest(leader)?)));
         counted.map(|(leader, found)| (leader, found.slots(&work.needs, |_| true))).collect()
     }
 

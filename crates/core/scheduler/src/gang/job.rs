@@ -57,7 +57,8 @@ pub struct GangJob {
     /// It waits for sites or nodes to come back, and does not hold up the jobs behind it.
     stands_aside: bool,
     proposed: Option<(Time, Record)>,
-    cancelled_at: Option<Time>,
+    /// Since when it has been cancelled, with all its sites in reach.
+    stopping_since: Option<Time>,
     cancellation_note: Option<Note>,
     pub job_record: JobRecord,
 }
@@ -70,7 +71,7 @@ impl GangJob {
         work: Arc<Mpi>,
         is_inherited: bool,
     ) -> Self {
-        let (run, placed, proposed, cancelled_at, job_record) = Default::default();
+        let (run, placed, proposed, stopping_since, job_record) = Default::default();
         Self {
             id,
             spec,
@@ -85,7 +86,7 @@ impl GangJob {
             needs_full_gateway: false,
             stands_aside: false,
             proposed,
-            cancelled_at,
+            stopping_since,
             cancellation_note: None,
             job_record,
         }
@@ -183,7 +184,7 @@ impl GangJob {
         let record = &view.catalog.job(self.id)?.gang;
         let obstacle = record.is_cancelled.then(|| self.obstacle_to_saving(now, record)).flatten();
         if record.outputs.is_some() {
-            let advice = self.advice(now, view, availabilities, record);
+            let advice = self.advice(view, availabilities, record);
             self.job_record.progress.mpi.get_or_insert_default().advice = advice;
         }
         let command = match (&record.outputs, obstacle, &self.run) {
@@ -208,22 +209,20 @@ impl GangJob {
 
     fn advice(
         &self,
-        now: Time,
         view: View,
         availabilities: &AvailabilityTable,
         record: &Record,
     ) -> Option<String> {
         let ((_, run), (_, live)) = (self.run.as_ref()?, record.live()?);
-        let capacities = availabilities.capacities(now, view, &self.work);
+        let capacities = availabilities.capacities(view, &self.work);
         let best =
             placement::nearest(self.work.ranks, &capacities, self.work.origin(), view.network);
         placement::advice(run.waiting(), &live.parts, &capacities, &best)
     }
 
-    /// Why a cancelled job must end without saving its files, if it must. Until its ranks have
-    /// stopped it waits for no site that is out of reach, and it is never restarted.
+    /// Why a cancelled job must end without saving its files, if it must. It waits for a silent site
+    /// for as long as a running job would, but is never restarted.
     fn obstacle_to_saving(&mut self, now: Time, record: &Record) -> Option<String> {
-        let is_late = now - *self.cancelled_at.get_or_insert(now) > CANCELLING_TIME;
         let Some((_, run)) = &self.run else {
             let halted = record.incarnations.last().and_then(|it| it.halted.clone());
             return Some(halted.unwrap_or_default());
@@ -231,9 +230,10 @@ impl GangJob {
         if run.has_stopped() {
             return None;
         }
-        if let Some((gateway, _)) = run.silences(now).find(|it| it.1 >= COUNTING_TIME) {
-            return Some(format!("{} was out of reach", gateway.site));
+        if run.silences(now).any(|(_, silence)| silence >= COUNTING_TIME) {
+            self.stopping_since = None;
         }
+        let is_late = now - *self.stopping_since.get_or_insert(now) > CANCELLING_TIME;
         let is_listed = matches!(record.draft, Some((FileSet::Outputs | FileSet::Printed, _)));
         (is_late && !is_listed).then(|| "its ranks could not be stopped in time".into())
     }
@@ -384,15 +384,17 @@ impl GangJob {
             (self.fitted, self.has_fitted) = (now, true);
         }
         let short_for = now - self.fitted;
-        let too_many =
-            || format!("too many ranks: {ranks} were asked for, and there are {slots} slots");
+        let too_many = |slots: u64| {
+            format!("too many ranks: {ranks} were asked for, and there are {slots} slots")
+        };
         let may_fit = self.has_fitted || most.is_none_or(|most| most >= ranks.into());
         match () {
             _ if short_for <= COUNTING_TIME => Ok(ranks),
-            _ if !may_fit => Err(too_many()),
+            _ if !may_fit => Err(too_many(most.unwrap_or(slots.into()))),
             _ if short_for <= outage_limit => Ok(ranks),
             _ if self.has_fitted || self.is_inherited => Ok(1),
-            _ => Err(too_many() + " in reach. The rest did not come back within --outage-limit"),
+            _ => Err(too_many(slots.into())
+                + " in reach. The rest did not come back within --outage-limit"),
         }
     }
 

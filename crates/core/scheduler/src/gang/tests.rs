@@ -391,7 +391,7 @@ fn a_job_waits_aside_for_nodes_that_are_away_unless_even_they_are_too_few() {
         assert_eq!(all.launches(0), []);
         all.pass(10);
         let outcome = all.catalog.job(JobId(2)).unwrap().ending.clone().map(|it| it.outcome);
-        let why = "too many ranks: 7 were asked for, and there are 4 slots";
+        let why = "too many ranks: 7 were asked for, and there are 6 slots";
         assert_eq!(outcome, (!fits).then(|| Outcome::Failed(why.into())));
         assert!(all.record().live().is_some());
     }
@@ -495,27 +495,29 @@ fn a_cancelled_job_that_cannot_save_its_files_says_so() {
     all.cut_off.insert(1);
     let gang = GangId { job: JOB, incarnation: Incarnation(0) };
     all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
-    all.pass(10);
+    all.pass(LIMIT.as_secs() + 10);
     let ending = all.catalog.job(JOB).unwrap().ending.clone().unwrap();
     assert_eq!(
         ending.job_record.progress.mpi.as_ref().unwrap().shortfall.as_deref(),
-        Some("nothing that its ranks wrote has been saved: b was out of reach")
+        Some("nothing that its ranks wrote has been saved: b was out of reach for over 30s")
     );
 }
 
 #[test]
-fn a_cancelled_job_saves_its_files_first_unless_a_site_is_out_of_reach() {
+fn a_cancelled_job_saves_its_files_first_even_if_a_site_is_away_for_a_while() {
     for is_cut_off in [false, true] {
         let (mut all, gang) =
             (Consortium::running(), GangId { job: JOB, incarnation: Incarnation(0) });
         all.cut_off.extend(is_cut_off.then_some(1));
         all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+        all.pass(LIMIT.as_secs() - 5);
+        all.cut_off.clear();
         (0..2).for_each(|site| all.set_status(site, |it| it.stopped = true));
         all.list(FileSet::Printed);
         assert_eq!(all.outcome(), None);
         (0..2).for_each(|site| all.set_status(site, |it| it.stored = Some(FileSet::Printed)));
         all.pass(1);
         assert_eq!(all.outcome(), Some(Outcome::Cancelled));
-        assert_eq!(all.record().failed.is_some(), !is_cut_off);
+        assert!(all.record().failed.is_some());
     }
 }
