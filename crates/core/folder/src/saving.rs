@@ -281,6 +281,22 @@ impl Tree {
         !gone.is_empty()
     }
 
+    /// Whether a file of the user's is gone, and neither another is in its place nor a new one as long.
+    pub fn lacks_an_original(&self) -> bool {
+        let (paths, new_sizes): (BTreeSet<_>, BTreeSet<_>) = (self.paths().into_iter())
+            .map(|(path, id)| {
+                (path, (!self.found.contains_key(&id)).then(|| self.inodes[&id].bytes))
+            })
+            .unzip();
+        self.found.iter().any(|(id, file)| {
+            file.original.kind == Kind::File
+                && file.original.bytes > 0
+                && !self.inodes.contains_key(id)
+                && !paths.contains(&file.path)
+                && !new_sizes.contains(&Some(file.original.bytes))
+        })
+    }
+
     fn is_original(&self, path: &RawPath, id: InodeId) -> bool {
         self.found.get(&id).is_some_and(|it| it.path == *path) && self.inodes[&id].version == 0
     }

@@ -191,6 +191,17 @@ fn a_restart_keeps_a_ranks_changes_up_to_its_checkpoint_or_fails_the_job_by_name
     assert_eq!(user.run("cat both both.from-rank-1"), "0\n1\n");
 }
 
+#[test]
+fn a_file_that_a_rank_has_moved_to_scratch_and_changed_outlasts_a_failure() {
+    let user = User::at("north");
+    user.run("echo shots >survey");
+    let script = "mv survey $TMPDIR; gzip $TMPDIR/survey; exit 3";
+    user.fails(&format!("{COPIED} -n 1 sh -c '{script}'"), 3, "survey");
+    assert_eq!(user.read("survey"), "shots\n");
+    user.fails(&format!("{COPIED} -n 1 sh -c 'echo >$TMPDIR/note; mv survey used; exit 3'"), 3, "");
+    assert_eq!(user.run("cat used; [ ! -e survey ]"), "shots\n");
+}
+
 /// Fresh disks give the same inodes to folders that are made in the same tick of the clock.
 #[test]
 fn hosts_whose_disks_are_alike_each_deliver_their_outputs() {

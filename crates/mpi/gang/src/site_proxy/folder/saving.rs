@@ -158,8 +158,11 @@ pub async fn list(
     packed.compact(PACK_BYTES / 8);
     let lacking = own.iter().flat_map(|span| packed.lacking(span)).collect();
     pack(proxy, lacking, &mut packed).await?;
+    // No node sees a file leave a rank's copy, so it may be any file in scratch, whatever its size now.
+    let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
     *contents.has_strays = proxy.launch.checkpoint.contents.tells_of_strays()
-        || tree.may_have_moved_away(&scratch_sizes);
+        || tree.may_have_moved_away(&scratch_sizes)
+        || is_copied && !scratch_sizes.is_empty() && tree.lacks_an_original();
     let has_strays = contents.tells_of_strays();
     let part = |packed, is_last| Submission::Packed { file_set, packed, is_last, has_strays };
     for page in own.chunks(PAGE) {
@@ -175,7 +178,6 @@ pub async fn list(
         contents.lost.extend(tree.repeated().take(MAX_NAMED).map(|path| (Loss::Repeated, path)));
     }
     // A copy is of every file, and nobody knows which of them ranks have read.
-    let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
     if file_set != FileSet::Printed && !is_copied {
         let read = tree.read_files().map(|it| (it.path.to_path_buf(), it.original.clone()));
         let last = (file_set == FileSet::Outputs).then_some(proxy.launch.work.outage_limit);
