@@ -21,6 +21,8 @@ A fault then costs more time, and never the answer. If the mark can be read in s
 Merely not cutting at the new name was not enough. The program goes on to remove the older files, and a removal fires a cut too: just after a restart file, which is
 [the instant that loses output](a-restart-is-a-crash.md). So while a rank's finished files may be of several steps, a removal abandons the round.
 
+With the mark, writing over a finished file begins nothing either, since its name still says the same step. That mends programs that reopen an HDF5 file for each field.
+
 A user who gives `'part*'` for `part0` and `part1` still gets one cut between them, in the first step only, as a crash there would leave them.
 
 ## Tests

@@ -184,6 +184,9 @@ impl Arming {
         };
         match intent {
             Intent::Continue(_) => false,
+            &Intent::Write(inode, _) | &Intent::Truncate(inode, _) if self.files.is_marked() => {
+                !is_present(inode) && tree.place_of(inode).is_some_and(|place| is_next(&place))
+            }
             Intent::Write(inode, range) => {
                 let stretches = tree.inode(*inode).map(|file| file.stretches(range.clone()));
                 (own.is_some_and(|writer| writer.finished.contains(inode)) || is_first(*inode))

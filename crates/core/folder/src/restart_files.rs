@@ -101,6 +101,10 @@ impl RestartFiles {
         paths.any(|path| self.state.iter().any(|glob| matches(glob, path))).then_some(Role::State)
     }
 
+    pub(crate) fn is_marked(&self) -> bool {
+        self.marked.is_some()
+    }
+
     /// `rank` is the file's writer, if the name of the file has to tell it from other ranks.
     pub(crate) fn step_at(
         &self,

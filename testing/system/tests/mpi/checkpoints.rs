@@ -135,6 +135,24 @@ fn the_numbered_parts_of_a_step_are_saved_together_or_not_at_all() {
     assert_eq!(job.output(), "part.1.1 part.1.2 part.2.1 part.2.2\n");
 }
 
+/// Each program takes whatever it finds for a whole step. On one machine it is killed before its `rest`.
+#[test]
+fn a_program_that_trusts_half_a_step_finds_the_same_half_after_a_crash_on_one_machine() {
+    let user = &User::at("north");
+    for (id, start, rest) in [
+        ("parts", "echo 1 >state0", "echo 1 >state1"),
+        ("header", "echo 0 cells >state", "printf 1 1<>state"),
+        ("backup", "echo 1 >state; mv state state.old", "echo 2 >state"),
+    ] {
+        let look = "grep -H . state*";
+        let crash = format!("bash -c '{start}; kill -9 $$; {rest}'");
+        let alone = user.run(&format!("mkdir {id}-alone; cd {id}-alone; {crash}; {look}"));
+        let script = [&format!("{start}; {rest}"), look];
+        let job = across_restart((user, id), "--checkpoint-on 'state*'", script, (1, 0));
+        assert_eq!(job.output(), alone, "{id}");
+    }
+}
+
 #[test]
 fn what_counts_as_a_restart_file_and_what_comes_back() {
     let user = &User::at("north");
