@@ -7,6 +7,7 @@
 mod globs;
 mod reads;
 mod series;
+mod table;
 mod takeover;
 
 use std::{
@@ -33,6 +34,8 @@ use gridspan_protocol::{
     recovery::{self, Resumption},
     series::Reuse,
 };
+pub(crate) use table::Class;
+use table::JobTable;
 
 /// So many of the latest jobs keep their samples and notes once they have ended. A snapshot holds
 /// the whole catalog, so older ones keep only their figures.
@@ -115,6 +118,10 @@ pub enum Command {
     TakeOverAt(InForce, Vec<User>),
     /// A node of the site has used these outside the job.
     Read(JobId, Site, Report),
+    /// As `Submit`, for a divisible job that is only a row here until it is started.
+    Enqueue(Arc<JobSpec>),
+    /// From now on the replicas collect these queued jobs' partials, and sites may be told of them.
+    Start(Vec<JobId>),
 }
 
 impl Command {
@@ -145,6 +152,9 @@ pub struct Entry {
     pub credits: Credits,
     /// Empty for an MPI job.
     pub kept: recovery::Record,
+    /// No site has heard of it yet, and no replica has anything of it but its files.
+    #[serde(default)]
+    pub is_queued: bool,
 }
 
 impl Entry {
@@ -194,7 +204,7 @@ impl Entry {
 /// The state that the replicas build from the log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
-    jobs: BTreeMap<JobId, Entry>,
+    jobs: JobTable,
     leaderships: BTreeMap<Site, Leadership>,
     submitted: u64,
     exports: ExportTable,
@@ -244,7 +254,7 @@ impl Catalog {
     /// A new consortium's, as the release with that version founds it.
     pub fn founded_at(version: ProtocolVersion) -> Self {
         Self {
-            jobs: BTreeMap::new(),
+            jobs: JobTable::default(),
             leaderships: BTreeMap::new(),
             submitted: 0,
             exports: ExportTable::default(),
@@ -269,6 +279,10 @@ impl Catalog {
                     Arc::make_mut(&mut entry.spec).parent = spec.parent;
                 }
             }
+            Command::Enqueue(spec) => self.enqueue(spec),
+            Command::Start(jobs) => {
+                jobs.into_iter().for_each(|job| self.change(job, |entry| entry.is_queued = false))
+            }
             Command::Elect(leadership) => {
                 let site = leadership.gateway.site;
                 if self.leadership(site).is_none_or(|old| old.epoch < leadership.epoch) {
@@ -277,14 +291,12 @@ impl Catalog {
             }
             Command::Skip { job, chunks } => self.skip(job, &chunks),
             Command::FileRead(job, file, digest) => {
-                self.jobs
-                    .entry(job)
-                    .and_modify(|it| _ = it.kept.file_digests.insert((file, digest)));
+                self.change(job, |entry| _ = entry.kept.file_digests.insert((file, digest)));
             }
             Command::ProgramRun(job, site, digest) => {
-                self.jobs
-                    .entry(job)
-                    .and_modify(|it| _ = it.kept.programs.entry(site).or_default().insert(digest));
+                self.change(job, |entry| {
+                    _ = entry.kept.programs.entry(site).or_default().insert(digest)
+                });
             }
             Command::Installed(job, site, found, _) => {
                 if let Some(Entry { kept, .. }) = self.jobs.get_mut(&job) {
@@ -296,12 +308,10 @@ impl Catalog {
             }
             Command::Read(job, site, report) => self.enter_reads(job, site, report),
             Command::InputTouched(job) => {
-                self.jobs.entry(job).and_modify(|it| it.kept.is_input_touched = true);
+                self.change(job, |entry| entry.kept.is_input_touched = true);
             }
             Command::InputVerified(job, site, verdict) => {
-                self.jobs
-                    .entry(job)
-                    .and_modify(|it| _ = it.kept.verified.entry(site).or_insert(verdict));
+                self.change(job, |entry| _ = entry.kept.verified.entry(site).or_insert(verdict));
             }
             Command::Salvaged { job, chunks } => self.close_salvage(job, chunks),
             Command::SubmitToSeries(spec, reuse) => self.submit_to_series(spec, reuse),
@@ -337,6 +347,19 @@ impl Catalog {
             Command::Remove(job) => self.remove(job),
             Command::SkipNumbers(count) => self.submitted += count,
         }
+        self.jobs.reindex();
+    }
+
+    fn change(&mut self, job: JobId, change: impl FnOnce(&mut Entry)) {
+        self.jobs.get_mut(&job).map(change);
+    }
+
+    fn enqueue(&mut self, spec: Arc<JobSpec>) {
+        if self.named(spec.owner, &spec.name).is_none() {
+            let job = self.next_job();
+            self.admit(spec, recovery::Record::default());
+            self.change(job, |entry| entry.is_queued = entry.divisible().is_some());
+        }
     }
 
     fn remove(&mut self, job: JobId) {
@@ -364,7 +387,8 @@ impl Catalog {
             self.remember_globs(Arc::make_mut(&mut spec));
         }
         let (gang, credits) = Default::default();
-        self.jobs.insert(self.next_job(), Entry { spec, ending: None, gang, credits, kept });
+        let entry = Entry { spec, ending: None, gang, credits, kept, is_queued: false };
+        self.jobs.insert(self.next_job(), entry);
         self.submitted += 1;
     }
 
@@ -411,7 +435,8 @@ impl Catalog {
     fn end(&mut self, job: JobId, ending: Ending) {
         let Some(entry) = self.open_mut(job) else { return };
         entry.ending = Some(ending);
-        entry.kept.is_salvaging = entry.resumable().is_some();
+        let was_queued = std::mem::take(&mut entry.is_queued);
+        entry.kept.is_salvaging = entry.resumable().is_some() && !was_queued;
         let has_inherited = entry.kept.inheritance.take().is_some_and(|it| !it.partials.is_empty());
         let may_have_inherited_taint = has_inherited && entry.is_tainted();
         entry.gang.close();
@@ -423,12 +448,16 @@ impl Catalog {
             self.discredit_series(job);
         }
         self.share_reads(job);
+        self.jobs.reindex();
+        let ended = self.jobs.of_class(Class::Ended).rev();
+        let last_old = ended.filter(|&other| other != job).nth(WHOLE_JOB_RECORDS);
+        let old = self.jobs.of_class(Class::HasHistory).take_while(|&old| Some(old) <= last_old);
+        let old = Vec::from_iter(old.filter(|&old| old != job));
         self.drop_superseded_blocks(job);
-        let ended = self.jobs.iter_mut().rev().filter(|(id, _)| **id != job);
-        for old in ended.filter_map(|(_, entry)| entry.ending.as_mut()).skip(WHOLE_JOB_RECORDS) {
-            if !(old.job_record.samples.is_empty() && old.job_record.notes.is_empty()) {
-                let progress = old.job_record.progress.clone();
-                old.job_record = Arc::new(JobRecord { progress, ..JobRecord::default() });
+        for old in old {
+            if let Some(Entry { ending: Some(ending), .. }) = self.jobs.get_mut(&old) {
+                let progress = ending.job_record.progress.clone();
+                ending.job_record = Arc::new(JobRecord { progress, ..JobRecord::default() });
             }
         }
     }
@@ -436,7 +465,11 @@ impl Catalog {
     /// What every replica's blob store should hold: results, and the uploads of jobs that may yet
     /// run.
     pub fn blobs(&self) -> BTreeSet<Blob> {
-        self.jobs.values().flat_map(Entry::blobs).collect()
+        self.jobs.blobs().collect()
+    }
+
+    pub(crate) fn has_blob(&self, blob: &Blob) -> bool {
+        self.jobs.has_blob(blob)
     }
 
     /// The uploads of each user's latest jobs, which the next will probably offer again. Then the
@@ -470,8 +503,10 @@ impl Catalog {
 
     /// What the latest saved job on the same survey found out.
     pub(crate) fn measurements(&self, work: &Divisible) -> Option<&Measurements> {
-        let job_records =
-            self.jobs.values().rev().filter_map(|entry| Some(&entry.ending.as_ref()?.job_record));
+        let job_records = self
+            .of_class(Class::Ended)
+            .rev()
+            .filter_map(|(_, entry)| Some(&entry.ending.as_ref()?.job_record));
         let mut all = job_records
             .take(WHOLE_JOB_RECORDS)
             .filter_map(|job_record| job_record.measurements.as_ref());
@@ -479,7 +514,7 @@ impl Catalog {
     }
 
     pub(crate) fn named(&self, owner: Peer, name: &str) -> Option<JobId> {
-        self.jobs().find(|(_, e)| e.belongs_to(owner) && e.spec.name == name).map(|(id, _)| id)
+        self.jobs.named(owner, name)
     }
 
     /// The job's parent, if that has ranks running.
@@ -505,28 +540,65 @@ impl Catalog {
         self.jobs.iter().map(|(&id, entry)| (id, entry))
     }
 
-    /// The jobs that have not ended, oldest first.
-    pub fn open_jobs(&self) -> impl Iterator<Item = (JobId, &Arc<JobSpec>)> {
-        self.jobs().filter(|(_, entry)| entry.ending.is_none()).map(|(id, entry)| (id, &entry.spec))
+    /// The oldest first.
+    pub(crate) fn of_class(
+        &self,
+        class: Class,
+    ) -> impl DoubleEndedIterator<Item = (JobId, &Entry)> {
+        self.jobs.of_class(class).map(|job| (job, &self.jobs[&job]))
     }
 
-    /// Those of them that are divisible.
+    pub(crate) fn count(&self, class: Class) -> usize {
+        self.jobs.count(class)
+    }
+
+    /// The jobs that have not ended, oldest first. There may be a long queue of them.
+    pub fn open_jobs(&self) -> impl Iterator<Item = (JobId, &Arc<JobSpec>)> {
+        self.of_class(Class::Open).map(|(job, entry)| (job, &entry.spec))
+    }
+
+    pub fn count_open_jobs(&self) -> usize {
+        self.count(Class::Open)
+    }
+
+    /// The queued jobs, in lines. None need be considered until the one before it in its line starts.
+    pub(crate) fn lines(&self) -> impl Iterator<Item = &BTreeSet<JobId>> {
+        self.jobs.lines()
+    }
+
+    /// The open divisible jobs that are not queued.
     pub(crate) fn divisible_jobs(
         &self,
     ) -> impl Iterator<Item = (JobId, &Arc<JobSpec>, &Arc<Divisible>)> {
-        self.open_jobs().filter_map(|(id, spec)| Some((id, spec, spec.work.divisible()?)))
+        let started = self.of_class(Class::Started);
+        started.filter_map(|(job, entry)| Some((job, &entry.spec, entry.divisible()?)))
     }
 
     pub(crate) fn salvaging_jobs(&self) -> impl Iterator<Item = JobId> {
-        self.jobs().filter(|(_, entry)| entry.kept.is_salvaging).map(|(id, _)| id)
+        self.jobs.of_class(Class::Salvaging)
     }
 
-    /// The divisible jobs whose partials are still being collected: those that are open or being
-    /// salvaged.
+    pub(crate) fn stopped_jobs(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.of_class(Class::Stopped)
+    }
+
+    /// The jobs of which sites may have something, in order.
+    pub(crate) fn jobs_at_sites(&self) -> Vec<JobId> {
+        self.of_classes(&[Class::Started, Class::Salvaging, Class::Gang])
+    }
+
+    /// The divisible jobs whose partials are being collected: those that have been started and are
+    /// open, or are being salvaged.
     pub(crate) fn collected_jobs(&self) -> impl Iterator<Item = (JobId, &Entry, &Arc<Divisible>)> {
-        let live =
-            self.jobs().filter(|(_, entry)| entry.ending.is_none() || entry.kept.is_salvaging);
-        live.filter_map(|(id, entry)| Some((id, entry, entry.divisible()?)))
+        let jobs = self.of_classes(&[Class::Started, Class::Salvaging]).into_iter();
+        let entries = jobs.map(|job| (job, &self.jobs[&job]));
+        entries.filter_map(|(job, entry)| Some((job, entry, entry.divisible()?)))
+    }
+
+    fn of_classes(&self, classes: &[Class]) -> Vec<JobId> {
+        let mut jobs = Vec::from_iter(classes.iter().flat_map(|&class| self.jobs.of_class(class)));
+        jobs.sort();
+        jobs
     }
 
     pub(crate) fn next_job(&self) -> JobId {

@@ -123,8 +123,7 @@ impl ReplicaMetrics {
         self.has_leader.set(replica.leader().is_some().into());
         self.caught_up.set(replica.catalog().is_some().into());
         self.recovered.set(replica.has_recovered().into());
-        self.open_jobs
-            .set(replica.catalog().map_or(0, |catalog| catalog.open_jobs().count()) as i64);
+        self.open_jobs.set(replica.catalog().map_or(0, |catalog| catalog.count_open_jobs()) as i64);
     }
 }
 

@@ -21,6 +21,9 @@ use crate::{
 const COMPACT_ENTRIES: usize = if cfg!(test) { 8 } else { 128 };
 const COMPACT_BYTES: usize = 16 << 20;
 
+/// A large state is rewritten less often, so that an entry costs the same however many jobs there are.
+const SNAPSHOT_BYTES_AN_ENTRY: usize = 4 << 10;
+
 impl<M: Machine> Running<M> {
     pub fn advance(&mut self, context: &mut Context) {
         loop {
@@ -133,7 +136,7 @@ impl<M: Machine> Running<M> {
             Payload::Change(_) => 0,
         };
         let is_new = |member| log.snapshot.members.peer_of(member).is_none();
-        applied.len() >= COMPACT_ENTRIES
+        applied.len() >= COMPACT_ENTRIES.max(log.snapshot.state.0.len() / SNAPSHOT_BYTES_AN_ENTRY)
             || applied.iter().map(bytes).sum::<usize>() >= COMPACT_BYTES
             || self.members.identities().any(is_new)
     }

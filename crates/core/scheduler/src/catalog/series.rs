@@ -8,7 +8,7 @@ use gridspan_protocol::{
     series::{Earlier, Keys, Reuse},
 };
 
-use super::{Catalog, Entry};
+use super::{Catalog, Class, Entry};
 
 /// A user's older series lose their blocks, which bounds what the replicas keep.
 const SERIES_A_USER: usize = 8;
@@ -53,7 +53,11 @@ impl Catalog {
             let (name, skipped) = (entry.spec.name.clone(), entry.kept.skipped.clone());
             Some(Earlier { job, name, keys: entry.kept.keys.clone()?, skipped })
         };
-        self.jobs().rev().filter(|(_, entry)| is_offered(entry)).filter_map(describe).collect()
+        self.of_class(Class::HasBlocks)
+            .rev()
+            .filter(|(_, entry)| is_offered(entry))
+            .filter_map(describe)
+            .collect()
     }
 
     /// A job inherits only from its own user's series, whatever its client asks for.
@@ -89,7 +93,9 @@ impl Catalog {
         let Some(user) = ended.map(|entry| entry.spec.owner) else { return };
         // Each series' name, and how many more of its jobs may keep their blocks.
         let mut series: Vec<(String, usize)> = Vec::new();
-        for entry in self.jobs.values_mut().rev().filter(|entry| entry.belongs_to(user)) {
+        let own = self.of_class(Class::HasBlocks).rev().filter(|(_, entry)| entry.belongs_to(user));
+        for job in Vec::from_iter(own.map(|(job, _)| job)) {
+            let entry = self.jobs.get_mut(&job).expect("it is in an index");
             let Some(name) = entry.blocks_kept_for() else { continue };
             let place = series.iter().position(|(known, _)| known == name).unwrap_or_else(|| {
                 series.push((name.into(), JOBS_A_SERIES));

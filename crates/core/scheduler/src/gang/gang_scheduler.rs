@@ -7,7 +7,7 @@ use gridspan_model::{JobId, Peer, Time, job::Work, status::JobRecord};
 use super::{availability::AvailabilityTable, job::GangJob};
 use crate::{
     View,
-    catalog::{Catalog, Command},
+    catalog::{Catalog, Class, Command},
 };
 use gridspan_protocol::gang::{Availability, GangDirective, Report};
 
@@ -76,7 +76,7 @@ impl GangScheduler {
     fn follow(&mut self, now: Time, view: View) {
         let is_inherited = !std::mem::replace(&mut self.has_followed, true);
         self.jobs.retain(|&id, _| view.catalog.job(id).is_some_and(|entry| entry.ending.is_none()));
-        for (id, entry) in view.catalog.jobs().filter(|(_, entry)| entry.ending.is_none()) {
+        for (id, entry) in view.catalog.of_class(Class::Gang) {
             if let Work::Mpi(work) = &entry.spec.work {
                 let new = || GangJob::new(now, id, entry.spec.clone(), work.clone(), is_inherited);
                 self.jobs.entry(id).or_insert_with(new).follow(now, view.wall_clock, &entry.gang);

@@ -11,7 +11,7 @@ use gridspan_model::{JobId, Network, Peer, job::Divisible, membership::Membershi
 
 use super::{Restock, Restocked, scrubber};
 use crate::{
-    catalog::Catalog,
+    catalog::{Catalog, Class},
     message::Message,
     reducer,
     scheduler::{Answers, Questions},
@@ -101,10 +101,9 @@ impl Collection {
             collection.open.insert(job, work.clone());
             collection.inheritances.extend(entry.kept.inheritance.clone().map(|it| (job, it)));
         }
-        let reusable = catalog.jobs().filter(|(_, entry)| entry.blocks_kept_for().is_some());
+        let reusable = catalog.of_class(Class::HasBlocks);
         collection.reusable = reusable.map(|(job, _)| job).collect();
-        let stopped = catalog.jobs().filter(|(_, entry)| entry.resumable().is_some());
-        Self { stopped: Some(stopped.map(|(job, _)| job).collect()), ..collection }
+        Self { stopped: Some(catalog.stopped_jobs().collect()), ..collection }
     }
 
     pub(super) fn has_the_jobs_of(&self, other: &Self) -> bool {

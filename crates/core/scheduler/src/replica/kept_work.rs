@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use gridspan_consensus::Index;
 use gridspan_model::{ChunkSet, JobId, Peer, Time, job::Divisible};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Class};
 
 /// Between two attempts at one job.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -86,11 +86,9 @@ impl KeptWork {
     pub fn follow(&mut self, catalog: &Catalog, applied: Index) {
         let since = applied.min(self.applied + 1);
         let mut earlier = std::mem::take(&mut self.jobs);
-        for (job, entry) in catalog.jobs().filter(|(_, entry)| entry.resumable().is_some()) {
-            if entry.kept.is_salvaging || entry.salvaged_chunks() > 0 {
-                let new = || Job { since, ..Job::default() };
-                self.jobs.insert(job, earlier.remove(&job).unwrap_or_else(new));
-            }
+        for (job, _) in catalog.of_class(Class::HasKeptWork) {
+            let new = || Job { since, ..Job::default() };
+            self.jobs.insert(job, earlier.remove(&job).unwrap_or_else(new));
         }
         self.under_way.take_if(|(job, _)| !self.jobs.contains_key(job));
         self.applied = applied;

@@ -224,7 +224,10 @@ impl Replica {
         self.follow_log(now);
         self.tell_reducer(now, reducer::Event::Tick);
         self.list_replicas();
-        if self.reducer.is_some() {
+        if let Some((catalog, _)) = self.log.state() {
+            if self.scrubber.is_due(now) {
+                self.scrubber.follow(now, catalog, self.applied);
+            }
             self.scrubber.advance(now, self.log.leader().is_some());
             self.survey_repairs(now);
             self.restock(now);
@@ -232,8 +235,8 @@ impl Replica {
             self.apply_membership(now);
         }
         if let (Some(lead), Some((catalog, _))) = (&mut self.lead, self.log.state()) {
-            let progress = |(job, _)| Some((job, &lead.scheduler.job_record(job)?.progress));
-            let open = catalog.open_jobs().filter_map(progress);
+            let progress = |job| Some((job, &lead.scheduler.job_record(job)?.progress));
+            let open = catalog.jobs_at_sites().into_iter().filter_map(progress);
             lead.watchdog.observe(now, &self.environment.network, open);
         }
     }
@@ -350,7 +353,6 @@ impl Replica {
         if voters != self.environment.voters {
             (self.environment.voters, self.environment.voters_since) = (voters, self.applied);
         }
-        self.scrubber.follow(now, catalog, self.applied);
         self.kept_work.follow(catalog, self.applied);
         let jobs = Collection::of(catalog);
         if self.collecting.as_ref().is_none_or(|old| !old.has_the_jobs_of(&jobs)) {

@@ -116,14 +116,15 @@ pub fn cancellation<'a>(
     let mut others = Vec::new();
     for (job, entry) in jobs.filter(|(_, entry)| !*entry.gang.is_cancelled) {
         let Some(incarnation) = entry.running_in_folder() else {
-            others.push(job);
+            others.push((job, entry));
             continue;
         };
         let step = Step::CancelWithNote(Requires, why);
         return Some(Command::Gang(GangId { job, incarnation }, step));
     }
     others.truncate(CANCELLED_AT_ONCE);
-    let jobs = BTreeMap::from_iter(others.into_iter().map(|job| (job, progress(scheduler, job))));
+    let jobs = others.into_iter().map(|(job, entry)| (job, progress(scheduler, job, entry)));
+    let jobs = BTreeMap::from_iter(jobs);
     (!jobs.is_empty()).then_some(Command::Cancel { jobs, why })
 }
 
@@ -143,8 +144,10 @@ fn is_named(
         && before.is_none_or(|before| number < before)
 }
 
-fn progress(scheduler: &Scheduler, job: JobId) -> Progress {
-    scheduler.job_record(job).map(|job_record| job_record.progress.clone()).unwrap_or_default()
+fn progress(scheduler: &Scheduler, job: JobId, entry: &Entry) -> Progress {
+    let chunks = entry.divisible().map_or(0, |work| work.chunks());
+    let unstarted = || Progress { chunks, ..Progress::default() };
+    scheduler.job_record(job).map_or_else(unstarted, |job_record| job_record.progress.clone())
 }
 
 fn list(
@@ -156,7 +159,7 @@ fn list(
     let lines = jobs().take(LISTED_JOBS).map(|(job, entry @ Entry { spec, ending, .. })| {
         let Progress { chunks, computed, .. } = match ending {
             Some(ending) => ending.job_record.progress.clone(),
-            None => progress(known.scheduler, job),
+            None => progress(known.scheduler, job, entry),
         };
         let saved_bytes = entry.blobs().map(|blob| blob.bytes).fold(0, u64::saturating_add);
         let has_kept_work = entry.resumable().is_some();

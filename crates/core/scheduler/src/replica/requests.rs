@@ -7,7 +7,7 @@ use gridspan_consensus::{Confirmation, Consensus, Index};
 use gridspan_model::{
     Digest, FileId, JobId, Peer, Role, Site, SubmissionId, Time,
     job::{Blob, JobSpec, NamedFile, Origin, Work},
-    status::Outcome,
+    status::{JobRecord, Outcome},
     version::Requires,
 };
 
@@ -22,7 +22,7 @@ use super::{
     validate::{validate, validate_reuse},
 };
 use crate::{
-    catalog::{Catalog, Command, Ending, Entry, REMEMBERED_SUBMISSIONS},
+    catalog::{Catalog, Class, Command, Ending, Entry, REMEMBERED_SUBMISSIONS},
     copies::roll_call::{PAGE_BLOBS, Question, RollCalls, Standing, Subject},
     scheduler::fit::Refusal,
 };
@@ -50,8 +50,12 @@ const TIME_TO_FIT: Duration = Duration::from_secs(1);
 /// refused, and its client asks again.
 const TIME_TO_COUNT_COPIES: Duration = Duration::from_secs(3);
 
-/// Every open job takes some of each round of the scheduler, which all users wait for.
-pub(super) const MOST_OPEN_JOBS_A_USER: usize = 2500;
+/// Every open job takes room in each replica's memory, and in every snapshot of the log.
+pub(super) const MOST_OPEN_JOBS_A_USER: usize = 20_000;
+
+/// While fewer divisible jobs than this have been started, a new one is started as it is accepted,
+/// which saves it a write. Each takes some of every round of the scheduler, even if it must wait.
+pub(super) const STARTED_AT_ONCE: usize = 128;
 
 /// Smooth enough for a progress bar, and it tells the waiter that the leader is alive.
 const PROGRESS_EVERY: Duration = Duration::from_millis(250);
@@ -134,6 +138,7 @@ impl Replica {
         let (seals, scrubber) = (&lead.seals, &self.scrubber);
         let known = LeaderView {
             now,
+            wall_clock: self.environment.wall_clock,
             me,
             scheduler,
             network,
@@ -263,7 +268,7 @@ impl Pass<'_> {
                 return Step::End(may_name(self.catalog(), open.user, files));
             }
             Request::Cluster => return Step::End(self.known.cluster(self.log, open.user)),
-            Request::Submit(spec) => return self.submit(open, spec, Command::Submit(spec.clone())),
+            Request::Submit(spec) => return self.submit(open, spec, self.acceptance(spec)),
             Request::SubmitToSeries(spec, reuse) => {
                 return match validate_reuse(spec, reuse) {
                     Ok(()) => self.submit(
@@ -360,6 +365,17 @@ impl Pass<'_> {
         }
     }
 
+    /// A job that ranks submit is never queued, since they hold their slots while they wait for it.
+    fn acceptance(&self, spec: &Arc<JobSpec>) -> Command {
+        let uncommitted = self.log.last_entry().saturating_sub(self.log.applied()) as usize;
+        let is_crowded = self.catalog().count(Class::Started) + uncommitted >= STARTED_AT_ONCE
+            || self.catalog().count(Class::QueuedOf(spec.owner)) > 0;
+        match is_crowded && spec.parent.is_none() && spec.work.divisible().is_some() {
+            true => Command::Enqueue(spec.clone()),
+            false => Command::Submit(spec.clone()),
+        }
+    }
+
     /// Running ranks that share a folder are first stopped, and their files saved. The answer is
     /// then the status of a job that has yet to end.
     fn cancel(&mut self, job: JobId) -> Step {
@@ -372,7 +388,9 @@ impl Pass<'_> {
                 .propose(Command::Gang(GangId { job, incarnation }, gang::Step::Cancel(Requires))),
             None => {
                 let job_record = self.known.scheduler.job_record(job).cloned();
-                let job_record = Arc::new(job_record.unwrap_or_default());
+                let progress = || self.known.unstarted_progress(entry);
+                let unstarted = || JobRecord { progress: progress(), ..JobRecord::default() };
+                let job_record = Arc::new(job_record.unwrap_or_else(unstarted));
                 self.propose(Command::End {
                     job,
                     ending: Ending { outcome: Outcome::Cancelled, job_record },
@@ -396,8 +414,7 @@ impl Pass<'_> {
         if let Err(why) = require_two_sites(voters) {
             return Step::End(Response::Rejected(why));
         }
-        let own = self.catalog().open_jobs().filter(|(_, spec)| spec.owner == open.user);
-        if own.count() >= MOST_OPEN_JOBS_A_USER {
+        if self.catalog().count(Class::OpenOf(open.user)) >= MOST_OPEN_JOBS_A_USER {
             return Step::End(Response::Rejected(format!(
                 "you have {MOST_OPEN_JOBS_A_USER} open jobs, which is the most for one user: wait \
                  for some to end, or make many small jobs the --tasks of one"
@@ -431,7 +448,7 @@ impl Pass<'_> {
             Some(call) => call,
             None => {
                 let blobs = BTreeSet::from_iter(work.uploads());
-                let named = blobs.iter().filter(|blob| self.known.scrubber.is_named(blob));
+                let named = blobs.iter().filter(|blob| self.catalog().has_blob(blob));
                 let named = named.copied().collect();
                 self.roll_calls.begin(self.now, subject, blobs, named)
             }

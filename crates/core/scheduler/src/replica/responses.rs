@@ -1,6 +1,6 @@
 //! What the leader tells users about jobs and about the cluster.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use gridspan_consensus::Consensus;
 use gridspan_model::{
@@ -13,8 +13,8 @@ use gridspan_model::{
 use super::{scrubber::Scrubber, sealing::Seals, watchdog::Watchdog};
 use crate::copies::Copies;
 use crate::{
-    catalog::{Catalog, Entry},
-    scheduler::Scheduler,
+    catalog::{Catalog, Class, Entry},
+    scheduler::{BEHIND_OTHERS, Scheduler},
 };
 use gridspan_protocol::request::{
     ClusterStatus, JobStatus, JobSummary, ReplicaStatus, Response, SiteStatus, StalledJob,
@@ -26,6 +26,7 @@ const LISTED_JOBS: usize = 200;
 /// What the leader knows besides the log, for answering requests.
 pub struct LeaderView<'a> {
     pub now: Time,
+    pub wall_clock: Duration,
     pub me: Peer,
     pub scheduler: &'a Scheduler,
     pub network: &'a Network,
@@ -73,7 +74,7 @@ impl LeaderView<'_> {
             slots: self.scheduler.cores(leader.site),
             busy: self.scheduler.has_share(leader.site) || has_ranks(catalog, leader.site),
         };
-        let own = catalog.jobs().rev().filter(|(_, entry)| entry.belongs_to(user));
+        let own = catalog.of_class(Class::Of(user)).rev();
         let mut jobs: Vec<_> = own.take(LISTED_JOBS).map(|(job, e)| self.summary(job, e)).collect();
         jobs.reverse();
         Response::Cluster(Box::new(ClusterStatus {
@@ -98,7 +99,7 @@ impl LeaderView<'_> {
             network: self.network.clone(),
             jobs,
             stalled: self.stalled(catalog, user),
-            open_jobs: catalog.open_jobs().count() as u64,
+            open_jobs: catalog.count_open_jobs() as u64,
             lost_files: self.copies.report_of(self.me).lost_blobs,
         }))
     }
@@ -122,9 +123,23 @@ impl LeaderView<'_> {
         }
     }
 
+    /// For a job that the scheduler has not taken up.
+    pub fn unstarted_progress(&self, entry: &Entry) -> Progress {
+        Progress {
+            chunks: survey(entry).map_or(0, Survey::chunks),
+            elapsed_s: self.wall_clock.saturating_sub(entry.spec.submitted_at).as_secs_f64(),
+            ..Progress::default()
+        }
+    }
+
     fn progress(&self, job: JobId, entry: &Entry) -> Progress {
         let Some(JobRecord { progress, .. }) = self.job_record(job, entry) else {
-            return Progress::default();
+            let waiting_for = entry.is_queued.then(|| BEHIND_OTHERS.into());
+            return Progress {
+                is_queued: entry.is_queued,
+                waiting_for,
+                ..self.unstarted_progress(entry)
+            };
         };
         let stall = self.watchdog.stall(self.now, job, progress).filter(|_| entry.ending.is_none());
         let skipped = match entry.ending.as_ref().map(|ending| &ending.outcome) {
@@ -149,8 +164,9 @@ impl LeaderView<'_> {
 
     /// The stalled jobs, alarms first. Only a gateway may ask, and it shows each user their own.
     fn stalled(&self, catalog: &Catalog, caller: Peer) -> Vec<StalledJob> {
-        let open = catalog.open_jobs().filter(|_| caller.role == Role::Gateway);
-        let stalled = open.filter_map(|(job, spec)| {
+        let open = catalog.jobs_at_sites().into_iter().filter(|_| caller.role == Role::Gateway);
+        let stalled = open.filter_map(|job| {
+            let spec = &catalog.job(job)?.spec;
             let stall =
                 self.watchdog.stall(self.now, job, &self.scheduler.job_record(job)?.progress)?;
             Some(StalledJob { owner: spec.owner, name: spec.name.clone(), stall })
@@ -184,7 +200,7 @@ fn outcome(entry: &Entry) -> Option<Outcome> {
 }
 
 fn has_ranks(catalog: &Catalog, site: Site) -> bool {
-    let incarnations = catalog.open_jobs().filter_map(|(job, _)| catalog.job(job)?.gang.live());
+    let incarnations = catalog.of_class(Class::Gang).filter_map(|(_, entry)| entry.gang.live());
     incarnations
         .flat_map(|(_, incarnation)| &incarnation.parts)
         .any(|part| part.gateway.site == site)

@@ -164,7 +164,15 @@ impl Scrubber {
         self.hold(now, result, DROP_AFTER);
     }
 
+    /// Whether `advance` will make a pass, before which it must [`follow`](Self::follow) the catalog.
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.next_pass
+    }
+
     pub fn follow(&mut self, now: Time, catalog: &Catalog, applied: Index) {
+        if applied == self.applied {
+            return;
+        }
         let first_new = applied.min(self.applied + 1);
         let since = |blob| (blob, self.named.get(&blob).copied().unwrap_or(first_new));
         self.named = catalog.blobs().into_iter().map(since).collect();
@@ -179,7 +187,7 @@ impl Scrubber {
     }
 
     pub fn advance(&mut self, now: Time, in_touch: bool) {
-        if now < self.next_pass {
+        if !self.is_due(now) {
             return;
         }
         // A process that was frozen has an old catalog, whatever leader it remembers.
@@ -213,10 +221,6 @@ impl Scrubber {
             report.lacking_bytes = report.lacking_bytes.saturating_add(blob.bytes);
         }
         report
-    }
-
-    pub fn is_named(&self, blob: &Blob) -> bool {
-        self.named.contains_key(blob)
     }
 
     pub fn is_lost(&self, blob: &Blob) -> bool {

@@ -1,28 +1,15 @@
-//! Which jobs run at once, and each one's part of the consortium.
-//!
-//! Each user has a queue of their own, so no number of one user's jobs keeps another's from
-//! starting. Jobs are admitted from it until the user's running jobs could fill the consortium.
-//! The jobs that an MPI job's ranks submit have a queue too, since the user's other jobs may be
-//! waiting for those ranks' slots.
+//! Each running job's part of the consortium.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{Capacity, JobId, Needs, Time, User, job::Work};
 
 use super::balance::{Contender, Corrections};
-use crate::tuning::{NEXT_IN_LINE, ROUNDS_IN_HAND};
 use crate::{
-    catalog::Catalog,
+    catalog::{Catalog, Class},
     shares::{self, Demand},
 };
 use gridspan_protocol::message::Entitlement;
-
-/// Every running job keeps its files on every host. So a user has more running jobs than this…
-const ALWAYS_RUNNING: usize = 32;
-/// …only while their files are no larger than this together.
-const MOST_FILE_BYTES: u64 = 4 << 30;
-/// Every running job is in every directive and report. Stalled ones count only here.
-const MOST_RUNNING: usize = 1024;
 
 /// What admission and fair shares need to know of an open job.
 pub struct OpenJob<'a> {
@@ -55,46 +42,6 @@ pub struct FairShare {
     pub fraction: f64,
 }
 
-/// One queue's running jobs, from the highest priority down to the present one.
-#[derive(Default)]
-struct Running<'a> {
-    jobs: usize,
-    stalled: usize,
-    file_bytes: u64,
-    /// Jobs with other needs may use other nodes, so they do not wait for each other.
-    small_cores: BTreeMap<&'a Needs, f64>,
-    large: BTreeMap<(&'a Needs, i8), usize>,
-}
-
-impl<'a> Running<'a> {
-    /// The job's weight among its user's, if it runs.
-    fn admit(&mut self, job: &OpenJob<'a>, all_cores: f64) -> Option<f64> {
-        let is_large = job.cores > all_cores && job.has_work_left;
-        let large = self.large.entry((job.needs, job.priority)).or_default();
-        let small_cores = self.small_cores.entry(job.needs).or_default();
-        let file_bytes = self.file_bytes.saturating_add(job.file_bytes);
-        let is_wanted = match is_large {
-            true => (*large as f64) < ROUNDS_IN_HAND,
-            false => *small_cores < ROUNDS_IN_HAND * all_cores,
-        };
-        let fits = self.jobs + self.stalled < MOST_RUNNING
-            && (self.jobs < ALWAYS_RUNNING || file_bytes <= MOST_FILE_BYTES);
-        if !(job.admitted || is_wanted && fits && !job.lacks_a_site) {
-            return None;
-        }
-        let weight = if is_large && *large > 0 { NEXT_IN_LINE } else { 1.0 };
-        self.file_bytes = file_bytes;
-        if job.is_stalled {
-            self.stalled += 1;
-        } else {
-            self.jobs += 1;
-            *large += usize::from(is_large);
-            *small_cores += if job.cores > all_cores { 0.0 } else { job.cores };
-        }
-        Some(weight)
-    }
-}
-
 /// What the scheduler remembers of the shares so far.
 pub struct Fairness {
     revised: Time,
@@ -111,12 +58,12 @@ impl Fairness {
     pub fn apportion(
         &mut self,
         now: Time,
-        open_jobs: Vec<OpenJob>,
+        admitted: Vec<(OpenJob, Demand)>,
         ranks: &[Demand],
         all_cores: u64,
     ) -> BTreeMap<JobId, FairShare> {
         let all_cores = all_cores.max(1) as f64;
-        let (jobs, mut demands) = admit(open_jobs, all_cores);
+        let (jobs, mut demands): (Vec<_>, Vec<_>) = admitted.into_iter().unzip();
         charge_for_ranks(&mut demands, ranks, all_cores);
         self.compare(now, &jobs, &shares::divide(all_cores, &demands));
         for (job, demand) in jobs.iter().zip(&mut demands) {
@@ -160,9 +107,10 @@ impl Fairness {
 
 /// The cores that each running MPI job holds.
 pub fn ranks(catalog: &Catalog, mean_node: Capacity) -> Vec<Demand> {
-    let held = catalog.open_jobs().filter_map(|(job, spec)| {
+    let held = catalog.of_class(Class::Gang).filter_map(|(_, entry)| {
+        let spec = &entry.spec;
         let Work::Mpi(work) = &spec.work else { return None };
-        let (_, incarnation) = catalog.job(job)?.gang.live()?;
+        let (_, incarnation) = entry.gang.live()?;
         let slots: f64 = incarnation.parts.iter().map(|part| f64::from(part.slots)).sum();
         let (user_weight, priority) =
             (catalog.allowance(spec.owner).weight, catalog.priority(spec));
@@ -195,21 +143,6 @@ fn charge_for_ranks(demands: &mut [Demand], ranks: &[Demand], all_cores: f64) {
     }
 }
 
-/// The jobs that may run, and the demand of each.
-fn admit(mut open_jobs: Vec<OpenJob>, all_cores: f64) -> (Vec<OpenJob>, Vec<Demand>) {
-    open_jobs.sort_by_key(|open_job| (Reverse(open_job.priority), open_job.job));
-    let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
-    let running = open_jobs.into_iter().filter_map(|job| {
-        let weight = queues.entry((job.user, job.parent)).or_default().admit(&job, all_cores)?;
-        let entitlement =
-            Entitlement { user_weight: job.user_weight, priority: job.priority, weight };
-        let cores = if job.is_stalled { 0.0 } else { job.cores };
-        let demand = Demand { user: job.user, entitlement, cores };
-        Some((job, demand))
-    });
-    running.unzip()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -234,7 +167,10 @@ mod tests {
             lacks_a_site: false,
         };
         let ranks = [Demand { user: users[0], entitlement: Entitlement::default(), cores: held }];
-        let (now, jobs) = (Time::default(), (0..).zip(users).map(open_job).collect());
+        let now = Time::default();
+        let demands =
+            users.map(|user| Demand { user, entitlement: Entitlement::default(), cores: 1e4 });
+        let jobs = (0..).zip(users).map(open_job).zip(demands).collect();
         let fair_shares = Fairness::new(now).apportion(now, jobs, &ranks, 100);
         let demands = fair_shares.values().zip(users).map(|(it, user)| Demand {
             user,

@@ -53,6 +53,8 @@ pub struct ScheduledJob {
     pub(super) ledger: Ledger,
     pub(super) plan: Plan,
     pub(super) planned_at: Time,
+    /// A plan that is not stale is kept for at least this long.
+    pub(super) plan_pause: Duration,
     /// When the question was asked that the planner has yet to answer.
     asked_at: Option<Time>,
     /// How many subtrees of chunks have moved from one site to another.
@@ -131,6 +133,7 @@ impl ScheduledJob {
             ledger: Ledger::new(work.chunks()),
             plan: Plan::default(),
             planned_at: now,
+            plan_pause: Duration::ZERO,
             asked_at: None,
             moved_blocks: 0,
             waited_for_timing: Duration::ZERO,
@@ -336,7 +339,8 @@ impl ScheduledJob {
         }
         self.set_sites_aside(view);
         self.follow_up(now, view);
-        if self.asked_at.is_some() {
+        let is_pausing = !self.plan_is_stale && now - self.planned_at < self.plan_pause;
+        if self.asked_at.is_some() || is_pausing {
             return None;
         }
         let question = self

@@ -262,7 +262,7 @@ impl ScheduledJob {
         let out_of_reach = |site: Site| format!("the input at {site} is out of reach");
         if !self.is_admitted() {
             let why = self.stall.lost_source.map(out_of_reach);
-            return why.or(Some("earlier jobs are still running".into()));
+            return why.or(Some(super::BEHIND_OTHERS.into()));
         }
         let has_no_slot = self.present().all(|(_, share)| share.report.slots == 0);
         let shortage = self.present().find_map(|(_, share)| share.report.shortage.clone());

@@ -3,6 +3,7 @@
 //! It sees sites and ranges of chunks, never nodes. No share is in the log: a new scheduler
 //! learns them all again from one round of reports.
 
+mod admission;
 mod backups;
 mod balance;
 mod blame;
@@ -37,6 +38,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use admission::BEHIND_OTHERS;
 use gridspan_model::{
     Capacity, JobId, Needs, Peer, Resources, Role, Site, Time, planted::Bug, status::JobRecord,
 };
@@ -49,6 +51,14 @@ use crate::{View, catalog::Command, gang::GangScheduler, message::Message, reduc
 use gridspan_protocol::message::{Directive, Report, Serial};
 
 pub const TICK: Duration = Duration::from_millis(50);
+
+/// With so few jobs, rounds and plans cost nothing that matters.
+const FEW_JOBS: usize = 16;
+/// A round takes time for every job, here and at each site. So for each further job, news waits up to
+/// this much longer for a round, and shares it with other news.
+const ROUND_PAUSE_EACH: Duration = Duration::from_micros(300);
+/// And a plan that nothing has upset lasts this much longer.
+const PLAN_PAUSE_EACH: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Effect {
@@ -70,6 +80,7 @@ pub(crate) struct Scheduler {
     jobs: BTreeMap<JobId, ScheduledJob>,
     /// The catalog's ended jobs whose trials have waited in vain, in case they are resumed.
     waited_in_vain: BTreeSet<JobId>,
+    admission: admission::Admission,
     fairness: fairness::Fairness,
     salvages: salvage::Salvages,
     gangs: GangScheduler,
@@ -89,6 +100,7 @@ impl Scheduler {
             selection: reducers::ReducerSelection::default(),
             jobs: BTreeMap::new(),
             waited_in_vain: BTreeSet::new(),
+            admission: admission::Admission::default(),
             fairness: fairness::Fairness::new(now),
             salvages: salvage::Salvages::default(),
             gangs: GangScheduler::default(),
@@ -178,7 +190,11 @@ impl Scheduler {
             self.next_credits = now + credits::INTERVAL;
             self.effects.extend(credits::unlogged(view, &self.jobs).map(Effect::Propose));
         }
-        if news || now >= self.next_round {
+        if news {
+            self.next_round =
+                self.next_round.min(self.last_round + ROUND_PAUSE_EACH * self.crowd());
+        }
+        if now >= self.next_round {
             (self.last_round, self.next_round) = (now, now + ROUND);
             self.revise(now, view, reducer);
             let salvaged =
@@ -186,6 +202,10 @@ impl Scheduler {
             self.effects.extend(salvaged.into_iter().map(Effect::Propose));
             self.direct(now, view);
         }
+    }
+
+    fn crowd(&self) -> u32 {
+        self.jobs.len().saturating_sub(FEW_JOBS) as u32
     }
 
     /// Takes up the jobs and leaders in the catalog. Returns whether the gateways should be told at
@@ -236,9 +256,13 @@ impl Scheduler {
         let mean_node = Capacity { cores: (cores / nodes.max(1)) as u32, ..Capacity::default() };
         let open_jobs = self.jobs.values().map(|run| run.open_job(view, mean_node));
         let ranks = fairness::ranks(view.catalog, mean_node);
-        let fair_shares = self.fairness.apportion(now, open_jobs.collect(), &ranks, cores);
+        let consortium = admission::Consortium { site_cores: &site_cores, mean_node };
+        let (admitted, start) = self.admission.admit(view, consortium, open_jobs);
+        self.effects.extend(start.map(Effect::Propose));
+        let fair_shares = self.fairness.apportion(now, admitted, &ranks, cores);
         self.choose_reducers(now, view, reducer, &site_cores);
         let learnt = now - self.began >= REPORT_TIMEOUT;
+        let plan_pause = PLAN_PAUSE_EACH * fair_shares.len().saturating_sub(FEW_JOBS) as u32;
         let mut of_jobs = Vec::new();
         for (job, run) in &mut self.jobs {
             run.note_saved(now, &reducer.inventories(now, view, *job));
@@ -246,6 +270,7 @@ impl Scheduler {
                 // A job from before this scheduler may have lost nodes that it never saw.
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
+                run.plan_pause = plan_pause;
                 let question =
                     run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
                 of_jobs.extend(question.map(|question| (*job, question)));
@@ -297,9 +322,7 @@ impl Scheduler {
 
     fn direct(&mut self, now: Time, view: View) {
         self.serial.count += 1;
-        let open = view.catalog.open_jobs().map(|(job, _)| job);
-        let mut open: Vec<JobId> = open.chain(view.catalog.salvaging_jobs()).collect();
-        open.sort();
+        let open = view.catalog.jobs_at_sites();
         for &peer in &view.network.reachable {
             let message = match peer.role {
                 Role::Gateway => Message::Directive(self.directive(now, view, peer, open.clone())),
