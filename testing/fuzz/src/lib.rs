@@ -123,6 +123,7 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         parent: None,
         work,
         uploaded_from: Vec::new(),
+        keep: None,
 submission: Default::default(),
 globs: Default::default(),
 programs: Default::default(),

@@ -1,6 +1,7 @@
 //! The client's handle, and the simple requests that it makes of the scheduler.
 
 use std::{
+    collections::BTreeSet,
     env, io,
     path::{Path, PathBuf},
     sync::Mutex,
@@ -8,6 +9,7 @@ use std::{
     thread,
 };
 
+use futures::{StreamExt, stream};
 use gridspan_model::{Role, Site, job::Blob, status::Outcome};
 use gridspan_protocol::{
     client_api::ApiRequest,
@@ -22,6 +24,9 @@ use crate::{
     identities::{Identities, LatestProposal},
     retry::reject_errors,
 };
+
+/// Each removal holds a connection.
+const REMOVALS_AT_ONCE: usize = 32;
 
 /// A user's handle on the consortium. It holds no connection, so it may be kept for any time and
 /// shared between tasks.
@@ -171,6 +176,21 @@ impl Client {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Removes all that can be, and then fails as the first of the others did.
+    pub async fn remove_all(&self, ids: &[String]) -> Result<(), Error> {
+        let removals = BTreeSet::from_iter(ids).into_iter().map(|id| self.remove(id));
+        let mut outcomes = stream::iter(Vec::from_iter(removals)).buffered(REMOVALS_AT_ONCE);
+        let mut first = Ok(());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                // Each of the rest would take as long to fail.
+                Err(error) if error.is_transient() => return Err(error),
+                outcome => first = first.and(outcome),
+            }
+        }
+        first
     }
 
     /// Returns when the job has ended in any way, however many leaders die in the meantime. Until

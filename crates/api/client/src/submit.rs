@@ -98,7 +98,7 @@ impl Client {
             let about =
                 (own_files.clone(), Globs { may_look_closer, ..globs.clone() }, programs.clone());
             let prepared = (Work::Divisible(work), confirmed);
-            self.propose(&job.id, job.priority, about, reuse.clone(), prepared)
+            self.propose(&job.id, (job.priority, job.keep), about, reuse.clone(), prepared)
         };
         let work = Arc::new(work);
         let mut outcome = propose(work.clone(), !matched.is_empty()).await;
@@ -193,8 +193,14 @@ impl Client {
         describe: impl Fn() -> F,
     ) -> Result<Submitted, Error> {
         let submitted = again_if_files_are_wanted(|| async {
-            self.propose(id, priority, Default::default(), None, self.prepare(describe()).await?)
-                .await
+            self.propose(
+                id,
+                (priority, None),
+                Default::default(),
+                None,
+                self.prepare(describe()).await?,
+            )
+            .await
         })
         .await?;
         if submitted.attached {
@@ -222,7 +228,7 @@ impl Client {
     async fn propose(
         &self,
         id: &str,
-        priority: i8,
+        (priority, keep): (i8, Option<Duration>),
         (uploaded_from, globs, programs): (Vec<(String, PathBuf)>, Globs, OwnPrograms),
         reuse: Option<Reuse>,
         (work, confirmed): (Work, Instant),
@@ -243,6 +249,7 @@ impl Client {
             submission: Since(Some(submission)),
             globs: Since(globs),
             programs,
+            keep,
         };
         if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {
             let why = "the arguments and environment are too long: put them in a file";

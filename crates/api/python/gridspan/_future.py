@@ -106,7 +106,7 @@ class Future(concurrent.futures.Future[Any]):
 
     def remove(self) -> None:
         """Frees the id of a job that has ended, and drops its result or its kept work."""
-        self._client("removed").remove(self.id)
+        self._client("removed").remove([self.id])
 
     def _client(self, done: str) -> _native.Client:
         if isinstance(self._job, _native.LocalJob):

@@ -56,6 +56,7 @@ def submit(
     env: Mapping[str, str] | None = None,
     chunk_timeout: float | None = None,
     priority: int = 0,
+    keep: float | str | None = None,
     cpus: int | Literal["all"] | None = None,
     gpus: float | None = None,
     mem: int | str | None = None,
@@ -115,7 +116,7 @@ def submit(
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
-    optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks})
+    optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
@@ -220,9 +221,9 @@ def fetch_partial(
     return _future.preview(connect(home), _id(id), Layout.of(dtype, shape))
 
 
-def remove(id: str, *, home: PathName | Lab | None = None) -> None:
-    """Frees the id of a job that has ended, and drops its result or its kept work."""
-    connect(home).remove(_id(id))
+def remove(id: str, *more: str, home: PathName | Lab | None = None) -> None:
+    """Frees the ids of jobs that have ended, and drops their results or their kept work."""
+    connect(home).remove([_id(each) for each in (id, *more)])
 
 
 def _id(id: object) -> str:

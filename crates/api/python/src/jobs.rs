@@ -110,8 +110,8 @@ impl Client {
         self.gone.send_replace(Some(why));
     }
 
-    fn remove(&self, py: Python, id: &str) -> PyResult<()> {
-        block_on(py, async || self.client.remove(id).await)
+    fn remove(&self, py: Python, ids: Vec<String>) -> PyResult<()> {
+        block_on(py, async || self.client.remove_all(&ids).await)
     }
 }
 

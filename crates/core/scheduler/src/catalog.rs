@@ -4,6 +4,7 @@
 //! Shares are not here. The combine tree makes any share safe, so a new scheduler takes them back
 //! from the sites, and consensus stays off the path of chunks.
 
+mod expiry;
 mod globs;
 mod reads;
 mod series;
@@ -13,6 +14,7 @@ mod takeover;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use gridspan_model::{
@@ -122,6 +124,8 @@ pub enum Command {
     Enqueue(Arc<JobSpec>),
     /// From now on the replicas collect these queued jobs' partials, and sites may be told of them.
     Start(Vec<JobId>),
+    /// Moves the log's clock to this reading, and removes the results that have expired by it.
+    PassTime(Duration),
 }
 
 impl Command {
@@ -155,6 +159,9 @@ pub struct Entry {
     /// No site has heard of it yet, and no replica has anything of it but its files.
     #[serde(default)]
     pub is_queued: bool,
+    /// When its result is to be removed, by the log's clock.
+    #[serde(default)]
+    pub expiry: Option<Duration>,
 }
 
 impl Entry {
@@ -229,6 +236,9 @@ pub struct Catalog {
     /// The version of the release that founded the log or last took it over, from 0.5 on.
     #[serde(default)]
     last_break: Option<ProtocolVersion>,
+    /// By which results expire.
+    #[serde(default)]
+    clock: Duration,
 }
 
 impl Default for Catalog {
@@ -267,6 +277,7 @@ impl Catalog {
             globs: Since::default(),
             shared_reads: BTreeMap::new(),
             last_break: Some(ProtocolVersion::OLDEST_PEER),
+            clock: Duration::ZERO,
         }
     }
 
@@ -344,6 +355,7 @@ impl Catalog {
                     self.most_nodes.insert(site, most);
                 }
             }
+            Command::PassTime(clock) => self.pass_time(clock),
             Command::Remove(job) => self.remove(job),
             Command::SkipNumbers(count) => self.submitted += count,
         }
@@ -387,7 +399,8 @@ impl Catalog {
             self.remember_globs(Arc::make_mut(&mut spec));
         }
         let (gang, credits) = Default::default();
-        let entry = Entry { spec, ending: None, gang, credits, kept, is_queued: false };
+        let entry =
+            Entry { spec, ending: None, gang, credits, kept, is_queued: false, expiry: None };
         self.jobs.insert(self.next_job(), entry);
         self.submitted += 1;
     }

@@ -108,6 +108,7 @@ pub fn arrive_as(
         owner: user(world, &name),
         parent: None,
         uploaded_from: Vec::new(),
+        keep: None,
         submission: Default::default(),
         globs: Default::default(),
         programs: Default::default(),

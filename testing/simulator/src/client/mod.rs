@@ -119,6 +119,7 @@ impl World {
                     priority: job.priority,
                     parent: None,
                     uploaded_from: Vec::new(),
+                    keep: None,
                     submission: Default::default(),
                     globs: Default::default(),
                     programs: Default::default(),

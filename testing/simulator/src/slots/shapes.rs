@@ -92,6 +92,7 @@ fn a_job_that_fits_nowhere_is_refused_with_the_reason() {
             submitted_at: world.now,
             parent: None,
             uploaded_from: Vec::new(),
+            keep: None,
             submission: Default::default(),
             globs: Default::default(),
             programs: Default::default(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridspan_lab::testing::{THREE_SITES, TestLab, site};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 use gridspan_transport::{Authority, Home};
 
 use crate::{BINARY, EIGHT, Workstation, failure};
@@ -29,6 +29,25 @@ fn a_submitted_job_is_followed_and_then_fetched_by_its_id() {
     assert_eq!(workstation.read("out"), b"abcdefgh");
     assert_eq!(workstation.run(&format!("gridspan fetch {id} -o /dev/stdout | cat")), "abcdefgh");
     assert!(workstation.run("gridspan status").contains(id));
+}
+
+#[test]
+fn results_go_when_their_time_has_passed_or_many_at_once() {
+    let workstation = Workstation::new();
+    let run = format!("gridspan run {EIGHT} -o out");
+    workstation.fails(&format!("{run} --keep soon -- cat"), 2, &["--keep"]);
+    workstation.run(&format!(
+        "{run} --id first -- cat && {run} --id second --keep 30d -- cat &&
+         gridspan submit {EIGHT} --id brief --keep 1s -- cat"
+    ));
+    wait_until("the brief result is gone", || {
+        !workstation.run("gridspan status").contains("brief")
+    });
+    workstation.run("gridspan fetch first -o out && gridspan fetch second -o out");
+    workstation.fails("gridspan remove first brief second first", 2, &["no job with the id brief"]);
+    for id in ["first", "second"] {
+        workstation.fails(&format!("gridspan status {id}"), 2, &["no job"]);
+    }
 }
 
 #[test]

@@ -124,8 +124,14 @@ pub enum Command {
     },
     /// Stop a job
     Cancel(JobArguments),
-    /// Forget a job that has ended: free its id, and drop its result or the work that is kept
-    Remove(JobArguments),
+    /// Forget jobs that have ended: free their ids, and drop their results or the work that is kept
+    Remove {
+        /// The jobs' ids. If one cannot be removed, the others still are
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<String>,
+        #[command(flatten)]
+        common: CommonOptions,
+    },
 }
 
 /// The arguments of `gridspan run` and `gridspan submit`.
@@ -233,7 +239,7 @@ impl Command {
                 Ok(())
             }
             Self::Cancel(job) => cancel(&job).await,
-            Self::Remove(job) => job.common.client()?.remove(&job.id).await,
+            Self::Remove { ids, common } => common.client()?.remove_all(&ids).await,
         }
     }
 }

@@ -41,6 +41,7 @@ struct JobFile {
     expect_chunks: Option<u64>,
     accept_lost_files: bool,
     priority: Option<i8>,
+    keep: Option<Time>,
     costs: Option<PathBuf>,
     env: BTreeMap<String, String>,
     long_lived: bool,
@@ -65,6 +66,15 @@ enum Words {
 enum Time {
     Seconds(f64),
     Text(String),
+}
+
+impl Time {
+    fn into_text(self) -> String {
+        match self {
+            Self::Seconds(seconds) => seconds.to_string(),
+            Self::Text(text) => text,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -193,10 +203,7 @@ impl JobFile {
             windows: self.windows,
             output: self.output.map(|path| beside(path).into()),
             id: self.id,
-            chunk_timeout: self.chunk_timeout.map(|time| match time {
-                Time::Seconds(seconds) => seconds.to_string(),
-                Time::Text(text) => text,
-            }),
+            chunk_timeout: self.chunk_timeout.map(Time::into_text),
             skip_failed: self.skip_failed,
             allowed: AllowanceOptions {
                 allow_empty: self.allow_empty,
@@ -212,6 +219,7 @@ impl JobFile {
             expect_chunks: self.expect_chunks,
             accept_lost_files: self.accept_lost_files,
             priority: self.priority,
+            keep: self.keep.map(Time::into_text),
             costs: self.costs.map(|path| place(&path)),
             env: self.env.into_iter().map(|(name, value)| format!("{name}={value}")).collect(),
             long_lived: self.long_lived,

@@ -30,6 +30,7 @@ pub struct ValidJob {
     /// The user chose the id, so the job may exist already.
     pub is_named: bool,
     pub priority: i8,
+    pub keep: Option<std::time::Duration>,
     /// Empty if the job has `tasks`.
     pub inputs: Vec<Location>,
     pub split: Split,
@@ -78,6 +79,7 @@ impl ValidJob {
             Some(tasks) => check_tasks(&options, tasks).map(|()| (Vec::new(), Split::File))?,
         };
         let chosen = options.chunks.as_deref().map(values::chunks).transpose();
+        let keep = options.keep.as_deref().map(values::duration).transpose();
         let output = output(&options)?;
         let priority = options.priority.unwrap_or_default();
         if !PRIORITIES.contains(&priority) {
@@ -99,6 +101,7 @@ impl ValidJob {
             id: id.unwrap_or_else(Self::new_id),
             is_named: options.id.is_some(),
             priority,
+            keep: keep.map_err(|why| Error::Invalid(format!("--keep: {why}")))?,
             inputs,
             split,
             tasks: options.tasks,

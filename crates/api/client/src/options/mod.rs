@@ -105,6 +105,9 @@ pub struct JobOptions {
     /// From -8 to 8; each step up doubles the job's share of the nodes [default: 0]
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     pub priority: Option<i8>,
+    /// Remove the job once it has had its result for this long, such as 2h or 30d [default: never]
+    #[arg(long, value_name = "TIME")]
+    pub keep: Option<String>,
     /// A text file with a number for each chunk, in any unit: the costly chunks then start first
     #[arg(long, value_name = "PATH")]
     pub costs: Option<PathBuf>,
@@ -203,6 +206,7 @@ impl JobOptions {
             expect_chunks: other.expect_chunks.or(self.expect_chunks),
             accept_lost_files: other.accept_lost_files || self.accept_lost_files,
             priority: other.priority.or(self.priority),
+            keep: other.keep.or(self.keep),
             costs: other.costs.or(self.costs),
             env: merged(self.env, other.env),
             long_lived: other.long_lived || self.long_lived,

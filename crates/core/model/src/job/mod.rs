@@ -56,6 +56,9 @@ pub struct JobSpec {
     /// machine, by name or by absolute path. A node that runs one must have the same.
     #[serde(default)]
     pub programs: BTreeMap<RawPath, Digest>,
+    /// The job is removed once it has had a result for this long.
+    #[serde(default)]
+    pub keep: Option<Duration>,
 }
 
 /// The two kinds of job.

@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
+    time::Duration,
 };
 
 use gridspan_model::{JobId, Needs, Peer, Site, job::Blob};
@@ -23,6 +24,7 @@ pub(super) struct JobTable {
     names: Index<(Peer, String)>,
     lines: Index<Line>,
     blobs: Index<Blob>,
+    expiries: Index<Duration>,
 }
 
 /// A kind of job that is asked for often.
@@ -46,6 +48,8 @@ pub(crate) enum Class {
     HasBlocks,
     /// Ended, and its record still has samples or notes.
     HasHistory,
+    /// It has a result that is to expire, and no time for that yet.
+    Undated,
 }
 
 /// Queued jobs that are so alike that none need be considered until the one before it has started.
@@ -66,6 +70,7 @@ struct Keys {
     name: (Peer, String),
     line: Option<Box<Line>>,
     blobs: Vec<Blob>,
+    expiry: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -134,6 +139,12 @@ impl JobTable {
         self.indexed().blobs.0.contains_key(blob)
     }
 
+    /// The earliest first.
+    pub fn expiries(&self) -> impl Iterator<Item = (Duration, JobId)> {
+        let all = self.indexed().expiries.0.iter();
+        all.flat_map(|(&expiry, jobs)| jobs.iter().map(move |&job| (expiry, job)))
+    }
+
     fn indexed(&self) -> &Self {
         assert!(self.changed.is_empty(), "an index is read while it lags");
         self
@@ -144,6 +155,7 @@ impl JobTable {
         self.names.list(job, [&keys.name], is_listed);
         self.lines.list(job, keys.line.as_deref(), is_listed);
         self.blobs.list(job, &keys.blobs, is_listed);
+        self.expiries.list(job, &keys.expiry, is_listed);
     }
 }
 
@@ -155,6 +167,7 @@ impl Keys {
         let has_history = ending.as_ref().is_some_and(|ending| {
             !(ending.job_record.samples.is_empty() && ending.job_record.notes.is_empty())
         });
+        let has_result = ending.as_ref().is_some_and(|ending| ending.outcome.result().is_some());
         let work = entry.divisible();
         let classes = [
             (Class::Of(spec.owner), true),
@@ -169,6 +182,7 @@ impl Keys {
             (Class::HasKeptWork, is_stopped && (kept.is_salvaging || entry.salvaged_chunks() > 0)),
             (Class::HasBlocks, entry.blocks_kept_for().is_some()),
             (Class::HasHistory, has_history),
+            (Class::Undated, has_result && spec.keep.is_some() && entry.expiry.is_none()),
         ];
         let line = work.filter(|_| *is_queued).map(|work| Line {
             owner: spec.owner,
@@ -186,6 +200,7 @@ impl Keys {
             name: (spec.owner, spec.name.clone()),
             line: line.map(Box::new),
             blobs: entry.blobs().collect(),
+            expiry: entry.expiry,
         }
     }
 }

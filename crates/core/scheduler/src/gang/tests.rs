@@ -90,6 +90,7 @@ impl Consortium {
             submitted_at,
             parent: None,
             uploaded_from: Vec::new(),
+            keep: None,
             submission: Default::default(),
             globs: Default::default(),
             programs: Default::default(),

@@ -49,6 +49,7 @@ use crate::{
     message::Message,
     reducer::{self, Reducer},
     scheduler::{self, Scheduler},
+    tuning::SLOW_ROUND,
 };
 use gridspan_protocol::{gang::Step, request::Response};
 
@@ -95,6 +96,9 @@ struct LeaderState {
     has_proposed_takeover: bool,
     requests: Requests,
     watchdog: Watchdog,
+    /// When it began to lead, and what the log's clock read then.
+    clock: (Time, Duration),
+    next_passage: Time,
 }
 
 impl Environment {
@@ -233,12 +237,21 @@ impl Replica {
             self.restock(now);
             self.report_copies(now);
             self.apply_membership(now);
+            self.pass_time(now);
         }
         if let (Some(lead), Some((catalog, _))) = (&mut self.lead, self.log.state()) {
             let progress = |job| Some((job, &lead.scheduler.job_record(job)?.progress));
             let open = catalog.jobs_at_sites().into_iter().filter_map(progress);
             lead.watchdog.observe(now, &self.environment.network, open);
         }
+    }
+
+    fn pass_time(&mut self, now: Time) {
+        let Some(lead) = self.lead.as_mut().filter(|lead| now >= lead.next_passage) else { return };
+        lead.next_passage = now + SLOW_ROUND;
+        let (since, clock) = lead.clock;
+        let passage = self.catalog().and_then(|catalog| catalog.passage_to(clock + (now - since)));
+        passage.inspect(|command| _ = self.log.propose(command));
     }
 
     fn announce_room(&mut self, bytes: u64) {
@@ -372,6 +385,8 @@ impl Replica {
             has_proposed_takeover: false,
             requests: Requests::default(),
             watchdog: Watchdog::default(),
+            clock: (now, self.catalog().map(Catalog::clock).unwrap_or_default()),
+            next_passage: now,
         });
         let Some(old) = std::mem::replace(&mut self.lead, next) else { return };
         for (ticket, proposed) in old.requests.abandon() {

@@ -486,9 +486,11 @@ impl Pass<'_> {
             return self.admit(open, &spec.work, command);
         };
         let earlier = &catalog.job(job).expect("it has the name").spec;
-        let other_priority =
-            || (earlier.priority != spec.priority).then(|| "its --priority differs".into());
-        let response = match difference(&earlier.work, &spec.work).or_else(other_priority) {
+        let options =
+            [("priority", earlier.priority != spec.priority), ("keep", earlier.keep != spec.keep)];
+        let other_option = options.into_iter().find(|&(_, differs)| differs);
+        let other_option = other_option.map(|(name, _)| format!("its --{name} differs"));
+        let response = match difference(&earlier.work, &spec.work).or(other_option) {
             // The job is open, so no removal can come first in the log.
             None if catalog.adoptee(spec).is_some() => {
                 return self.propose(Command::Submit(spec.clone()));

@@ -3,6 +3,7 @@
 mod blob_store;
 mod bounds;
 mod copies;
+mod expiry;
 mod fit;
 mod long_queue;
 mod requests;
@@ -58,6 +59,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         submitted_at: Duration::ZERO,
         parent: None,
         uploaded_from: Vec::new(),
+        keep: None,
         submission: Default::default(),
         globs: Default::default(),
         programs: Default::default(),
