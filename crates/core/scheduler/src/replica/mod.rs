@@ -191,6 +191,12 @@ impl Replica {
                 if let (scrubber::Event::Lost(blob), Some(reducer)) = (event, &mut self.reducer) {
                     reducer.forget_result(blob);
                 }
+                // What it learns of a blob that it does not know to be named would be dropped.
+                if let (scrubber::Event::Repaired { .. }, Some((catalog, _))) =
+                    (event, self.log.state())
+                {
+                    self.scrubber.follow(now, catalog, self.applied);
+                }
                 self.scrubber.handle(now, event);
             }
         }

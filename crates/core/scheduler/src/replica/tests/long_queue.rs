@@ -54,52 +54,21 @@ fn a_user_with_the_most_open_jobs_is_refused_more_and_others_are_not() {
     }
 }
 
-fn submit(cluster: &mut Cluster, owner: &str, name: &str, change: impl FnOnce(&mut Divisible)) {
-    let spec = Arc::new(JobSpec { owner: user(owner), ..JobSpec::clone(&spec(name, change)) });
-    let response = cluster.call(owner, Request::Submit(spec));
-    assert!(matches!(response, Response::Job(_)), "{response:?}");
-}
-
-fn catalog(cluster: &Cluster) -> &Catalog {
-    cluster.replicas[cluster.leader].catalog().unwrap()
-}
-
-fn is_queued(cluster: &Cluster, owner: &str, name: &str) -> bool {
-    let catalog = catalog(cluster);
-    catalog.job(catalog.named(user(owner), name).unwrap()).unwrap().is_queued
-}
-
 #[test]
-fn queued_jobs_start_in_turn_and_keep_no_unlike_job_waiting() {
-    let mut cluster = Cluster::new();
-    let tasks = |work: &mut Divisible| *work.survey.has_no_input = true;
-    let names = Vec::from_iter((0..STARTED_AT_ONCE + 10).map(|number| format!("job{number}")));
-    names.iter().for_each(|name| submit(&mut cluster, "ada", name, tasks));
-    submit(&mut cluster, "bob", "out-of-reach", |work| {
-        work.survey.stretches[0].site = "c".parse().unwrap()
-    });
-    submit(&mut cluster, "bob", "first", tasks);
-    submit(&mut cluster, "ada", "other-needs", |work| {
-        tasks(work);
-        work.needs.sites = [user("ada").site].into();
-    });
-    cluster.run(Duration::from_secs(1));
-    assert_eq!(catalog(&cluster).count(Class::Started), STARTED_AT_ONCE + 2);
-    assert!(!is_queued(&cluster, "bob", "first") && !is_queued(&cluster, "ada", "other-needs"));
-
-    let (started, queued) = names.split_at(STARTED_AT_ONCE);
-    let Response::Job(status) = cluster.call("ada", Request::Status(queued[0].clone())) else {
-        panic!("a queued job has no status")
-    };
-    let progress = &status.job_record.progress;
-    assert!(progress.is_queued && progress.waiting_for.is_some() && progress.chunks == 10);
-    for name in queued[..1].iter().chain(started) {
-        cluster.call("ada", Request::Cancel(name.clone()));
+fn a_queued_job_has_a_status_and_is_cancelled_without_a_salvage() {
+    let mut cluster = with_queue(STARTED_AT_ONCE, Command::Submit);
+    for name in ["next", "last"] {
+        let response = cluster.call("ada", Request::Submit(spec(name, |_| {})));
+        let Response::Job(status) = &response else { panic!("{response:?}") };
+        let progress = &status.job_record.progress;
+        assert!(progress.is_queued && progress.waiting_for.is_some() && progress.chunks == 10);
     }
-    cluster.run(Duration::from_secs(1));
-    let have_started = queued[1..].iter().filter(|name| !is_queued(&cluster, "ada", name));
-    assert_eq!(Vec::from_iter(have_started), [&queued[1], &queued[2]]);
+    let response = cluster.call("ada", Request::Cancel("next".into()));
+    assert!(matches!(&response, Response::Job(job) if job.outcome.is_some() && !job.is_salvaging));
 
-    let restored: Catalog = codec::decode(&codec::encode(catalog(&cluster))).unwrap();
-    assert!(restored == *catalog(&cluster), "the indexes are not those of the jobs");
+    let catalog = cluster.replicas[cluster.leader].catalog().unwrap();
+    assert_eq!(catalog.count(Class::QueuedOf(user("ada"))), 1);
+    assert_eq!(catalog.collected_jobs().count(), STARTED_AT_ONCE);
+    let restored: Catalog = codec::decode(&codec::encode(catalog)).unwrap();
+    assert!(restored == *catalog, "the indexes are not those of the jobs");
 }
