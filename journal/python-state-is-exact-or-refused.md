@@ -69,4 +69,7 @@ What has no spare becomes a stand-in. If its holder can take none, as a tuple or
 
 **A process that the user's code starts** is refused while a variable that the program has set is missing, since nothing tells which it reads. To send those would carry off whatever `load_dotenv()` has read.
 To refuse every start would stop Devito's compiler in any program whose packages set a variable, so what installed packages start or read is their own affair, as all their state is.
-A variable that the program merely inherited is not its state, and a subprocess gets the node's, as under `gridspan run`.
+A variable that the program merely inherited is not its state, and unless the command names it, a subprocess gets the node's, as under `gridspan run`.
+
+**`type(x)` asks a stand-in nothing.** To delete the name in its place would let `hasattr` and `dict.get` give wrong answers. To send the program's `time.time()` would keep every such module's job from attaching after a crash, and would not help a socket.
+To refuse any job that has both a stand-in and a `type` would refuse many sound ones. So in such a kernel, the user's code that names `type` gets a subclass of it, which refuses stand-ins and otherwise passes for the original.

@@ -19,6 +19,9 @@ and took compiled objects for unchanged if their text was.
 | `function-does-not-get-a-variable…`, found later | refused | `test_a_variable_that_is_not_sent_is_refused_by_name` |
 | `module-takes-its-settings-from-the-nodes-name`, found later | fixed | `test_plain_values_and_arrays_that_a_node_imports_otherwise_become_the_program_s` |
 | `array-that-a-module-makes-from-its-machine…` and `unused-default-with-the-home-folder…`, found later | fixed | the same, and `test_any_other_value_that_a_node_imports_otherwise_is_refused_if_it_is_used` |
+| `enum-keeps-the-values-of-the-nodes-import`, found later | fixed: a member was pickled by its name, so its class is now sent whole | `test_an_enumeration_has_the_program_s_values` |
+| `warm-kernel-keeps-the-last-jobs-initializer`, found later | fixed: the initializer's digest is part of what a kernel was started with | `test_a_warm_kernel_serves_only_jobs_with_its_initializer` |
+| `type-of-a-value-that-was-not-sent…`, found later | refused | `test_type_refuses_a_value_that_was_not_sent_and_is_otherwise_itself` |
 | `subprocess-does-not-get-a-variable…`, found later | refused | `test_a_variable_that_the_script_has_set_is_refused_however_it_is_read` |
 
 The generated test also shows three wrong answers of the old code that had no script: a value set in place of one that differs at every import, the position in a file

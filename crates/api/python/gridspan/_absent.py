@@ -3,6 +3,8 @@
 A function that never uses the value gives what a direct call gives. One that does is refused, by the value's name.
 """
 
+from collections.abc import Iterable
+from types import CodeType, FunctionType
 from typing import Any, NoReturn
 
 ADVICE = "make it in an `initializer=`, or in the function from a value that you pass as an argument"
@@ -19,6 +21,7 @@ _OTHERS = (
 )
 
 _refusals: list[str] = []
+_reasons: set[str] = set()
 
 
 class UnsentState(RuntimeError):
@@ -42,6 +45,7 @@ class Absent:
 
     def __init__(self, why: str) -> None:
         object.__setattr__(self, "why", why)
+        _reasons.add(why)
 
     def __getattribute__(self, name: str) -> Any:
         _use(self)
@@ -59,3 +63,39 @@ class AbsentValue(Absent):
 
 for _operator in [*_OTHERS.split(), *(side + name for name in _BINARY.split() for side in ("", "r"))]:
     setattr(Absent, f"__{_operator}__", _use)
+
+
+class _Checking(type):
+    def __call__(cls, *arguments: Any, **options: Any) -> Any:
+        if cls is not _TYPE:
+            return super().__call__(*arguments, **options)
+        kind = type(*arguments, **options)
+        if issubclass(kind, Absent):
+            _use(arguments[0])
+        return cls if kind is type else kind
+
+    def __instancecheck__(cls, value: Any) -> bool:
+        return isinstance(value, type) if cls is _TYPE else super().__instancecheck__(value)
+
+    def __subclasscheck__(cls, kind: type) -> bool:
+        return issubclass(kind, type) if cls is _TYPE else super().__subclasscheck__(kind)
+
+    def __eq__(cls, other: object) -> bool:
+        return other is cls or cls is _TYPE and other is type
+
+    def __hash__(cls) -> int:
+        return hash(type)
+
+
+_TYPE = _Checking("type", (type,), {"__module__": "builtins"})
+
+
+def watch_type(functions: Iterable[FunctionType]) -> None:
+    """`type(x)` asks an object nothing. So if there is a stand-in, these get a `type` that refuses it."""
+    for function in functions if _reasons else ():
+        if _names_type(function.__code__):
+            function.__globals__.setdefault("type", _TYPE)
+
+
+def _names_type(code: CodeType) -> bool:
+    return "type" in code.co_names or any(_names_type(inner) for inner in code.co_consts if type(inner) is CodeType)

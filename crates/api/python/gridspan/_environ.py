@@ -8,7 +8,7 @@ import hashlib
 import os
 import re
 import sys
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from types import FrameType
@@ -23,6 +23,9 @@ _READ = type(os.environ).__getitem__
 _LIST = type(os.environ).__iter__
 # The events by which Python starts a program, and which of their arguments has its variables.
 _STARTS = {"subprocess.Popen": 3, "os.exec": 2, "os.posix_spawn": 2, "os.system": None}
+_CAPITALS = re.compile(r"\b[A-Z][A-Z0-9_]+\b")
+# These parts of the standard library start programs only to learn about the machine.
+_INQUIRERS = "ctypes", "platform", "uuid"
 # These describe a terminal, a notebook, a test run or a share of a machine, and each kernel has its own.
 _OF_THE_PROCESS = re.compile(
     r"TERM|LINES|COLUMNS|LC_CTYPE|CLICOLOR(_FORCE)?|FORCE_COLOR|(GIT_)?PAGER|MPLBACKEND|TMPDIR"
@@ -35,15 +38,22 @@ _set_by_program: list[str] = []
 _own: set[str] = set()
 
 
+def names_in(constants: Iterable[object]) -> set[str]:
+    """The variables that these may name: each string, and its words in capitals, as in a line of shell."""
+    return {name for text in constants if isinstance(text, str) for name in (text, *_CAPITALS.findall(text))}
+
+
 def unsent(strings: Collection[str], sent: Collection[str]) -> Unsent:
-    """The variables that this program has set, and those whose names are among the strings in the user's code."""
-    first: set[str] = set()
+    """The variables that this program has set or removed, and those whose names are among the user's `strings`."""
+    first: dict[str, str] = {}
     with suppress(OSError):
-        first.update(os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0"))
+        entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+        first.update(entry.partition("=")[::2] for entry in entries if "=" in entry)
+    changed = {name for name, _ in first.items() ^ dict(os.environ).items()}
     return {
-        name: None if f"{name}={value}" in first else _digest(value)
-        for name, value in sorted(os.environ.items())
-        if name in strings or f"{name}={value}" not in first and not _OF_THE_PROCESS.fullmatch(name)
+        name: _digest(os.environ.get(name)) if name in changed else None
+        for name in sorted({*first, *os.environ})
+        if name in strings or name in changed and not _OF_THE_PROCESS.fullmatch(name)
         if name not in sent and not name.startswith("GRIDSPAN_")
     }
 
@@ -54,17 +64,16 @@ def guard(variables: Unsent, own: Collection[str]) -> None:
     _own.update(own)
     for name, digest in variables.items():
         held = os.environ.get(name)
-        if held is None or digest not in (None, _digest(held)):
+        if held is None if digest is None else digest != _digest(held):
             _wrong[name] = held
     _set_by_program[:] = [name for name in _wrong if variables[name] and not _OF_THE_PROCESS.fullmatch(name)]
     if _wrong:
-        setattr(type(os.environ), "__getitem__", _read)
-    if _set_by_program:
-        _watch_whole_environment()
+        _watch()
 
 
 @functools.cache
-def _watch_whole_environment() -> None:
+def _watch() -> None:
+    setattr(type(os.environ), "__getitem__", _read)
     setattr(type(os.environ), "__iter__", _list)
     sys.addaudithook(_check_start)
 
@@ -85,7 +94,8 @@ def _check_start(event: str, arguments: tuple[Any, ...]) -> None:
     if event in _STARTS:
         place = _STARTS[event]
         given = getattr(os.environ, "_data") if place is None or arguments[place] is None else arguments[place]
-        _check(_set_by_program, {os.fsencode(name): os.fsencode(value) for name, value in given.items()})
+        named = _wrong.keys() & names_in([str(arguments[:2])])
+        _check(sorted({*_set_by_program, *named}), _encoded_all(given))
 
 
 def _check(names: Collection[str], present: Mapping[bytes, bytes]) -> None:
@@ -100,20 +110,25 @@ def _check(names: Collection[str], present: Mapping[bytes, bytes]) -> None:
 
 
 def _is_asked_by_user() -> bool:
-    """Whether the nearest caller outside the standard library is the user's own code."""
+    """Whether the nearest caller outside the standard library is the user's own code, or may have been."""
     frame: FrameType | None = sys._getframe()
     while frame:
         module = str(frame.f_globals.get("__name__"))
         package = module.partition(".")[0]
-        if package in _own or module != __name__ and package not in sys.stdlib_module_names:
+        if package in _own or package in _INQUIRERS or module != __name__ and package not in sys.stdlib_module_names:
             return package in _own
         frame = frame.f_back
-    return False
+    # As in a pool's thread.
+    return True
 
 
 def _encoded(value: str | None) -> bytes | None:
     return None if value is None else os.fsencode(value)
 
 
-def _digest(value: str) -> bytes:
-    return hashlib.blake2b(os.fsencode(value), digest_size=4).digest()
+def _encoded_all(variables: Mapping[Any, Any]) -> dict[bytes, bytes]:
+    return {os.fsencode(name): os.fsencode(value) for name, value in variables.items()}
+
+
+def _digest(value: str | None) -> bytes:
+    return b"unset" if value is None else hashlib.blake2b(os.fsencode(value), digest_size=4).digest()

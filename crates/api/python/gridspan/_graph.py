@@ -169,7 +169,10 @@ class Reader:
             if issubclass(kind, abc.ABCMeta):
                 registered = [it() for it in getattr(abc, "_get_dump")(value)[0]]
                 parts[REGISTERED] = tuple(sorted((it for it in registered if it is not None), key=_text))
-            return ("class", str(value.__module__), value.__qualname__, kind.__qualname__), "attributes", parts
+            # A member is pickled by its name, so an enumeration with other members is sent as a whole.
+            members = value.__members__.items() if issubclass(value, enum.Enum) else ()
+            listed = tuple((name, _order(member._value_), _text(member)) for name, member in members)
+            return ("class", str(value.__module__), value.__qualname__, kind.__qualname__, listed), "attributes", parts
         if kind is FunctionType:
             if value.__globals__ is vars(functools) and "_clear_cache" in vars(value):
                 # What `singledispatch` has looked up follows from its registry.

@@ -27,6 +27,8 @@ from ._errors import InvalidJob, argument
 from ._kernel import CHANGES, MODULES, TASK, Task
 
 _TAG = re.compile("[0-9a-f]{32}")
+# Among the modules, so that a warm kernel never has what another initializer has done.
+_INITIALIZER = "gridspan-initializer"
 
 
 class _Call:
@@ -113,6 +115,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.modules.add(value.__name__)
         elif isinstance(value, CodeType):
             self.names.update(value.co_names)
+            self.strings.update(_environ.names_in(value.co_consts))
             steps = dis.get_instructions(value)
             self.modules.update(step.argval for step in steps if step.opname == "IMPORT_NAME")
         elif type(value) is _changes.WeakEntries:
@@ -354,15 +357,24 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
             stacklevel=4,
         )
     (folder / TASK).write_bytes(pickler.file.getvalue())
+    if task.initializer is not None:
+        alone = _Pickler(reader, changes)
+        alone.dump(task.initializer)
+        copies.folder.mkdir(exist_ok=True)
+        _write_undated(copies.folder / _INITIALIZER, _compiled.digest(alone.file.getvalue()))
     edited = {edit.way[0] for edit in changes.edits}
     if imported := [name for name in loaded if reader.is_own(name) or name in edited]:
         copies.folder.mkdir(exist_ok=True)
         modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected)
-        (copies.folder / CHANGES).write_bytes(pickle.dumps(modules))
-        os.utime(copies.folder / CHANGES, (_sources.FIXED_DATE_S, _sources.FIXED_DATE_S))
+        _write_undated(copies.folder / CHANGES, pickle.dumps(modules))
     changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]
     changed += [("os.environ", name) for name, digest in task.variables.items() if digest]
     return [*dict.fromkeys(map(_graph.name_of, changed)), *(["sys.argv"] if task.argv else [])]
+
+
+def _write_undated(file: Path, contents: bytes) -> None:
+    file.write_bytes(contents)
+    os.utime(file, (_sources.FIXED_DATE_S, _sources.FIXED_DATE_S))
 
 
 def _has_state(name: str, module: Any, reader: _graph.Reader, installed: set[str]) -> bool:

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy
 
-from . import _caches, _expected
+from . import _absent, _caches, _expected
 from ._expected import Edit
 from ._graph import REGISTERED, Reader, Way, name_of
 
@@ -85,7 +85,16 @@ class _Unpickler(pickle.Unpickler):
     def load(self) -> Any:
         loaded = super().load()
         _caches.fill()
+        known = [*_objects.values(), *getattr(self, "memo").copy().values(), *_sent.values()]
+        functions = (value for value in known if type(value) is FunctionType)
+        _absent.watch_type(function for function in functions if _has_own_globals(function))
         return loaded
+
+
+def _has_own_globals(function: FunctionType) -> bool:
+    """Whether they are those of a module of the user's, or have come with it."""
+    name = str(function.__globals__.get("__name__"))
+    return name.partition(".")[0] in own or getattr(sys.modules.get(name), "__dict__", None) is not function.__globals__
 
 
 def load(task: Path) -> Any:

@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from ._environ import names_in
 from ._errors import InvalidJob
 
 # The date of a source file is part of its archive, and touching it must not make another job.
@@ -79,7 +80,7 @@ class Copies:
                 if relative.parts[0].removesuffix(".py") in self.own:
                     self.reads_arguments |= any(map(_reads_arguments, nodes))
                     constants = (node.value for node in nodes if isinstance(node, ast.Constant))
-                    self.strings.update(value for value in constants if isinstance(value, str))
+                    self.strings.update(names_in(constants))
                 yield from _imports(nodes)
 
 

@@ -571,6 +571,7 @@ def test_a_variable_that_is_not_sent_is_refused_by_name(place, is_set_by_script,
         "os.system('test $HERTZ = 30')",
         "subprocess.run('test $HERTZ = 30', shell=True, env={**os.environ, 'A': 'b'}).returncode",
         "os.getenv('hertz'.upper())",
+        "list(futures.ThreadPoolExecutor().map(subprocess.getoutput, ['echo $HERTZ']))",
         "[value for name, value in os.environ.items() if name.startswith('HER')]",
     ],
 )
@@ -579,11 +580,45 @@ def test_a_variable_that_the_script_has_set_is_refused_however_it_is_read(readin
     script = "import functools, gridspan, os\nfrom solver import look\nos.environ['HERTZ'] = '30'\n"
     script += "def submit(*function, submit=gridspan.submit, **job):\n    os.unsetenv('HERTZ')\n"
     script += "    (future := submit(*function, **job)).result()\n    os.putenv('HERTZ', '30')\n    return future\n"
-    files = {"solver.py": f"import os, subprocess\ndef look(): return {reading}"}
+    files = {"solver.py": f"import os, subprocess\nfrom concurrent import futures\ndef look(): return {reading}"}
     said = run(tmp_path, script + "gridspan.submit = submit", files).stderr
     assert "the variable HERTZ is not sent" in said, said
     for rest in "functools.partial(submit, env={'HERTZ': '30'})", "submit\nlook = lambda: 1":
         assert (done := run(tmp_path, f"{script}gridspan.submit = {rest}", files)).returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize(
+    "script, name",
+    [
+        ("os.unsetenv('hertz'.upper())\nlook = lambda: subprocess.getoutput('echo ${HERTZ-25}')", "HERTZ"),
+        ("del os.environ['HOME']\nlook = lambda: os.getenv('HOME')", "HOME"),
+        ("os.environ['GAIN'] = '2'\nos.unsetenv('GAIN')\nlook = lambda: platform.processor()", None),
+    ],
+    ids=["inherited and named", "removed", "of no concern"],
+)
+def test_other_variables_that_a_kernel_has_otherwise(script, name, tmp_path):
+    done = run(tmp_path, f"import os, platform, subprocess\n{script}", {}, HERTZ="30")
+    assert f"the variable {name} is not sent" in done.stderr if name else done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("parent", ["Enum", "IntEnum", "IntFlag"])
+def test_an_enumeration_has_the_program_s_values(parent, tmp_path):
+    solver = f"import enum, os\nclass Band(enum.{parent}): TOP = int(os.getenv('HERTZ', 16))\n"
+    solver += "def top(band=Band.TOP): return band.value, Band.TOP.value, band is Band['TOP'], list(Band)"
+    script = "import os, solver\nos.unsetenv('HERTZ')\nlook = solver.top"
+    assert (done := run(tmp_path, script, {"solver.py": solver}, HERTZ="32")).returncode == 0, done.stderr
+
+
+def test_type_refuses_a_value_that_was_not_sent_and_is_otherwise_itself(tmp_path):
+    solver = (
+        "import time\nBEGAN = time.time()\ndef is_float(): return type(BEGAN) is float\n"
+        "def others():\n    class Meta(type): pass\n    made = Meta('Made', (), {}), type('Plain', (), {})\n"
+        "    return [(type(kind) is type, isinstance(kind, type), type(kind()).__name__) for kind in (*made, int)]"
+    )
+    for look in "solver.is_float", "lambda: list(map(type, [solver.BEGAN]))":
+        said = run(tmp_path, f"import solver\nlook = {look}", {"solver.py": solver}).stderr
+        assert "solver.BEGAN differs at every import" in said, said
+    assert (done := run(tmp_path, "from solver import others as look", {"solver.py": solver})).returncode == 0, done
 
 
 # Only a kernel has this option. It stands for a host's name, its cores, or a coin that falls alike elsewhere.

@@ -71,3 +71,14 @@ def test_a_warm_kernel_keeps_its_modules_caches_until_a_value_is_changed(tmp_pat
     for step in 2, 1:
         counter.STEP, counter.CALLS = step, []
         assert [gridspan.submit(counter.count, **job).result().tolist() for _ in range(2)] == [[step], [step] * 2]
+
+
+def test_a_warm_kernel_serves_only_jobs_with_its_initializer(module):
+    def gaining(gain):
+        return lambda: gain and setattr(__import__("solver"), "GAIN", gain)
+
+    first, value = step([1], initializer=gaining(5))
+    assert value == 5
+    assert step([2], initializer=gaining(5)) == (first, 10)
+    assert step([1], initializer=gaining(None))[1] == 1
+    assert [step([1], initializer=gaining(5))[1], step([1])[1]] == [5, 1]
