@@ -57,10 +57,9 @@ fn without_udp_jobs_run_over_tcp_and_the_doctor_says_what_to_open() {
     });
 }
 
-#[test]
-fn jobs_run_over_tcp_behind_a_firewall_that_drops_udp_after_the_handshake() {
-    let lab = TestLab::up(BINARY, THREE_SITES);
-    let drop = "meta l4proto udp ct packets > 30 drop";
+/// Has the gateways of `north` drop the UDP packets that meet nftables' `condition`, both ways.
+fn drop_udp(lab: &TestLab, condition: &str) {
+    let drop = format!("meta l4proto udp {condition} drop");
     let chains = ["input", "postrouting"]
         .map(|hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {drop}; }}; "));
     for gateway in ["gateway0", "gateway1"] {
@@ -68,6 +67,21 @@ fn jobs_run_over_tcp_behind_a_firewall_that_drops_udp_after_the_handshake() {
         let output = nft.arg(format!("table ip wall {{ {} }}", chains.concat())).output().unwrap();
         assert!(output.status.success(), "{}", said(&output));
     }
+}
+
+#[test]
+fn a_site_whose_firewall_throttles_udp_sends_its_bulk_over_tcp() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    drop_udp(&lab, "limit rate over 100 kbytes/second");
+    // By UDP this would take ten minutes.
+    copy(&lab, 60_000_000);
+    assert!(metric(&lab, "link_uses_tcp") > 0.0);
+}
+
+#[test]
+fn jobs_run_over_tcp_behind_a_firewall_that_drops_udp_after_the_handshake() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    drop_udp(&lab, "ct packets > 30");
     wait_until("the gateways have fallen back", || {
         let logs = fs::read_dir(lab.folder().logs()).unwrap();
         let logs = logs.map(|log| fs::read_to_string(log.unwrap().path()).unwrap());
@@ -128,4 +142,23 @@ fn busy_links_that_keep_falling_to_1_mbit_cost_no_election_and_no_neighbour() {
         }
     });
     assert_eq!(alarms(&lab), before);
+}
+
+/// A job's status has its arguments, and these take about 11 s to cross.
+#[test]
+fn a_job_is_awaited_and_fetched_however_slowly_the_scheduler_s_answers_come() {
+    let topology = r#"
+site = [{ name = "north", nodes = 1, replicas = 1 }, { name = "east", nodes = 1, replicas = 1 },
+        { name = "west", nodes = 1, replicas = 1 }, { name = "far", nodes = 1, replicas = 0 }]
+link = [{ between = ["north", "east"], mbit = 100, rtt_ms = 4 },
+        { between = ["north", "west"], mbit = 100, rtt_ms = 4 },
+        { between = ["north", "far"], mbit = 100, rtt_ms = 20 }]
+"#;
+    let lab = TestLab::up_with(BINARY, topology, |options| options.mtu = 1500);
+    let words = "$(head -c 700000 /dev/urandom | base64 -w 100000)";
+    let job = "--id wordy --sites far --tasks 1 --reduce concat -- sh -c 'echo right'";
+    lab.run("far", &format!("gridspan submit {job} {words} && gridspan wait wordy"));
+    lab.event(r#"{ do = "link", between = ["north", "far"], mbit = 0.8 }"#);
+    lab.run("far", "timeout 600 gridspan wait wordy && gridspan fetch wordy -o result");
+    assert_eq!(lab.run("far", "cat result").trim(), "right");
 }

@@ -80,7 +80,6 @@ fn the_gateway_that_leads_a_site_dies_in_mid_reduce() {
 }
 
 #[test]
-#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn links_choked_in_mid_reduce_cost_only_time() {
     let mut trial = held("openmpi", "on", "", "reduce", 0);
     inject_within(&trial, "reduce", "rest", || {
