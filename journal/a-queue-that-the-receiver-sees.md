@@ -33,4 +33,4 @@ losing a tenth. And reports are dropped when control is 32 kB behind. **What eac
 **The price.** A leader that freezes just after a fall is noticed up to 3 s later. The allowance halves every 2 s. One that is killed is noticed as before.
 
 **Not fixed.** The links that are choked in mid-reduce failed again in a later run, beside 15 other labs. Two replicas lost the leader in turn, for 1.9 and 0.9 s, and no site's `status` was answered within 8 s. The cause was not traced, so that test is set aside again.
-A gateway that stands still for a second looks dead, and Raft's messages take one route. Sending heartbeats by two gateways would cover that.
+A gateway that stands still for a second looks dead, and Raft's messages take one route. Sending heartbeats by two gateways would cover that. [Both were taken up later](control-always-passes.md).

@@ -47,5 +47,6 @@ It now grows by what is being delivered.
 
 - **The night that never ended was not reproduced,** with the old controller or the new, except that a starved machine made one run too slow. The first loop would explain it,
   since an answer of over 8 KiB waits for a frame of 256 KiB at 0.5 Mb/s. But the one quiet night of the old controller was as quick as the new ones.
+- It was set aside until it had been soaked. [Three more quiet nights of each](control-always-passes.md#on-a-quiet-machine) took 1.09 to 1.11 floors.
 - Twenty nights running were not done, `night` and `bad-night` miss 1.05 and 1.17 beside another lab, and nothing was run on separate machines.
 - Clocks that drift hide queue at their own rate until it next drains: 20 parts in a million are 1.2 ms a minute. That was tried only in virtual time, for a minute.
