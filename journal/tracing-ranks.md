@@ -14,8 +14,8 @@ A node's ranks share one sandbox, which is now traced. The same code on the node
 - **A moved stamp is a fault,** and the job restarts from its last checkpoint, which was admitted. If the bytes have changed too, the restarted ranks conflict with the register, and the job fails.
 - **No version wins.** Leaving a site out would mean a new placement, and a restart that drops all checkpoints. The job fails instead, and names both sides.
 - **Tracing can make a call fail,** if a signal comes whose handler lacks `SA_RESTART`. At first that was only a fault, after which nodes ran the job untraced. But a test with an interval timer
-  was hit in `MPI_Finalize`, where UCX aborted, and a real job would have run twice. So compiled programs' handlers now get `SA_RESTART`. The price is that an `alarm` no longer ends their blocking `read`.
-  Interpreters need the interruption to run a handler at all, and keep the restart. Undoing the flag for untraced calls, in a wrapper around the handler, was not built.
+  was hit in `MPI_Finalize`, where UCX aborted, and a real job would have run twice. Giving every compiled program's handlers `SA_RESTART` was wrong: `flock -w 1` then waited for ever.
+  Now the preloaded library adds the flag only when a program starts a repeating `setitimer`. Interpreters need the interruption to run a handler at all, and keep the restart.
 
 ### Links out of the job's folder
 

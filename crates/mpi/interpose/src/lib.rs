@@ -24,6 +24,7 @@ mod new_names;
 mod pmi;
 mod sockets;
 mod spinning;
+mod ticks;
 pub mod timing;
 mod ucx;
 mod unsupported;

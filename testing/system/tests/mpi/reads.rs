@@ -60,13 +60,21 @@ fn a_job_fails_if_its_ranks_find_two_versions_of_anything_but_what_rightly_diffe
     for (script, words) in [
         ("cat $D/model", "model differs between"),
         ("cat link*d/$(echo ledom | rev)", "model differs between"),
+        (
+            "ln -s $PWD/* $TMPDIR; cd $TMPDIR; cat link*d/$(echo ledom | rev)",
+            "model differs between",
+        ),
+        ("cd /dev/shm; ln -s $D data; cat data/model", "model differs between"),
         ("$D/solver", "solver differs between"),
         ("./script", "shell differs between"),
         ("cat $D/statics || true", "statics is missing at north, and east has it"),
     ] {
         user.fails(&job("", script), 1, words);
     }
-    let ordinary = job("--id ordinary", "cat $D/same $D/libmpi.so.40; ls -l >/dev/null");
+    let ordinary = job(
+        "--id ordinary",
+        "cat $(realpath --relative-to=. $D)/same $D/libmpi.so.40; ls -l >/dev/null",
+    );
     assert_eq!(user.mpirun(&ordinary), ["1", "1", "1", "2"]);
     user.mpirun(&ordinary);
     installed.install("same", [b"2\n"; 2]);
@@ -121,6 +129,10 @@ fn no_result_comes_from_a_call_that_the_tracing_has_made_fail() {
     user.run("cc -o timed timed.c");
     user.mpirun("-n 1 --sites north --max-restarts 0 ./timed");
     assert_eq!(user.read("result"), "sound");
+
+    let wait = "exec 9>$TMPDIR/lock; flock 9; flock -w 0.1 $TMPDIR/lock true || echo busy >result";
+    user.mpirun(&format!("-n 1 --sites north sh -c '{wait}'"));
+    assert_eq!(user.read("result"), "busy\n");
 
     let script = "import os, signal
 signal.signal(signal.SIGALRM, lambda *_: None)

@@ -61,7 +61,6 @@ pub async fn watch(launcher: &Arc<RankLauncher>, sandbox: &Sandbox, command: Ker
     let trace = sandbox.trace.clone();
     // The search for the ranks' MPI has run in the sandbox too.
     trace.iter().for_each(Trace::restart);
-    trace.iter().for_each(Trace::restart_interrupted_calls);
     let named = if trace.is_some() { Vec::new() } else { register.named().await.paths };
     launcher.reads.get_or_init(|| Reads {
         turn: Mutex::default(),

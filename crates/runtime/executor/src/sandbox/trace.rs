@@ -28,7 +28,7 @@ use super::{
     modes,
     seccomp::Call,
     timers::Timers,
-    view::Access,
+    view::{Access, MAX_LINKS},
 };
 
 /// Bounds the owner's memory. Programs that use more paths count as untraced.
@@ -359,6 +359,8 @@ struct Notes {
     imports: Imports,
     timers: Timers,
     detours: Detours,
+    /// The links that programs have made in their own `/dev/shm`, which the owner cannot see.
+    unseen_links: HashMap<PathBuf, PathBuf>,
     /// The sandbox's cache, and the paths in it that programs have used.
     cache: Option<(PathBuf, BTreeSet<PathBuf>)>,
     /// The links whose text programs have asked for.
@@ -368,7 +370,6 @@ struct Notes {
     /// Such a signal has a handler, after which an interrupted call is not made again.
     has_interrupting_handler: bool,
     is_disturbed: bool,
-    restarts_calls: bool,
 }
 
 impl Notes {
@@ -427,12 +428,6 @@ impl Trace {
         let notes = &mut *self.notes();
         let (places, clock) = (std::mem::take(&mut notes.places), notes.clock);
         *notes = Notes { places, clock, ..Notes::default() };
-    }
-
-    /// For programs that are too costly to run again if a signal makes a traced call fail: until the next
-    /// restart, compiled programs' handlers get `SA_RESTART`. Sleeps and `poll` are still interrupted.
-    pub fn restart_interrupted_calls(&self) {
-        self.notes().restarts_calls = true;
     }
 
     /// Until the next restart, also notes which paths programs use in this folder of the job's own.
@@ -554,13 +549,19 @@ impl Trace {
         for &(_, folder, path, act) in rows {
             let argument = |place: u8| call.arguments[usize::from(place)];
             let folder = folder.map_or(libc::AT_FDCWD, |place| argument(place) as c_int);
-            let used = call.full_path(folder, argument(path));
+            let used = call.full_path(folder, argument(path)).map(|path| match act {
+                Act::MakesLink => path,
+                _ => self.past_own_links(path),
+            });
             match used.map(|path| PathUse::new(call, path, act)) {
                 Ok(used) if self.is_served(&used.path) => self.notes().detours.keep(call.id, used),
                 Ok(used) => {
                     let is_unseen = act == Act::MakesLink && used.path.starts_with("/dev/shm");
                     match is_unseen {
-                        true => self.note_unseen_link(&call.path(argument(0)).unwrap_or_default()),
+                        true => self.note_unseen_link(
+                            &used.path,
+                            &call.path(argument(0)).unwrap_or_default(),
+                        ),
                         false => self.note_use(&used),
                     }
                     continue;
@@ -600,6 +601,25 @@ impl Trace {
         }
     }
 
+    /// Follows those links that neither the host nor a folder's server would: the ones in `/dev/shm`,
+    /// and the ones on the way into a served folder.
+    fn past_own_links(&self, mut path: PathBuf) -> PathBuf {
+        for _ in 0..MAX_LINKS {
+            let links = &self.notes().unseen_links;
+            let follow = |link| {
+                Some(PathBuf::from_iter(
+                    links.get(link)?.iter().chain(path.strip_prefix(link).ok()?),
+                ))
+            };
+            let Some(further) = path.ancestors().find_map(follow) else { break };
+            path = further;
+        }
+        let view = &self.0.view;
+        let may_enter =
+            view.has_served_folders() && !view.is_served(&path) && self.place_of(&path).is_none();
+        may_enter.then(|| view.entry_by_link(&path)).flatten().unwrap_or(path)
+    }
+
     fn is_served(&self, path: &Path) -> bool {
         let view = &self.0.view;
         view.has_served_folders()
@@ -632,12 +652,6 @@ impl Trace {
         if handler <= libc::SIG_IGN as u64 {
             return;
         }
-        let restarts_calls = self.notes().restarts_calls;
-        let is_amended = flags != restarting
-            && restarts_calls
-            && !is_from_interpreter(call)
-            && call.write(address + 8, &restarting.to_ne_bytes()).is_ok();
-        let flags = if is_amended { restarting } else { flags };
         if signal as c_int != libc::SIGCHLD {
             self.notes().timers.note_handler(call.thread, signal as c_int, flags == restarting);
         }
@@ -689,7 +703,10 @@ impl Trace {
     }
 
     /// For a link to `target` in the sandbox's own memory, through which the owner cannot follow paths.
-    fn note_unseen_link(&self, target: &Path) {
+    fn note_unseen_link(&self, link: &Path, target: &Path) {
+        if self.notes().unseen_links.len() < MOST_PATHS {
+            self.notes().unseen_links.insert(link.into(), link.with_file_name("").join(target));
+        }
         match self.place_of(target).filter(|_| target.is_absolute()) {
             Some(place) if place.real.is_dir() => self.notes().has_missed_some = true,
             Some(_) => self.note(target, Sight::Opened),
@@ -815,7 +832,14 @@ impl Trace {
                 let climb = path.ancestors().find(|it| it.ends_with(".."));
                 let direct = climb
                     .and_then(|it| Some(view.resolve(it).ok()?.join(path.strip_prefix(it).ok()?)));
-                let named = if is_redirectable { &real } else { direct.as_deref().unwrap_or(path) };
+                // It may also be the sandbox's own, which the host lacks.
+                let direct =
+                    direct.filter(|direct| view.resolve(direct).is_ok_and(|end| end == real));
+                let named = if is_redirectable || climb.is_some() && direct.is_none() {
+                    &real
+                } else {
+                    direct.as_deref().unwrap_or(path)
+                };
                 let named = PathBuf::from_iter(named.components()).into();
                 Some(Place { named, reach: Reach::of(&real, view), real: real.into() })
             }
@@ -846,15 +870,6 @@ impl Trace {
     fn is_own(&self, path: &Path) -> bool {
         self.0.own.iter().any(|folder| path.starts_with(folder))
     }
-}
-
-/// An interpreter runs its script's handler only once the call has returned.
-fn is_from_interpreter(call: &Call) -> bool {
-    let program = std::fs::read_link(format!("/proc/{}/exe", call.thread.as_raw_nonzero()));
-    let program = program.unwrap_or_default();
-    let name = program.file_name().unwrap_or_default().to_string_lossy();
-    SHELLS.contains(&&*name)
-        || ["python", "pypy", "perl", "ruby"].iter().any(|start| name.starts_with(start))
 }
 
 fn is_from_shell(call: &Call) -> bool {

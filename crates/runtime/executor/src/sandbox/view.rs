@@ -51,7 +51,7 @@ const OPEN_A_FOLDER: &str = "send it along (--broadcast, --software, or for mpir
     ask the site's operator to add its folder to `readable`";
 
 /// As many as Linux follows in one path.
-const MAX_LINKS: usize = 40;
+pub(super) const MAX_LINKS: usize = 40;
 
 /// What programs find at a path and below it.
 #[derive(Clone, Copy, PartialEq)]
@@ -305,6 +305,14 @@ impl View {
     /// The same, once `..` and the host's links have been followed.
     pub(super) fn leads_to_served(&self, path: &Path) -> bool {
         self.resolve(path).is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices)
+    }
+
+    /// The path in a served folder to which the host's links lead this one, if they do.
+    pub(super) fn entry_by_link(&self, path: &Path) -> Option<PathBuf> {
+        let (mut found, mut links) = (PathBuf::new(), Vec::new());
+        follow(path, &mut found, &mut links, &|part| self.on_host(part)?.read_link(), &|_| true)
+            .ok()?;
+        (!links.is_empty() && self.is_served(&found)).then_some(found)
     }
 
     pub(super) fn is_above_served(&self, path: &Path) -> bool {
