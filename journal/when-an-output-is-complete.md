@@ -42,6 +42,6 @@ The clock now chooses only between waiting longer and a failure that says what t
 
 ## Watchdogs again
 
-Refusing `(sleep 600; kill $$) &` broke scripts that had worked. A shell that was started with `&`, and whose only child is a `sleep` of ten seconds or more, is now killed at once, as Slurm kills it.
-That depends on the `sleep`'s argument and not on the clock. `(sleep 20; solver) &` without `wait` loses its rows, as it does under Slurm. Ending the `sleep` early and letting the shell finish
+Refusing `(sleep 600; kill $$) &` broke scripts that had worked. So a background shell whose only child was a `sleep` of ten seconds or more was killed at once, for a while.
+That was a guess that decided a result, and was taken out: `(until licence; do sleep 30; done; solver) &` lost its rows with exit 0, in just the chunks that had to wait. Ending the `sleep` early and letting the shell finish
 was considered: the watchdog's complaint would be in the output, and its clean-up would run.

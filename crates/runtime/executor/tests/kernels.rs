@@ -263,9 +263,6 @@ if os.fork() == 0: time.sleep(0.3); ctypes.memmove(place, b\"rows\\n\", 5)'";
         // These leave nothing that can write it.
         "(sleep 600; echo late) & kill $!; echo rows",
         "sleep 600 & echo rows",
-        "(sleep 600; echo late; kill $$) & echo rows",
-        "sh -c '(sleep 10m && kill $$) & echo rows'",
-        "echo rows | while read it; do (sleep 600; echo late) & echo $it; done",
         "while :; do date; done >log & yes >/dev/null & echo rows",
     ];
     for isolation in isolations() {
@@ -303,12 +300,12 @@ async fn a_kernel_fails_if_it_leaves_an_idle_process_that_can_write_its_output()
         let runner = leaving(folder.path(), script, isolations()[0]);
         output(&runner, 0).await.unwrap_err().to_string()
     };
-    let (filter, server) = tokio::join!(
+    let (filter, watchdog) = tokio::join!(
         fault("sleep 600 | grep -c y & echo rows"),
-        fault("(tail -f /dev/null >/dev/null; echo late) & echo rows"),
+        fault("echo rows | while read it; do (sleep 600; echo late) & echo $it; done"),
     );
     assert!(filter.contains("left `grep` behind"), "{filter}");
-    assert!(server.contains("left `bash` behind"), "{server}");
+    assert!(watchdog.contains("left `bash` behind"), "{watchdog}");
 }
 
 #[tokio::test]

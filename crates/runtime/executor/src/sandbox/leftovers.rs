@@ -1,9 +1,9 @@
 //! What a program leaves running when it exits with 0, such as `sort` in `solver > >(sort)`.
 //!
 //! An output is complete only when no process can still write it, as with a pipe. So a program has
-//! not ended while a leftover has one of its outputs open. Other leftovers are killed, and so are
-//! [watchdogs](is_watchdog). A writer that stays idle is killed too, and the program has then failed:
-//! nothing tells a server from a filter that has more to say.
+//! not ended while a leftover has one of its outputs open. Other leftovers are killed. A writer
+//! that stays idle is killed too, and the program has then failed: nothing tells a watchdog from a
+//! filter that has more to say.
 
 use std::{
     fmt, fs, io,
@@ -19,7 +19,7 @@ use std::{
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Folder, Policy, View, trace::SHELLS, usage};
+use super::{Command, Folder, Policy, View, usage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -39,9 +39,6 @@ const WRITING_CALLS: [libc::c_long; 6] = [
 
 /// It never writes, and a script that kills its watchdog leaves it behind.
 const SLEEP: [&str; 2] = ["/usr/bin/sleep", "/bin/sleep"];
-
-/// A shorter sleep is waited for.
-const LEAST_WATCHDOG_SECONDS: f64 = 10.0;
 
 /// A file's device and inode.
 type FileId = (u64, u64);
@@ -122,7 +119,7 @@ impl Outputs {
             usage::threads_of(process).map(|thread| (thread.join("exe").read_link(), thread));
         let mut shown = shown.filter(|(program, _)| !program.as_ref().is_err_and(has_gone));
         let Some((program, thread)) = shown.next() else { return false };
-        if program.is_ok_and(|program| is_sleep(&program) || is_watchdog(process, &program)) {
+        if program.is_ok_and(|program| SLEEP.iter().any(|sleep| program == Path::new(sleep))) {
             return false;
         }
         let has_open = self.has_open(&thread);
@@ -185,44 +182,6 @@ impl Writers {
             _ => Finding::StillOpen,
         }
     }
-}
-
-fn is_sleep(program: &Path) -> bool {
-    SLEEP.iter().any(|sleep| program == Path::new(sleep))
-}
-
-/// Whether it is a shell that was started with `&`, and waits only for a long `sleep`, as in
-/// `(sleep 600; kill $$) &`. A batch system kills that too when the script ends.
-fn is_watchdog(process: Pid, program: &Path) -> bool {
-    let folder = |process: Pid| PathBuf::from(format!("/proc/{}", process.as_raw_nonzero()));
-    let sleeps_long = |child: Pid| {
-        let words = fs::read_to_string(folder(child).join("cmdline")).unwrap_or_default();
-        folder(child).join("exe").read_link().is_ok_and(|program| is_sleep(&program))
-            && words.split('\0').skip(1).filter_map(seconds_in).sum::<f64>()
-                >= LEAST_WATCHDOG_SECONDS
-    };
-    let is_in_background = || {
-        let status = fs::read_to_string(folder(process).join("status")).ok()?;
-        let ignored = status.lines().find_map(|line| line.strip_prefix("SigIgn:"))?;
-        let ignored = u64::from_str_radix(ignored.trim(), 16).ok()?;
-        Some([libc::SIGINT, libc::SIGQUIT].iter().any(|signal| ignored >> (signal - 1) & 1 == 1))
-    };
-    let is_waiting = || {
-        let call = fs::read_to_string(folder(process).join("syscall")).unwrap_or_default();
-        call.starts_with(&format!("{} ", libc::SYS_wait4))
-    };
-    SHELLS.iter().any(|shell| program.ends_with(shell))
-        && matches!(usage::children_of(process)[..], [child] if sleeps_long(child))
-        && is_in_background() == Some(true)
-        && is_waiting()
-}
-
-/// For an argument of `sleep`.
-fn seconds_in(word: &str) -> Option<f64> {
-    let units = [("s", 1.0), ("m", 60.0), ("h", 3600.0), ("d", 86_400.0), ("", 1.0)];
-    units
-        .into_iter()
-        .find_map(|(unit, seconds)| Some(word.strip_suffix(unit)?.parse::<f64>().ok()? * seconds))
 }
 
 /// A running program adopts its own orphans, so all else in the sandbox is left over.

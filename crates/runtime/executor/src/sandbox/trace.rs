@@ -75,7 +75,7 @@ pub(super) const FIRST_REAL_TIME_SIGNAL: c_int = 34;
 pub(super) const SIGNAL_CALLS: &[(c_long, u8)] =
     &[(libc::SYS_kill, 1), (libc::SYS_tgkill, 2), (libc::SYS_rt_sigqueueinfo, 1)];
 
-pub(super) const SHELLS: [&str; 7] = ["sh", "ash", "dash", "bash", "ksh", "zsh", "busybox"];
+const SHELLS: [&str; 7] = ["sh", "ash", "dash", "bash", "ksh", "zsh", "busybox"];
 
 /// What a call does with a path.
 #[derive(Clone, Copy, PartialEq)]
