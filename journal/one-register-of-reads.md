@@ -69,3 +69,5 @@ inherit them, or one job's conflict would leave a host out of an unrelated job.
 - Files of 1 to 16 GiB are now always hashed whole. Whether one was "a model" used to be guessed from how many chunks read it.
 
 [Ranks](tracing-ranks.md) and [some further reads](bugs/reads-that-the-register-missed.md) came later.
+
+A node remembered digests by stamp only for paths that looked like software, which `/opt/bin/migrate` does not. It now does so for any ELF file. A second job with a program of 100 MB had its node read 100 MB, and now 15 kB.

@@ -33,3 +33,20 @@ The interpreter of a script in the folder is opened by Linux without a call. It 
 
 - The folders above the job's own exist at home, and are made by the sandbox elsewhere. A look at one is not recorded.
 - A program names the `lib` folder of the MPI with which it was built, and the loader looks whether that exists. That may differ between sites.
+
+## What it costs
+
+One rank opened 2,000 files, twice. These are single runs of optimised builds, on 32 cores with a load of about 150, where each traced call waits for a core twice. They show the order of the cost and no more.
+
+| microseconds an `open`, first and second time | untraced | traced |
+| --- | --- | --- |
+| in a `readable` folder | 28, 38 | 673, 123 |
+| the same, through a link in the job's folder | 18, 46 | 1,553, 1,055 |
+| in `$TMPDIR` | 136, 20 | 582, 413 |
+| in the job's folder | 1,381, 575 | 688, 303 |
+
+A path in `$TMPDIR` was then walked four times, and is now walked twice. Reads and writes are not traced. One thread answers all of a node's ranks.
+
+## Not done
+
+The client still hashes the files that a job's words name. Nothing else compares a job that runs only at other sites with its user's own files.

@@ -549,13 +549,14 @@ impl Trace {
         for &(_, folder, path, act) in rows {
             let argument = |place: u8| call.arguments[usize::from(place)];
             let folder = folder.map_or(libc::AT_FDCWD, |place| argument(place) as c_int);
-            let used = call.full_path(folder, argument(path)).map(|path| match act {
-                Act::MakesLink => path,
-                _ => self.past_own_links(path),
-            });
-            match used.map(|path| PathUse::new(call, path, act)) {
-                Ok(used) if self.is_served(&used.path) => self.notes().detours.keep(call.id, used),
-                Ok(used) => {
+            let locate = |path| {
+                let path = if act == Act::MakesLink { path } else { self.past_unseen_links(path) };
+                let served = self.served_path(&path);
+                (served.is_some(), PathUse::new(call, served.unwrap_or(path), act))
+            };
+            match call.full_path(folder, argument(path)).map(locate) {
+                Ok((true, used)) => self.notes().detours.keep(call.id, used),
+                Ok((false, used)) => {
                     let is_unseen = act == Act::MakesLink && used.path.starts_with("/dev/shm");
                     match is_unseen {
                         true => self.note_unseen_link(
@@ -601,9 +602,7 @@ impl Trace {
         }
     }
 
-    /// Follows those links that neither the host nor a folder's server would: the ones in `/dev/shm`,
-    /// and the ones on the way into a served folder.
-    fn past_own_links(&self, mut path: PathBuf) -> PathBuf {
+    fn past_unseen_links(&self, mut path: PathBuf) -> PathBuf {
         for _ in 0..MAX_LINKS {
             let links = &self.notes().unseen_links;
             let follow = |link| {
@@ -614,16 +613,14 @@ impl Trace {
             let Some(further) = path.ancestors().find_map(follow) else { break };
             path = further;
         }
-        let view = &self.0.view;
-        let may_enter =
-            view.has_served_folders() && !view.is_served(&path) && self.place_of(&path).is_none();
-        may_enter.then(|| view.entry_by_link(&path)).flatten().unwrap_or(path)
+        path
     }
 
-    fn is_served(&self, path: &Path) -> bool {
+    /// The path in a served folder that this one is, or leads to.
+    fn served_path(&self, path: &Path) -> Option<PathBuf> {
+        let is_hosts = || matches!(self.notes().places.get(path), Some(Some(_)));
         let view = &self.0.view;
-        view.has_served_folders()
-            && (view.is_served(path) || self.place_of(path).is_none() && view.leads_to_served(path))
+        (view.has_served_folders() && !is_hosts()).then(|| view.served_path(path))?
     }
 
     /// For the server of the sandbox's folders, before it says where a link leads: the paths that

@@ -298,21 +298,17 @@ impl View {
         self.rule(path).1 == Access::Temporary
     }
 
-    pub(super) fn is_served(&self, path: &Path) -> bool {
-        self.rule(path).1 == Access::Served && path.iter().all(|part| part != "..")
-    }
-
-    /// The same, once `..` and the host's links have been followed.
-    pub(super) fn leads_to_served(&self, path: &Path) -> bool {
-        self.resolve(path).is_err_and(|error| error.kind() == io::ErrorKind::CrossesDevices)
-    }
-
-    /// The path in a served folder to which the host's links lead this one, if they do.
-    pub(super) fn entry_by_link(&self, path: &Path) -> Option<PathBuf> {
+    /// The path in a served folder that this one is, or to which the host's links lead it.
+    pub(super) fn served_path(&self, path: &Path) -> Option<PathBuf> {
+        let is_served = |path: &Path| self.rule(path).1 == Access::Served;
+        if is_served(path) && path.iter().all(|part| part != "..") {
+            return Some(path.into());
+        }
         let (mut found, mut links) = (PathBuf::new(), Vec::new());
         follow(path, &mut found, &mut links, &|part| self.on_host(part)?.read_link(), &|_| true)
             .ok()?;
-        (!links.is_empty() && self.is_served(&found)).then_some(found)
+        // Only the server knows where `..` leads after one of its own links.
+        is_served(&found).then(|| if links.is_empty() { path.into() } else { found })
     }
 
     pub(super) fn is_above_served(&self, path: &Path) -> bool {
