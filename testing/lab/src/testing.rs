@@ -93,6 +93,28 @@ impl TestLab {
         stdout.into_owned()
     }
 
+    /// The entries with this message, in all the daemons' logs.
+    pub fn logged(&self, message: &str) -> Vec<serde_json::Value> {
+        let logs = fs::read_dir(self.folder().logs()).unwrap().flatten();
+        let logs = Vec::from_iter(logs.flat_map(|log| fs::read_to_string(log.path())));
+        let entries = logs.iter().flat_map(|log| log.lines()).flat_map(serde_json::from_str);
+        entries.filter(|entry: &serde_json::Value| entry["message"] == message).collect()
+    }
+
+    /// A user hears of a job's end before its nodes do. Until they have, a needless attempt may still
+    /// start, and a test that counts kernels would take it for one of the next job's.
+    #[track_caller]
+    pub fn wait_until_nodes_have_no_job(&self) {
+        let members = self.processes().unwrap().into_iter().map(|process| process.member);
+        for node in members.filter(|member| member.peer.role == gridspan_model::Role::Node) {
+            let scratch = self.folder().data(&node).join("scratch");
+            wait_until(&format!("{} holds no job", scratch.display()), || {
+                let mut entries = fs::read_dir(&scratch).unwrap().flatten();
+                entries.all(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"job-"))
+            });
+        }
+    }
+
     /// The path of a program that calls `gridspan_checkpoint()`, for ranks that are scripts.
     pub fn checkpoint(&self) -> String {
         let program = self.shared().join("take-checkpoint");

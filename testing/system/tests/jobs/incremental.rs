@@ -26,17 +26,22 @@ impl Series {
         self.workstation.write(name, floats(seed, shots));
     }
 
+    fn job(&self, options: &str, script: &str) -> String {
+        format!(
+            "-i 'line*' --split bytes:{} --reduce sum:f32 --cells {CELLS} --incremental north {options} \
+             -- sh -c 'echo $GRIDSPAN_CHUNK >>{}; [ -z \"$GRIDSPAN_CHUNKS\" ] && {script}'",
+            4 * CELLS,
+            self.workstation.outside("runs").display()
+        )
+    }
+
     /// Runs the job, compares it with a fresh local run, and returns the chunks that kernels ran on.
     #[track_caller]
     fn run(&self, options: &str, script: &str) -> BTreeSet<u64> {
         let (workstation, runs) = (&self.workstation, self.workstation.outside("runs"));
-        let job = format!(
-            "-i 'line*' --split bytes:{} --reduce sum:f32 --cells {CELLS} --incremental north {options} \
-             -- sh -c 'echo $GRIDSPAN_CHUNK >>{}; [ -z \"$GRIDSPAN_CHUNKS\" ] && {script}'",
-            4 * CELLS,
-            runs.display()
-        );
+        let job = self.job(options, script);
         workstation.run(&format!("gridspan run --local -o fresh {job}"));
+        workstation.lab.wait_until_nodes_have_no_job();
         fs::write(&runs, "").unwrap();
         let status = workstation.json(&format!("gridspan run --json -o out {job}"));
         assert!(workstation.read("out") == workstation.read("fresh"), "the result is stale");
@@ -122,25 +127,24 @@ fn the_log_has_the_digest_of_a_cropped_model_before_any_site_has_read_it() {
 #[test]
 fn a_repaired_shot_is_computed_alone_whether_its_job_skipped_it_or_failed() {
     let series = Series::new();
-    let script = "head -c 16 | tee copy && ! grep -q BAD copy";
+    let workstation = &series.workstation;
+    // The bad shot fails only once the others are done, so that its job does not end before them.
+    let script = format!(
+        "head -c 16 | tee copy && if grep -q BAD copy; then until [ -e {} ]; do sleep .05; done; false; fi",
+        workstation.gate().display()
+    );
     for (seed, flags, code) in [(1, "--skip-failed 1", 5), (2, "", 1)] {
         let mut line = floats(seed, 12);
         line[4 * CELLS * 11..][..3].copy_from_slice(b"BAD");
-        series.workstation.write("line", line);
-        let runs = series.workstation.outside("runs");
-        let job = format!(
-            "gridspan run -i 'line*' --split bytes:16 --reduce sum:f32 --cells 4 --incremental north {flags} \
-             -- sh -c 'echo $GRIDSPAN_CHUNK >>{}; [ -z \"$GRIDSPAN_CHUNKS\" ] && {script}'",
-            runs.display()
-        );
-        series.workstation.fails(&job, code, &["11"]);
+        workstation.write("line", line);
+        let id = format!("bad{seed}");
+        workstation.run(&format!("gridspan submit --id {id} {}", series.job(flags, &script)));
+        workstation.wait_until_computed(&id, 11);
+        workstation.open_gate();
+        workstation.fails(&format!("gridspan wait {id}"), code, &["11"]);
         series.write("line", seed, 12);
-        let computed = series.run("", script);
-        // A job that fails may not have begun every chunk.
-        assert!(
-            computed.contains(&11) && computed.len() <= if code == 5 { 1 } else { 6 },
-            "{computed:?}"
-        );
+        assert_eq!(series.run("", &script), [11].into(), "{flags}");
+        fs::remove_file(workstation.gate()).unwrap();
     }
 }
 

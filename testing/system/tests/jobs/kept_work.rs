@@ -157,6 +157,7 @@ fn a_shot_that_is_repaired_in_place_is_all_that_a_resumed_job_computes() {
     night.expect_output_without(&[41]);
     assert_eq!(night.workstation.json("gridspan status night --json")["saved"], 63);
 
+    night.workstation.lab.wait_until_nodes_have_no_job();
     night.take_runs();
     night.workstation.fails("gridspan resume night && gridspan wait night", 1, &["chunk 41"]);
     night.repair(41);

@@ -73,6 +73,7 @@ impl Sites {
     /// Starts the job, and does this while its last chunk is held.
     fn meanwhile(&self, id: &str, arguments: &str, action: impl FnOnce()) {
         let held = self.workstation.outside("held");
+        self.workstation.lab.wait_until_nodes_have_no_job();
         let _ = [self.workstation.gate(), held.clone()].map(fs::remove_file);
         self.workstation
             .run(&format!("gridspan submit --id {id} {FOUR} --sites west -- ./kernel {arguments}"));

@@ -132,11 +132,13 @@ fn a_resumed_stack_keeps_its_gathers_and_a_skipped_first_one_leaves_the_next_its
     ));
     workstation.wait_until_computed("stack", 4);
     workstation.run("gridspan cancel stack; gridspan fetch stack --partial -o out; test $? = 5");
+    workstation.lab.wait_until_nodes_have_no_job();
     std::fs::remove_file(&runs).unwrap();
     workstation.open_gate();
     workstation.run("gridspan resume stack && gridspan wait stack && gridspan fetch stack -o out");
     assert!(workstation.read("out") == Kind::Ibm.stack());
-    assert!(std::fs::read_to_string(runs).unwrap().lines().all(|chunk| chunk == "0"));
+    let runs = std::fs::read_to_string(runs).unwrap();
+    assert!(runs.lines().all(|chunk| chunk == "0"), "these ran again: {runs}");
 }
 
 #[test]

@@ -62,35 +62,44 @@ impl Consortium {
         String::from_utf8(self.world.result(&id)).unwrap()
     }
 
-    /// Runs a job, checks its result, and returns how many chunks' worth of bytes were read from far.
+    /// Runs a job, checks its result, and returns how many chunks' worth of different bytes crossed.
     #[track_caller]
     fn run(&self, survey: &str, model: &str) -> usize {
-        let (before, output) = (self.entered("east"), self.output(survey, model));
         let reference =
             format!("split -b {CHUNK_BYTES} --filter 'cksum; cksum < {model}' {survey}");
-        assert_eq!(output, self.world.lab.run("north", &reference));
-        (self.entered("east") - before) / CHUNK_BYTES
+        self.different_chunks_crossing(|| {
+            assert_eq!(self.output(survey, model), self.world.lab.run("north", &reference));
+        })
     }
 
     #[track_caller]
     fn chunks_missed(&self, survey: &str) -> usize {
         let before = self.refetched();
-        let missed = self.different_chunks_crossing(|| _ = self.run(survey, "/dev/null"));
+        let missed = self.run(survey, "/dev/null");
         let again = self.refetched() - before;
         assert!(again <= CHUNKS / 8, "{again} chunks crossed again");
         missed
     }
 
-    /// A chunk that the cache has no room for may cross again, but only for a second attempt. The
-    /// job's kernels must note theirs.
+    /// A chunk that is not in the cache, or not yet, may cross again: while an attempt at it runs
+    /// late, or else once for each further kernel that gets it. The job's kernels must note their
+    /// attempts.
     #[track_caller]
     fn different_chunks_crossing(&self, job: impl FnOnce()) -> usize {
+        let refetches = || self.world.lab.logged("a chunk crosses again");
+        let earlier = refetches();
         fs::write(self.world.outside("attempts"), "").unwrap();
         let (crossed, again) = self.crossings(job);
+        let mut refetches = refetches();
+        assert!(self.refetched() <= refetches.len(), "some have no reason: {refetches:?}");
+        refetches.retain(|entry| !earlier.contains(entry) && entry["reason"] != "LateAttempt");
         let attempts = fs::read_to_string(self.world.outside("attempts")).unwrap();
-        let second_attempts =
-            attempts.lines().count() - BTreeSet::from_iter(attempts.lines()).len();
-        assert!(again <= second_attempts, "{again} crossed again, for {second_attempts} attempts");
+        for chunk in refetches.iter().map(|entry| &entry["chunk"]) {
+            let repeats = refetches.iter().filter(|entry| entry["chunk"] == *chunk).count();
+            let kernels =
+                attempts.lines().filter(|line| line.parse().ok() == chunk.as_u64()).count();
+            assert!(repeats < kernels, "chunk {chunk} had {kernels} kernels: {refetches:?}");
+        }
         crossed - again
     }
 
@@ -139,10 +148,18 @@ impl Consortium {
         self.world.lab.metric(at, "gridspan_imported_bytes_total ")
     }
 
+    /// Once all of the site's hosts have answered in time.
     fn cache(&self, at: &str) -> Value {
-        let all: Value =
-            serde_json::from_str(&self.world.lab.run("north", "gridspan cache --json")).unwrap();
-        all["sites"].as_array().unwrap().iter().find(|it| it["site"] == at).unwrap().clone()
+        let mut cache = Value::Null;
+        wait_until(&format!("all of {at}'s cache hosts answer"), || {
+            let all: Value =
+                serde_json::from_str(&self.world.lab.run("north", "gridspan cache --json"))
+                    .unwrap();
+            let mut sites = all["sites"].as_array().unwrap().iter();
+            cache = sites.find(|site| site["site"] == at).unwrap().clone();
+            cache["silent_hosts"] == 0
+        });
+        cache
     }
 
     #[track_caller]
@@ -195,8 +212,7 @@ impl Consortium {
 
     fn wait_for_disks(&self, disks: Option<usize>) {
         wait_until("east's cache hosts are back", || {
-            let cache = self.cache("east");
-            cache["silent_hosts"] == 0 && cache["disks"].as_array().map(Vec::len) == disks
+            self.cache("east")["disks"].as_array().map(Vec::len) == disks
         });
         self.world.lab.wait_until_whole().unwrap();
     }
@@ -239,8 +255,9 @@ fn only_what_has_changed_crosses_again_even_if_no_stamp_shows_it() {
     assert_eq!(it.run("survey", "model"), 3);
     wait_until("the new versions are cached", || it.digests().difference(&before).count() == 3);
     model.change(1);
-    assert!((MODEL..MODEL + 2).contains(&it.run("survey", "model")));
-    it.wait_for_bytes(CHUNKS + MODEL);
+    let crossed = it.run("survey", "model");
+    assert!((MODEL..MODEL + 2).contains(&crossed), "{crossed} chunks' worth");
+    it.wait_for_copies("survey", CHUNKS, &["model"]);
 
     it.world.lab.run("north", "touch survey");
     it.restart_east("");
@@ -302,13 +319,23 @@ fn a_cache_on_the_nodes_keeps_part_of_a_large_survey_outlasts_them_and_gives_way
         options.cache_mib.insert(site("east"), (CHUNKS * CHUNK_BYTES / 2) as u64 >> 20);
     });
     fs::write(it.world.exported("other"), noise(CHUNKS * CHUNK_BYTES)).unwrap();
+    // The bug is a fetch for a late attempt that ends before its successor starts.
+    let chunks_missed = |survey| {
+        let before = it.refetched();
+        let missed = it.chunks_missed(survey);
+        let again = it.refetched() - before;
+        let attempts = fs::read_to_string(it.world.outside("attempts")).unwrap();
+        let second_attempts = attempts.lines().count() - CHUNKS;
+        assert!(again <= second_attempts, "{again} crossed again, for {second_attempts} attempts");
+        missed
+    };
     for survey in ["survey", "other"] {
         assert!(it.run(survey, "/dev/null") >= CHUNKS);
         it.wait_for_copies(survey, CHUNKS / 2, &[]);
-        assert_eq!(it.chunks_missed(survey), CHUNKS / 2);
+        assert_eq!(chunks_missed(survey), CHUNKS / 2);
         it.restart_east("");
         assert_eq!(it.objects().len(), CHUNKS / 2);
-        assert_eq!(it.chunks_missed(survey), CHUNKS / 2);
+        assert_eq!(chunks_missed(survey), CHUNKS / 2);
     }
     assert_eq!(it.cache("east")["disks"].as_array().unwrap().len(), 2);
 
@@ -345,10 +372,12 @@ fn a_staged_survey_does_not_cross_for_its_job_and_staging_outlasts_a_leader() {
     let mut staging = it.world.lab.shell("north", &stage).spawn().unwrap();
     it.wait_for_bytes(2);
     it.world.lab.event(r#"{ do = "kill", what = "leader", site = "east", for_s = 0.5 }"#);
+    assert_eq!(staging.try_wait().unwrap(), None, "the fault came too late");
     it.set_links(200.0);
     assert!(staging.wait().unwrap().success());
     it.wait_for_disks(Some(2));
-    assert!(it.cache("east")["chunks"].as_u64() >= Some(CHUNKS as u64));
+    let cache = it.cache("east");
+    assert!(cache["chunks"].as_u64() >= Some(CHUNKS as u64), "{cache}");
     assert_eq!(it.run("survey", "/dev/null"), 0);
     let again: Value =
         serde_json::from_str(&it.world.lab.run("north", &format!("{stage} --json"))).unwrap();
@@ -412,7 +441,8 @@ fn a_job_finds_what_has_been_cached_since_it_began() {
     fs::write(it.world.outside("go"), "").unwrap();
     let reference = format!("split -b {CHUNK_BYTES} --filter cksum survey");
     assert_eq!(it.world.result("slow"), it.world.lab.run("north", &reference).as_bytes());
-    assert!(it.entered("east") - before < CHUNKS * CHUNK_BYTES / 8);
+    let crossed = (it.entered("east") - before) / CHUNK_BYTES;
+    assert!(crossed < CHUNKS / 8, "{crossed} chunks crossed after they were staged");
 }
 
 /// The link is so thin that `north` computes most chunks, although `east` has most nodes.
@@ -430,14 +460,18 @@ fn between_jobs_a_site_behind_thin_links_fetches_its_best_share_unless_its_cache
     run("first");
     let after_the_job = chunks();
     it.set_links(200.0);
-    wait_until("east has fetched more, with no job", || chunks() > after_the_job.max(CHUNKS / 2));
+    let status = it.world.lab.run("north", "gridspan status first --json");
+    wait_until(&format!("east has more than the {after_the_job} chunks of {status}"), || {
+        chunks() > after_the_job.max(CHUNKS / 2)
+    });
 
     it.world.lab.run("north", "gridspan cache --clear");
     run("second");
     it.world.lab.run("north", "gridspan cache --clear");
     it.set_links(200.0);
     std::thread::sleep(std::time::Duration::from_secs(2));
-    assert!(chunks() <= 2, "only what was being written may stay");
+    let left = chunks();
+    assert!(left <= 2, "only what was being written may stay, and {left} chunks did");
 }
 
 #[test]
