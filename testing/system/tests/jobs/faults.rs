@@ -56,8 +56,12 @@ fn a_misconfigured_site_is_set_aside_by_name_and_a_kernel_that_fails_everywhere_
     let workstation = Workstation::on(&THREE_SITES.replace("nodes = 2", "nodes = 4"));
     workstation.write("survey", [7; 96]);
     let job = "-i survey --split bytes:1 --reduce concat -o out -- sh -c";
-    let kernel =
-        "if [ $GRIDSPAN_SITE = north ]; then echo no libfoo >&2; exit 127; fi; sleep 0.2; cat";
+    // The others wait for north, which could otherwise come too late to be tried.
+    let kernel = format!(
+        "if [ $GRIDSPAN_SITE = north ]; then touch {tried}; echo no libfoo >&2; exit 127; fi; \
+         until [ -e {tried} ]; do sleep .05; done; sleep 0.2; cat",
+        tried = workstation.gate().display()
+    );
     workstation.run(&format!("gridspan run --id night {job} '{kernel}'"));
     assert_eq!(workstation.read("out"), [7; 96]);
     for command in ["status", "logs"] {

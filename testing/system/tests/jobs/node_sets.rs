@@ -65,7 +65,7 @@ fn a_chunk_that_loses_a_node_or_its_sites_leader_runs_again_and_counts_once() {
     workstation.run(&format!("gridspan submit --id job {EIGHT} --nodes 4 -- ./openmpi {folder}"));
     let starts =
         || fs::read_to_string(workstation.outside("starts")).unwrap_or_default().lines().count();
-    wait_until("a node set runs", || starts() == 4);
+    wait_until("a node set runs", || starts() >= 4);
     // More often than a chunk may fail.
     for (turn, what) in (2..).zip(["nodes", "nodes", "leader", "nodes", "nodes"]) {
         let part = if what == "nodes" { ", fraction = 0.25" } else { "" };

@@ -28,6 +28,20 @@ fn lines(workstation: &Workstation, job: &str) -> BTreeSet<String> {
         .collect()
 }
 
+/// Where and when the software's `table` was unpacked, as each kernel of a job finds it. No kernel
+/// ends until both of west's hosts have had one.
+fn copies_at_west(workstation: &Workstation, software: &str, id: &str) -> BTreeSet<String> {
+    let notes = workstation.outside(id).display().to_string();
+    let kernel = format!(
+        "stat -c \"%n %w\" $GRIDSPAN_SOFTWARE/table >>{notes} || exit; touch {notes}-$(uname -n); \
+         until [ -e {notes}-west-host0 -a -e {notes}-west-host1 ]; do sleep .05; done; cat"
+    );
+    workstation.run(&format!(
+        "timeout 120 gridspan run {EIGHT} --sites west --software {software} -- sh -c '{kernel}'"
+    ));
+    fs::read_to_string(notes).unwrap().lines().map(String::from).collect()
+}
+
 #[test]
 fn sites_share_no_software_so_a_folder_or_an_archive_of_it_travels() {
     let workstation = Workstation::new();
@@ -53,12 +67,10 @@ fn software_is_unpacked_once_a_host_even_for_a_later_job() {
     let topology = THREE_SITES.replace("nodes = 2", "nodes = 4");
     let workstation = Workstation::on(&topology);
     workstation.run("mkdir big; echo > big/table");
-    let job = "--software big -- sh -c 'sleep 1; stat -c \"%n %w\" $GRIDSPAN_SOFTWARE/table'";
-    let job = format!("--sites west {job}");
-    let first = lines(&workstation, &job);
+    let first = copies_at_west(&workstation, "big", "first");
     assert_eq!(first.len(), 2, "four nodes on two hosts: {first:?}");
     workstation.run("touch big/table; mv big moved; mv moved big");
-    assert_eq!(lines(&workstation, &job), first);
+    assert_eq!(copies_at_west(&workstation, "big", "second"), first);
 
     // A large one is packed once too, and neither a changed file nor a damaged archive is used.
     let run = |change: &str| {
@@ -174,12 +186,11 @@ fn software_that_nodes_refuse_fails_its_job_and_evicts_nobody_elses() {
         r#"mkdir -p sound env/bin; echo >sound/table; printf e >env/note
         (echo '_prefix_records = ['; seq 60 | sed "s/.*/('note', 'e', 'text'),/"; echo ]) >env/bin/conda-unpack"#,
     );
-    let sound = "--sites west --software sound -- sh -c 'stat -c %w $GRIDSPAN_SOFTWARE/table'";
-    let unpacked_at = lines(&workstation, sound);
+    let before = copies_at_west(&workstation, "sound", "before");
     let refused =
         format!("timeout 120 gridspan run {EIGHT} -o out --sites west --software env -- cat");
     workstation.fails(&refused, 1, &["into note too often"]);
-    assert!(!lines(&workstation, sound).is_disjoint(&unpacked_at));
+    assert_eq!(copies_at_west(&workstation, "sound", "after"), before);
 }
 
 #[test]

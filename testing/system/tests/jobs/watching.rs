@@ -119,5 +119,11 @@ fn a_minute_without_progress_is_explained_and_only_a_hung_kernel_is_an_alarm() {
     assert!(said.contains("PROBLEM: job hung") && said.contains("note: job long"), "{said}");
     workstation.open_gate();
     workstation.run("gridspan wait hung");
-    assert!(!workstation.run("gridspan doctor").contains("job hung"));
+    // An election is another true reason for a complaint, and passes.
+    wait_until("the doctor is content", || {
+        let output = workstation.lab.attempt("north", "gridspan doctor");
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(!said.contains("job hung"), "{said}");
+        output.status.success()
+    });
 }

@@ -51,9 +51,12 @@ fn a_gateway_whose_copy_rots_passes_none_of_the_damage_on() {
     broadcast::submit(&world);
     let north_has_it = || fs::read_dir(world.lab.shared()).unwrap().next().is_some();
     wait_until("a host at the origin has the model", north_has_it);
-    let [copy] = &copies_at_north(&world)[..] else { panic!("only the leader has a copy") };
+    let copies = copies_at_north(&world);
+    assert!(!copies.is_empty(), "no gateway at the origin has a copy");
     let zeros = vec![0; broadcast::MODEL_BYTES as usize];
-    File::options().write(true).open(copy).unwrap().write_all_at(&zeros, 0).unwrap();
+    for copy in copies {
+        File::options().write(true).open(copy).unwrap().write_all_at(&zeros, 0).unwrap();
+    }
     set_links(30);
     broadcast::require_every_host_to_have_had_the_model(&world);
 }
@@ -68,7 +71,7 @@ fn a_host_whose_copy_rots_passes_none_of_the_damage_on() {
                   until [ -e north-host1 ]; do sleep 0.02; done";
     submit(&world, kernel);
     let said = || fs::read_to_string(world.outside("north-host0")).unwrap_or_default();
-    wait_until("both nodes of the first host compute", || said().lines().count() == 2);
+    wait_until("both nodes of the first host compute", || said().lines().count() >= 2);
     let copy = PathBuf::from(said().lines().next().unwrap());
     let (file, sealed) =
         (File::options().write(true).open(&copy).unwrap(), copy.metadata().unwrap());

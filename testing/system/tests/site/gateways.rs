@@ -135,12 +135,18 @@ fn nodes_read_their_own_sites_files_from_the_host_that_has_them() {
     let folder = world.lab.folder().host_export(&world.host("host0"));
     let sums = write_input(&world, folder.clone());
     let before = received_bytes(&world, "host1");
+    // The other host is to compute a quarter of the chunks, however slowly it starts.
+    fs::write(world.outside("north-host1"), "").unwrap();
+    let kernel = "cd $OUTSIDE; host=$(uname -n); echo >>$host; \
+                  until [ $host = north-host1 -o $(wc -l <north-host1) -ge 30 ]; do sleep .05; done; \
+                  sleep 0.02; sha256sum";
     let received = received_during(&world, || {
         let input = format!("--input {} {JOB}", folder.join("input").display());
-        world.submit("sums", &input, "sleep 0.02; sha256sum");
+        world.submit("sums", &input, kernel);
         assert!(world.result("sums") == sums);
     });
-    assert!(received_bytes(&world, "host1") - before > INPUT_BYTES / 5);
+    let at_host = received_bytes(&world, "host1") - before;
+    assert!(at_host > INPUT_BYTES / 5, "{at_host} bytes");
     assert!(received.iter().sum::<usize>() < INPUT_BYTES / 4, "{received:?}");
 }
 

@@ -28,13 +28,15 @@ fn a_chunk_that_crashes_hangs_or_is_malformed_once_is_computed_on_another_node()
     let misdeeds = [("crash", "cat; kill -SEGV $$"), ("hang", "sleep 600"), ("junk", "echo junk")];
     for (id, misdeed) in misdeeds {
         let kernel = format!(
-            "if [ $GRIDSPAN_CHUNK = 2 ]; then echo {NODE} >> $OUTSIDE/{id}; \
-             if mkdir $OUTSIDE/{id}.once; then {misdeed}; fi; fi; cat"
+            "if [ $GRIDSPAN_CHUNK = 2 ]; then if ln -sT {NODE} $OUTSIDE/{id}.first; \
+             then {misdeed}; else echo {NODE} >> $OUTSIDE/{id}; fi; fi; cat"
         );
         world.submit(id, &format!("{FOUR_CHUNKS} --chunk-timeout 10"), &kernel);
         assert_eq!(world.result(id), sum_of_letters(), "{id}");
-        let nodes = lines(&world, id);
-        assert!(nodes.len() >= 2 && !nodes[1..].contains(&nodes[0]), "{id}: {nodes:?}");
+        let first = fs::read_link(world.outside(&format!("{id}.first"))).unwrap();
+        let later = lines(&world, id);
+        let is_elsewhere = !later.is_empty() && !later.contains(&first.display().to_string());
+        assert!(is_elsewhere, "{id}: {first:?}, and then {later:?}");
     }
 }
 

@@ -11,7 +11,7 @@ use gridspan_lab::testing::wait_until;
 use crate::{ONE_BUSY_SITE, World, noise};
 
 /// Says where its model is, and reads nothing until it is told to.
-const KERNEL: &str = "echo {m} > $OUTSIDE/$GRIDSPAN_CHUNK; \
+const KERNEL: &str = "echo {m} >> $OUTSIDE/models; \
                       until [ -e $OUTSIDE/go ]; do sleep 0.02; done; cat - {m} | cksum";
 const CHUNK_BYTES: usize = 77_777;
 const CHUNKS: usize = 12;
@@ -22,9 +22,9 @@ fn survive(world: &World, damage: impl FnOnce(&Path)) {
     fs::write(world.exported("survey"), noise(CHUNKS * CHUNK_BYTES)).unwrap();
     let job = format!("-i survey --split bytes:{CHUNK_BYTES} -b m=model --reduce concat");
     world.submit("job", &job, KERNEL);
-    let said = || fs::read_to_string(world.outside("0")).unwrap_or_default();
-    wait_until("the first kernel runs", || said().ends_with('\n'));
-    damage(Path::new(said().trim()));
+    let said = || fs::read_to_string(world.outside("models")).unwrap_or_default();
+    wait_until("a kernel runs", || said().ends_with('\n'));
+    damage(Path::new(said().lines().next().unwrap()));
     fs::write(world.outside("go"), "").unwrap();
     let reference = format!("split -b {CHUNK_BYTES} --filter 'cat - model | cksum' survey");
     assert_eq!(String::from_utf8(world.result("job")).unwrap(), world.lab.run("north", &reference));

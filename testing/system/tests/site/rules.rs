@@ -47,6 +47,10 @@ impl World {
     /// The sites at which the chunks of a job on the survey were computed.
     fn sites_used(&self, id: &str, options: &str) -> Vec<String> {
         self.submit(id, &format!("{JOB} {options}"), "sleep .1; echo $GRIDSPAN_SITE");
+        self.sites_in_result(id)
+    }
+
+    fn sites_in_result(&self, id: &str) -> Vec<String> {
         let result = String::from_utf8(self.result(id)).unwrap();
         let sites = std::collections::BTreeSet::from_iter(result.lines().map(String::from));
         sites.into_iter().collect()
@@ -213,7 +217,11 @@ fn an_export_that_may_not_be_relayed_takes_only_direct_links() {
     assert_eq!(world.sites_used("direct", ""), ["east"]);
     assert!(world.lab.bytes_between("north", "east") - before >= SURVEY_BYTES as u64);
     world.set_rules("");
-    assert_eq!(world.sites_used("relayed", ""), ["east", "far"]);
+    // Otherwise one site could do all of it before the other has its first chunk.
+    let kernel = "cd $OUTSIDE; touch $GRIDSPAN_SITE; \
+                  until [ -e east -a -e far ]; do sleep .05; done; sleep .1; echo $GRIDSPAN_SITE";
+    world.submit("relayed", JOB, kernel);
+    assert_eq!(world.sites_in_result("relayed"), ["east", "far"]);
 }
 
 #[test]
