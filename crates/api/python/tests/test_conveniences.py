@@ -139,6 +139,10 @@ def test_a_terminal_gets_a_progress_bar_and_a_log_does_not():
 
 def test_waiting_with_a_bar_still_times_out(capsys):
     future = gridspan.submit(lambda _: time.sleep(600), progress_bar=True, local=True, **JOB)
+    # The bar cannot show a total until the input has been divided.
+    while future.progress() != (0, 4):
+        assert not future.done()
+        time.sleep(0.05)
     with pytest.raises(concurrent.futures.TimeoutError):
         future.result(timeout=1)
     assert future.cancel() and "0/4" in capsys.readouterr().err
