@@ -23,6 +23,17 @@ While fewer than 128 jobs are started, a new one is started as it is accepted, s
 
 ## What was measured
 
+Six emulated sites of eight slots, 40 ms apart, on an idle machine of 32 cores. Old and new builds alternated three times. The new one also carried small results in the log, which is not merged and which only the last row can feel.
+
+| | before | after |
+| --- | --- | --- |
+| of 10,000 long jobs from 200 users, accepted when they kept asking for 25 s | 1,076; 1,000; 981 | all, each time |
+| another user's `status` after that, s | 8.5; 9.5; 8.8 | 0.12; 0.11; 0.11 |
+| times that a replica lost its leader | 2; 0; 0 | 0; 0; 0 |
+| one-chunk jobs a second from 100 clients, over 8 s | 32; 35; 30 | 39; 30; 37 |
+
+So the rate, whose goal is 300, has not moved, and its slowest job still takes over 3 s. The guess that the walks limited it was wrong, and what does has not been found.
+
 In the simulator, five users queued 600 jobs of four one-second chunks on 24 slots. Each had over 80% of an equal share, and a newcomer's job and an urgent one were saved within 5 s.
 Over 90% of the slots were busy from 5 s after the scheduler was killed. `slots/queue.rs` keeps a smaller copy, since that one took over five minutes of a core. The parts were not timed one by one.
 
