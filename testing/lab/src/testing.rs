@@ -153,16 +153,17 @@ impl TestLab {
     pub fn metric(&self, at: &str, name: &str) -> usize {
         let hosts = self.options().hosts_at(site(at));
         let gateways = hosts.iter().filter(|host| host.role == gridspan_model::Role::Gateway);
-        let counts = gateways.map(|host| {
-            let mut curl = self.exec_on(host.site, host.name, "curl");
-            curl.args(["-s", "--noproxy", "*", "127.0.0.1:7490/metrics"]);
-            let page = String::from_utf8(curl.output().unwrap().stdout).unwrap();
-            let lines = page.lines().filter(|line| line.starts_with(name));
-            let values =
-                lines.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap());
-            values.reduce(|sum, value| sum + value).expect("the gateway is up")
-        });
-        counts.sum()
+        gateways.map(|host| self.metric_of(host.peer(), name)).sum()
+    }
+
+    /// As [`metric`](Self::metric), for one gateway.
+    pub fn metric_of(&self, gateway: Peer, name: &str) -> usize {
+        let mut curl = self.exec_on(gateway.site, gateway.name, "curl");
+        curl.args(["-s", "--noproxy", "*", "127.0.0.1:7490/metrics"]);
+        let page = String::from_utf8(curl.output().unwrap().stdout).unwrap();
+        let lines = page.lines().filter(|line| line.starts_with(name));
+        let values = lines.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap());
+        values.reduce(|sum, value| sum + value).expect("the gateway is up")
     }
 
     pub fn bytes_between(&self, from: &str, to: &str) -> u64 {

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, fs, path::Path};
 
-use gridspan_lab::testing::wait_until;
-use gridspan_model::Role;
+use gridspan_lab::testing::{site, wait_until};
+use gridspan_model::{Peer, Role, workload::Event};
 
 use crate::{World, noise};
 
@@ -38,6 +38,9 @@ pub fn require_every_host_to_have_had_the_model(world: &World) {
     assert_eq!(fs::read_dir(world.lab.shared()).unwrap().count(), 6);
 }
 
+/// Bytes on the wire also have headers, heartbeats and probes, which grow with the time taken.
+const PAYLOAD: &str = "gridspan_link_payload_received_bytes_total";
+
 fn bytes_into(world: &World, site: &str) -> u64 {
     let others = ["north", "east", "west"].into_iter().filter(|&other| other != site);
     others.map(|other| world.lab.bytes_between(other, site)).sum()
@@ -61,11 +64,11 @@ fn entries(folder: &Path) -> impl Iterator<Item = std::path::PathBuf> {
 #[test]
 fn the_model_enters_each_site_once_lies_once_on_each_host_and_goes_with_the_job() {
     let world = World::new(SLOW_LINKS);
-    let before = ["east", "west"].map(|site| (site, bytes_into(&world, site)));
+    let before = ["east", "west"].map(|site| (site, world.lab.metric(site, PAYLOAD)));
     submit(&world);
     require_every_host_to_have_had_the_model(&world);
     for (site, before) in before {
-        let copies = (bytes_into(&world, site) - before) as f64 / MODEL_BYTES as f64;
+        let copies = (world.lab.metric(site, PAYLOAD) - before) as f64 / MODEL_BYTES as f64;
         assert!((1.0..1.5).contains(&copies), "{copies} copies entered {site}");
     }
     for host in fs::read_dir(world.lab.shared()).unwrap() {
@@ -108,14 +111,25 @@ fn a_new_leader_takes_the_model_s_pieces_back_from_its_hosts() {
         }
     };
     set_links(10);
-    let before = bytes_into(&world, "east");
+    let before = world.lab.metric("east", PAYLOAD);
     submit(&world);
-    let copies = || (bytes_into(&world, "east") - before) as f64 / MODEL_BYTES as f64;
-    wait_until("most of the model has entered east", || copies() > 0.7);
+    let copies = |bytes: usize| bytes as f64 / MODEL_BYTES as f64;
+    let entered = || copies(world.lab.metric("east", PAYLOAD) - before);
+    wait_until("most of the model has entered east", || entered() > 0.7);
     set_links(1);
-    world.lab.event(r#"{ do = "kill", what = "leader", site = "east" }"#);
-    assert!(copies() < 1.0, "the fault came too late");
+    let leaders = world.lab.status().unwrap();
+    let leader = leaders.leader(site("east")).unwrap();
+    let gateways =
+        ["gateway0", "gateway1"].map(|name| Peer { name: name.parse().unwrap(), ..leader });
+    let survivor = gateways.into_iter().find(|&gateway| gateway != leader).unwrap();
+    let survivor_before = world.lab.metric_of(survivor, PAYLOAD);
+    let at_fault = entered();
+    let kill = r#"{ do = "kill", what = "leader", site = "east" }"#;
+    let kill = Event::parse(kill, &world.lab.options().topology).unwrap();
+    assert_eq!(world.lab.apply_knowing(&kill, Some(&leaders)).unwrap(), [leader]);
+    let entered = || at_fault + copies(world.lab.metric_of(survivor, PAYLOAD) - survivor_before);
+    assert!(entered() < 1.0, "the fault came too late, after {} copies", entered());
     set_links(10);
     require_every_host_to_have_had_the_model(&world);
-    assert!(copies() < 1.45, "{} copies entered east", copies());
+    assert!(entered() < 1.45, "{} copies entered east, {at_fault} before the fault", entered());
 }
