@@ -26,10 +26,12 @@ Without a fault, the wire carried 1.20 to 1.64 against 1.5, with up to 0.34 of p
 | **The order of chunks.** | 6 | Chunk 0 is queued behind kernels that wait for it; a bad chunk ends the job before the good ones; two attempts note themselves in another order than they act. | Any kernel will do, or a gate forces the order. |
 | **A count that is passed.** | 2 | A poll for `== 4` sees 3 and then 8. | `>=` |
 | **One of several true answers.** | 3 | `cache` says that a host is silent; `doctor` names an election; a second gateway has a copy too. | The first two are asked until they are whole, and every copy is damaged. |
-| **Bytes on the wire.** | 3 | Probes fill a link that seems slow, and reports grow with the time taken. | They should count payload. |
+| **Bytes on the wire.** | 3 | Probes fill a link that seems slow, and reports grow with the time taken. | They count payload. |
 | **A measured rate decides.** | 6 | Stripes, compression, shares and warming follow what was measured. | They run in the quiet lane. |
 
-The warming test failed three times at a load of 600, and in none of 8 runs at 140 with daemons paused. Probably the nodes, and not the links, then limit its job, so that there is rightly nothing to warm. It now prints its job's status.
+**The warming test is the weakest that is left.** It failed 5 of 18 runs, all with the cores over 90% busy, and none of 8 more with daemons paused. The first guess was that only a load of 600 does it; two failures came at far less.
+In those two, a kernel that sleeps for 0.3 s was timed at 1.0 and 1.3 s at `east`, and 0.5 s at `north`. That makes `east`'s best share about 19 chunks where the test presumes 25, and it demands 17. What the site was told to cache was not logged.
+A site also hears what to cache only if that is worked out between the last chunk's start and the job's end, which may be another cause.
 
 ## Not found
 
@@ -41,6 +43,7 @@ That failure's logs also show 128 chunks of one job that crossed again with no a
 ## Left as they are
 
 - A job waits one second for its cache hosts' lists, and then does without them. A host that stalls for longer fails most tests of the cache, and makes `stage` say that there is no room. Neither was seen.
+- A repeat for a late attempt is excused even if no further kernel starts, which is the set-aside bug below. Only `chunks_missed` bounds their number. Counts of zero stay exact.
 - A stall of some seconds changes a site's leader, and tests with exact counts do not allow for that.
 - Six tests inject a fault in no observed phase, and pass if it misses: two in `kept_work.rs`, and one each in `many_files.rs`, `sharing.rs`, `sick.rs` and `cache.rs`. They cannot fail a run for it.
 - Two tests are still set aside. A gateway lets go of a chunk once its node has it, so a speculative attempt must fetch it again, perhaps in vain. Keeping running chunks while the buffer has room would end that.
