@@ -1,7 +1,6 @@
 //! Faults at the worst moments. Each moment is observed, and a fault that misses it fails the test.
 
 use gridspan_lab::testing::wait_until;
-use gridspan_model::workload::Event;
 
 use crate::{
     logs::RANKS,
@@ -69,12 +68,7 @@ fn the_rank_that_leads_a_site_dies_in_mid_reduce() {
 fn the_gateway_that_leads_a_site_dies_in_mid_reduce() {
     let trial = held("openmpi", "on", KNOWN_DEATH, "reduce", 0);
     let kill = r#"{ do = "kill", what = "leader", site = "east" }"#;
-    let kill = Event::parse(kill, &trial.lab.options().topology).unwrap();
-    // Over the choked links, asking who leads could outlast the call.
-    let leaders = trial.lab.status().unwrap();
-    inject_within(&trial, "reduce", "rest", || {
-        assert_eq!(trial.lab.apply_knowing(&kill, Some(&leaders)).unwrap().len(), 1)
-    });
+    inject_within(&trial, "reduce", "rest", || assert_eq!(trial.lab.event(kill).len(), 1));
     trial.lab.event(r#"{ do = "heal" }"#);
     expect_one_restart(trial, LAST_STEP - 1);
 }
