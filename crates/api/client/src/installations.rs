@@ -39,12 +39,22 @@ pub(crate) enum Comparison {
     Changed(String),
 }
 
+/// Why an earlier job's reads are compared.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// To give that very job's result.
+    Attach,
+    /// To take its work into a new result.
+    Reuse,
+}
+
 impl Client {
     /// `programs` are those that the job would begin with now.
     pub(crate) async fn compare_installations(
         &self,
         earlier: &JobStatus,
         programs: &OwnPrograms,
+        purpose: Purpose,
     ) -> Result<Comparison, Error> {
         if !earlier.has_reads {
             return Ok(Comparison::Unknown("there is no record of what its kernels read".into()));
@@ -56,6 +66,11 @@ impl Client {
             }
             other => return Err(unexpected(other)),
         };
+        if purpose == Purpose::Attach {
+            for table in reads.sites.values_mut() {
+                Arc::make_mut(table).retain(|_, (_, rule)| *rule != Rule::Mark);
+            }
+        }
         let kernel = match &earlier.spec.work {
             Work::Divisible(work) => work.kernel.clone(),
             Work::Mpi(work) => {
@@ -185,7 +200,7 @@ fn compare_reads(reads: &Reads, programs: &OwnPrograms, now: &PresentEverywhere)
                     && !programs.contains_key(&used.path)
             };
             match compare((&path, site), states, &there, has_answered) {
-                Comparison::Changed(what) if *rule == Rule::Loose => {
+                Comparison::Changed(what) if rule.is_loose() => {
                     comparison = Comparison::Unknown(format!("{what} has other files now"));
                 }
                 changed @ Comparison::Changed(_) => return changed,
@@ -222,6 +237,7 @@ mod tests {
             (Everywhere, &[1], &[1, 2], Some(1), "Same"),
             (Everywhere, &[1], &[1], Some(2), "Changed"),
             (Loose, &[1], &[2], None, "Unknown"),
+            (Mark, &[1], &[2], None, "Unknown"),
         ] {
             let mut reads = Reads::default();
             for version in run {

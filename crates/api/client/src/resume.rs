@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Client, Error, ResumeOptions, Submitted,
     client::job_in,
-    installations::{Comparison, OwnPrograms, own_programs, unconfirmed},
+    installations::{Comparison, OwnPrograms, Purpose, own_programs, unconfirmed},
     submit::again_if_files_are_wanted,
     survey::WantedInput,
     upload::is_as_sent,
@@ -88,7 +88,7 @@ impl Client {
         }
         let programs = programs_now(&status, earlier).await;
         if !kept.partials.is_empty() {
-            match self.compare_installations(&status, &programs).await? {
+            match self.compare_installations(&status, &programs, Purpose::Reuse).await? {
                 Comparison::Same => {}
                 // Computing that work again is better than waiting for its site.
                 Comparison::Unknown(_) => kept.partials.clear(),
@@ -146,7 +146,10 @@ impl Client {
             ))
         };
         self.same_files(status, work).await?;
-        match self.compare_installations(status, &programs_now(status, work).await).await? {
+        match self
+            .compare_installations(status, &programs_now(status, work).await, Purpose::Attach)
+            .await?
+        {
             Comparison::Same => {}
             Comparison::Unknown(why) => return Err(unconfirmed(id, &why)),
             Comparison::Changed(what) => return Err(stale(&format_args!("{what} has changed"))),

@@ -25,7 +25,7 @@ use crate::{
     Client, Error, ValidJob,
     client::unexpected,
     describe::Described,
-    installations::{Comparison, OwnPrograms},
+    installations::{Comparison, OwnPrograms, Purpose},
 };
 
 /// If more input files than this are in doubt, one pass over all of them is quicker than a request
@@ -188,7 +188,7 @@ impl Client {
     ) -> Result<Option<Candidates>, Error> {
         let asking = async {
             let status = self.salvaged(&earlier.name).await?;
-            let comparing = self.compare_installations(&status, programs);
+            let comparing = self.compare_installations(&status, programs, Purpose::Reuse);
             let (kept, comparison) = tokio::try_join!(self.kept_work(&earlier.name), comparing)?;
             let is_usable = kept.job == earlier.job && matches!(comparison, Comparison::Same);
             Ok(is_usable.then_some(kept.partials))

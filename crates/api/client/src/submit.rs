@@ -25,7 +25,7 @@ use crate::{
     client::job_in,
     describe::Described,
     identities::Proposal,
-    installations::{Comparison, OwnPrograms, unconfirmed},
+    installations::{Comparison, OwnPrograms, Purpose, unconfirmed},
 };
 
 /// An older confirmation is repeated, or a partition during a long upload would make the outcome
@@ -155,7 +155,7 @@ impl Client {
             |what: &str| Error::Invalid(different_job(&job.id, &format!("{what} has changed")));
         let is_done =
             matches!(status.outcome, Some(Outcome::Saved(_) | Outcome::Incomplete { .. }));
-        match self.compare_installations(status, programs).await? {
+        match self.compare_installations(status, programs, Purpose::Attach).await? {
             Comparison::Changed(what) => return Err(differs(&what)),
             Comparison::Unknown(why) if is_done => return Err(unconfirmed(&job.id, &why)),
             Comparison::Same | Comparison::Unknown(_) => {}

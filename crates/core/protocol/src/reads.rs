@@ -89,6 +89,16 @@ pub enum Rule {
     Unchanged,
     /// Such as the list of a site's packages: a change only keeps the work from being reused.
     Loose,
+    /// Whether a lock or a signal is there, where kernels may write. It is as loose, and does not
+    /// keep a retry from attaching either.
+    Mark,
+}
+
+impl Rule {
+    /// Whether a job goes on if the path changes under it.
+    pub fn is_loose(self) -> bool {
+        self >= Self::Loose
+    }
 }
 
 impl Rule {

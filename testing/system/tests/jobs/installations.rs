@@ -34,7 +34,7 @@ impl Installed {
     fn install(&self, build: &str) {
         let gate = self.workstation.gate().display().to_string();
         let script = format!(
-            "#!/bin/sh\nwhile [ $GRIDSPAN_CHUNK = 7 -a ! -e {gate} ]; do sleep .05; done\n\
+            "#!/bin/sh\nwhile [ $GRIDSPAN_CHUNK = 7 ] && [ ! -e {gate} ]; do sleep .05; done\n\
              echo {build} $(cat ${{1#*=}})\n"
         );
         fs::write(self.path("draft"), script).unwrap();

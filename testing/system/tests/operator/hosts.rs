@@ -54,4 +54,9 @@ fn work_is_not_reused_once_a_mark_in_a_writable_folder_has_come_or_gone() {
         assert_eq!(fs::read_to_string(world.path("out")).unwrap(), expected.repeat(2), "{change}");
         assert_eq!(status["reused"], reused, "{change}");
     }
+    let retry = format!("{run} --id once -o out -- {kernel} >&2");
+    assert_eq!(
+        world.run(USER, &format!("{retry}; rmdir open/mark; {retry}; cat out")),
+        "with\nwith\n"
+    );
 }

@@ -8,7 +8,7 @@ use gridspan_storage::base::original;
 
 use crate::{
     Client, Error,
-    installations::{Comparison, OwnPrograms},
+    installations::{Comparison, OwnPrograms, Purpose},
 };
 
 impl Client {
@@ -20,7 +20,7 @@ impl Client {
         };
         let id = &job.spec.name;
         if let Comparison::Changed(what) =
-            self.compare_installations(job, &OwnPrograms::new()).await?
+            self.compare_installations(job, &OwnPrograms::new(), Purpose::Attach).await?
         {
             return Err(Error::Invalid(different_job(id, &format!("{what} has changed"))));
         }

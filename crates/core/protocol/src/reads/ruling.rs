@@ -54,7 +54,7 @@ impl Reads {
             let objection = match rule {
                 Rule::Everywhere => self.conflict(claim).or_else(|| self.change(claim)),
                 Rule::Unchanged => self.change(claim),
-                Rule::Loose => None,
+                Rule::Loose | Rule::Mark => None,
             };
             match objection {
                 // A node that is left out anyway neither fails the job nor starts it again.
@@ -87,7 +87,7 @@ impl Reads {
     fn objection_to_ranks(&self, site: Site, report: &Report) -> Option<(Use, String)> {
         report.uses.iter().find_map(|(used, &(state, rule))| {
             let (path, host) = (used, &report.host);
-            if rule != Rule::Loose && report.changed.contains(used) {
+            if !rule.is_loose() && report.changed.contains(used) {
                 return Some((used.clone(), format!("{path} has changed at {site} under the job")));
             }
             let rival = self.version_of(used, site).filter(|_| rule == Rule::Everywhere);
@@ -195,7 +195,7 @@ impl Reads {
             return Some(claim.change());
         }
         let (earlier, rule) = self.sites.get(&site)?.get(used)?;
-        if earlier.contains(&state) || *rule == Rule::Loose {
+        if earlier.contains(&state) || rule.is_loose() {
             return None;
         }
         match report.answers.get(used) {

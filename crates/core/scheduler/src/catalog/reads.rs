@@ -147,7 +147,7 @@ fn summarise(kept: &mut Record, kernel: &Kernel) {
             for digest in states.iter().flat_map(|state| state.contents) {
                 if is_named {
                     kept.named_files.entry(used.path().into()).or_insert((digest, site));
-                } else if *rule != Rule::Loose {
+                } else if !rule.is_loose() {
                     software.update(&digest.0);
                 }
             }

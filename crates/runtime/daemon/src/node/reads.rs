@@ -224,9 +224,15 @@ impl Watcher {
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
             let state = state.filter(|_| is_steady());
             let earlier = self.admitted.lock().unwrap().paths.get(&sighted).map(|known| known.1);
+            let is_only_a_mark = || {
+                rule == Rule::Mark
+                    && ![then, sighted.find()].iter().any(|&found| sighted.is_unvouched(found))
+            };
             let state = match state {
-                None if rule != Rule::Loose => return Err(self.upset(&sighted, then)),
-                Some(state) if rule != Rule::Loose || earlier.is_none_or(|it| it == state) => state,
+                None if !rule.is_loose() => return Err(self.upset(&sighted, then)),
+                Some(state) if !rule.is_loose() || earlier.is_none_or(|it| it == state) => state,
+                // It has come or gone under the job. No node will ever find this state.
+                _ if is_only_a_mark() => State { changed_at: u64::MAX, ..State::default() },
                 _ => {
                     findings.is_partial = true;
                     continue;

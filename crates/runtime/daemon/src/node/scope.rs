@@ -210,7 +210,8 @@ impl Scope {
             // An installer gives its files their dates.
             Sight::Picked if self.is_build(path) => Rule::Loose,
             Sight::Picked if self.is_per_site(path) => Rule::Loose,
-            _ if is_index || sighted.reach == Reach::Writable => Rule::Loose,
+            _ if sighted.reach == Reach::Writable => Rule::Mark,
+            _ if is_index => Rule::Loose,
             // Links are how a site arranges its disks. What is read through them is compared.
             Sight::Followed => Rule::Unchanged,
             // The loader looks whether these are there.
