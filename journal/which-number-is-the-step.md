@@ -21,10 +21,13 @@ A fault then costs more time, and never the answer. If the mark can be read in s
 Merely not cutting at the new name was not enough. The program goes on to remove the older files, and a removal fires a cut too: just after a restart file, which is
 [the instant that loses output](a-restart-is-a-crash.md). So while a rank's finished files may be of several steps, a removal abandons the round.
 
+Nor was it enough to judge each kind of name by itself. An independent test wrote `restart.N.h5` and then `restart.N.dat`: the first had two open numbers and began nothing, so the second fired in mid-step.
+Now one such name in a round keeps all new names from firing. And the digit of `.h5` and three other endings is no number.
+
 With the mark, writing over a finished file begins nothing either, since its name still says the same step. That mends programs that reopen an HDF5 file for each field.
 
 A user who gives `'part*'` for `part0` and `part1` still gets one cut between them, in the first step only, as a crash there would leave them.
 
 ## Tests
 
-`a_new_name_begins_a_step_only_if…` in `core/folder` has fourteen ways of naming, and `the_numbered_parts_of_a_step…` kills a real job.
+`a_new_name_begins_a_step_only_if…` in `core/folder` has a table of ways of naming, and `the_numbered_parts_of_a_step…` kills a real job.

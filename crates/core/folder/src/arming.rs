@@ -179,8 +179,11 @@ impl Arming {
         let is_first = |inode| own.is_some_and(|writer| writer.first == tree.path_of(inode));
         let is_restart = |place| self.files.role_at(tree, place) == Some(Role::Restart);
         let is_next = |place: &Place| {
+            // A file whose step is unknown may have begun the next one already.
+            let mut names = self.writers.values().flat_map(|writer| &writer.names);
             let name = self.step_at(tree, rank, place);
             own.zip(name).is_some_and(|(writer, name)| name.follows(&writer.names))
+                && !names.any(|name| name.is_ambiguous)
         };
         match intent {
             Intent::Continue(_) => false,

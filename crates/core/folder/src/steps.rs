@@ -9,6 +9,9 @@ pub const STEP_MARK: &str = "{step}";
 /// Stands for the step in both a pattern and a path. No real path has it.
 pub(crate) const BLANK: &str = "\0";
 
+/// The digits of these endings number nothing.
+const FORMATS: [&str; 4] = [".h5", ".hdf5", ".nc4", ".bz2"];
+
 /// What the pattern makes of one restart file's path.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StepName {
@@ -17,6 +20,8 @@ pub(crate) struct StepName {
     series: String,
     /// Each text that may be its step. None if the pattern does not say.
     readings: BTreeSet<String>,
+    /// The pattern leaves several of its numbers open.
+    pub(crate) is_ambiguous: bool,
 }
 
 impl StepName {
@@ -34,7 +39,7 @@ impl StepName {
                 }
             }
         }
-        Self { path, series: String::new(), readings }
+        Self { path, series: String::new(), readings, is_ambiguous: false }
     }
 
     /// For any other pattern the step is the number that it leaves open, if there is only one,
@@ -48,15 +53,22 @@ impl StepName {
             let (before, after) = (&path[..number.end - 1], &path[number.end..]);
             (0..=9).filter(|digit| matches(&format!("{before}{digit}{after}"))).count() > 1
         };
-        let open = numbers_in(&path).into_iter().filter(is_open);
+        let stem = FORMATS.iter().find_map(|ending| path.strip_suffix(ending)).unwrap_or(&path);
+        let open = numbers_in(stem).into_iter().filter(is_open);
         let mut open = Vec::from_iter(open.map(|number| path[number].to_owned()));
         if let Some(rank) = rank.filter(|_| open.len() > 1)
             && let Some(index) = open.iter().position(|number| number.parse() == Ok(rank))
         {
             open.remove(index);
         }
+        let is_ambiguous = open.len() > 1;
         let readings = BTreeSet::from_iter(open.pop().filter(|_| open.is_empty()));
-        Self { series: path.replace(|letter: char| letter.is_ascii_digit(), ""), path, readings }
+        Self {
+            series: path.replace(|letter: char| letter.is_ascii_digit(), ""),
+            path,
+            readings,
+            is_ambiguous,
+        }
     }
 
     /// Whether a new file of this name certainly belongs to a later step than the `finished` ones.
@@ -66,10 +78,10 @@ impl StepName {
             || alike.peek().is_some() && alike.all(|other| self.is_of_another_step(other))
     }
 
-    /// Whether the two may be of one step, and may be of two.
+    /// Whether the two may be of different steps.
     pub(crate) fn is_unclear_beside(&self, other: &Self) -> bool {
         let is_same = self.is_known() && self.readings == other.readings;
-        self.series == other.series && self != other && !is_same && !self.is_of_another_step(other)
+        self.series == other.series && self != other && !is_same
     }
 
     pub(crate) fn is_known(&self) -> bool {
