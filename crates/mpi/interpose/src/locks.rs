@@ -69,7 +69,8 @@ fn attempt(descriptor: c_int, kind: c_int) -> (bool, bool) {
                 && libc::sigismember(&before, signal) == 0
                 && libc::sigaction(signal, ptr::null(), &mut action) == 0
                 && ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
-                && action.sa_flags & libc::SA_RESTART == 0
+                && (action.sa_flags & libc::SA_RESTART == 0
+                    || crate::ticks::has_added_restart(signal))
         };
         let is_interrupted = (1..=libc::SIGRTMAX()).any(interrupts);
         libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());

@@ -4,9 +4,20 @@
 //! `SA_RESTART`. The job then restarts, which a timer that keeps ticking makes all but certain. A timer
 //! that fires once is left alone, since it is often meant to interrupt a call.
 
-use std::{ffi::c_int, mem, ptr};
+use std::{
+    ffi::c_int,
+    mem, ptr,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use libc::{itimerval, useconds_t};
+
+/// A bit for each signal whose `SA_RESTART` is not the program's own.
+static ADDED: AtomicU32 = AtomicU32::new(0);
+
+pub(crate) fn has_added_restart(signal: c_int) -> bool {
+    ADDED.load(Relaxed).checked_shr(signal as u32).is_some_and(|bits| bits & 1 == 1)
+}
 
 /// # Safety
 /// As for the C function of this name.
@@ -47,7 +58,9 @@ fn restart_calls_after(signal: c_int) {
         if !is_interpreter
             && crate::NODE.get().is_some()
             && libc::sigaction(signal, ptr::null(), &mut action) == 0
+            && action.sa_flags & libc::SA_RESTART == 0
         {
+            ADDED.fetch_or(1 << signal, Relaxed);
             action.sa_flags |= libc::SA_RESTART;
             libc::sigaction(signal, &action, ptr::null_mut());
         }
