@@ -19,7 +19,7 @@ Each find got a script, with a control that held, unless the table says otherwis
 | A rank's path that climbs out of its folder was "missing" at other sites | a sound job failed; new with the tracing of ranks | fixed |
 | Ranks' handlers were given `SA_RESTART` | `flock -w 1` never returned; new with the tracing | fixed |
 | A background shell in a long `sleep` was killed as a watchdog (no script) | `(sleep 12; echo rows) &` lost its rows with exit 0; new | reverted, and not run again |
-| Under `restart.*`, the 5 of `restart.7.h5` hides its step, and `restart.7.dat` then fires the cut | a restart from two steps, with exit 0; new with `{step}` | **open** |
+| Under `restart.*`, the 5 of `restart.7.h5` hides its step, and `restart.7.dat` then fires the cut | a restart from two steps, with exit 0; new with `{step}` | fixed |
 
 Four of these twelve came from fixes made the same day.
 
@@ -53,7 +53,7 @@ Each was read, and not run for this.
 | change | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
 | The simulator's 10 s for tidying run from the last salvaged partial (6195fd43) | Yes, if its figures hold: 280 MB need 24 s at 95 Mb/s | Nearly. Seeds with nothing to salvage keep their limit, but no bound on the whole is left: one partial every 9 s would pass |
-| The gateway's death in mid-reduce learns who leads before the links are choked (74f3c9a5) | **No,** [as before](checks-of-0.3-and-0.4.md#fault-tests-that-were-replaced) | **No.** It asks nothing over the choked links. Its sibling does, five times, and runs again since f0eb528f. It should still be restored |
+| The gateway's death in mid-reduce learns who leads before the links are choked (74f3c9a5) | **No,** [as before](checks-of-0.3-and-0.4.md#fault-tests-that-were-replaced) | **No.** It asked nothing over the choked links. It is restored (968bdd84) |
 | Two tests of `gridspan.Lab` (f8ed59e6) | No. They had found a bug, whose fix moved the folder | Stricter: both first see that the folder exists |
 | Five tests that mixed releases are gone; the rolling upgrade runs against this code under the next number | Obsolete | Its demands are the same. Nothing now upgrades between two different codes under load |
 | An upgraded job's id no longer attaches | Obsolete: its reads are unknown | Yes. The refusal is demanded, and 0.4.0 is tested too |
@@ -69,6 +69,7 @@ Each was read, and not run for this.
 | The watchdog's case was made to succeed (141f75db) | **No** | It is restored |
 | Tests of jobs and sites force what they presumed (99a369ca) | Yes | Yes, and two are stricter |
 | The caches' tests count different chunks (d49ba7c2) | In part: a second attempt may fetch again | **No.** Most allow any number of repeats that the gateway itself puts down to a late attempt. A count of 0 is still exact |
+| Two tests of a model's broadcast count payload, and not bytes on the wire (e8dede9b) | Yes: probes' padding counted | **No.** They keep the bounds of 1.5 and 1.45 copies, where payload is about 1.02. A whole second copy is still caught |
 
 ## Known bugs that ended without a fix
 
@@ -77,5 +78,5 @@ Each was read, and not run for this.
 | A subprocess lacks the script's variable | a refusal | Sound, also under a bare `except`. Pools of threads and removed variables slipped through at first, and are now refused. An inherited variable that only the started program names is still missing, with exit 0 |
 | `type()` of a value that was not sent | a refusal | Sound for the user's own code, by reading |
 | Over 50,000 paths, or an unnamed file above 16 GiB | refusals | Sound by reading: both say what to change |
-| Numbered parts of one step | no checkpoint, and a note | Not whole: see the open find. `restart.*` also no longer takes any checkpoint of `restart.7.h5` alone |
+| Numbered parts of one step | no checkpoint, and a note | Not whole at first: see the last find. |
 | A program that trusts half a step | the same on one cluster | A crash can leave that state, so the contract holds. But the test places its crash at the instant that Gridspan picks every time, so it remains a known issue |
