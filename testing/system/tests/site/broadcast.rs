@@ -41,11 +41,6 @@ pub fn require_every_host_to_have_had_the_model(world: &World) {
 /// Bytes on the wire also have headers, heartbeats and probes, which grow with the time taken.
 const PAYLOAD: &str = "gridspan_link_payload_received_bytes_total";
 
-fn bytes_into(world: &World, site: &str) -> u64 {
-    let others = ["north", "east", "west"].into_iter().filter(|&other| other != site);
-    others.map(|other| world.lab.bytes_between(other, site)).sum()
-}
-
 /// Not counting the folders that are kept for a user's compiled code, so long as they hold no file.
 fn is_empty(folder: &Path) -> bool {
     let is_for_code =
@@ -87,16 +82,20 @@ fn the_model_enters_each_site_once_lies_once_on_each_host_and_goes_with_the_job(
 #[test]
 fn the_broadcast_outlasts_dead_and_frozen_leaders_and_a_cut_link() {
     let world = World::new(SLOW_LINKS);
-    let before = bytes_into(&world, "east");
+    let before = world.lab.metric("east", PAYLOAD);
     submit(&world);
-    let arrived = || bytes_into(&world, "east") - before;
+    let arrived = || (world.lab.metric("east", PAYLOAD) - before) as u64;
     wait_until("the model is on its way", || arrived() > MODEL_BYTES / 10);
     // Slowed, so that the faults find the broadcast under way however busy the machine is.
     world.lab.event(r#"{ do = "link", between = ["north", "east"], mbit = 1 }"#);
     world.lab.event(r#"{ do = "link", between = ["north", "west"], mbit = 0 }"#);
     world.lab.event(r#"{ do = "pause", what = "leader", site = "east" }"#);
     world.lab.event(r#"{ do = "kill", what = "leader", site = "north" }"#);
-    assert!(arrived() < MODEL_BYTES, "the faults came too late");
+    let hosts = entries(&world.lab.shared())
+        .map(|host| host.file_name().unwrap().to_owned())
+        .collect::<Vec<_>>();
+    let is_early = !hosts.iter().any(|host| host.to_string_lossy().starts_with("east"));
+    assert!(is_early, "the faults came too late: {hosts:?} have the model");
     world.lab.event(r#"{ do = "link", between = ["north", "east"], mbit = 30 }"#);
     require_every_host_to_have_had_the_model(&world);
 }
