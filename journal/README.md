@@ -16,6 +16,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Python's state is exact, or refused](python-state-is-exact-or-refused.md)
 - [Believing seismic headers](believing-seismic-headers.md)
 - [Landlock over the namespaces](landlock-over-the-namespaces.md)
+- [Tracing ranks](tracing-ranks.md)
+- [Which number is the step](which-number-is-the-step.md)
 
 ## The night
 
@@ -47,6 +49,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Shares, starvation and overload](shares-starvation-and-overload.md)
 - [A small job behind a night](a-small-job-behind-a-night.md)
 - [One job's endless chunk, and the job beside it](a-chunk-that-never-ends.md)
+- [A queued job is a row in the catalog](a-queued-job-is-a-row.md)
+- [Flows on the log's thread](flows-on-the-logs-thread.md)
 
 ## The fabric
 
@@ -62,6 +66,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [The ring that collapsed, and TCP first](the-ring-that-collapsed.md)
 - [Sharing a link with other people](sharing-a-link.md)
 - [Thin links and several pairs of gateways](thin-links-and-several-pairs.md)
+- [Control always passes](control-always-passes.md)
 
 ## Faults, and proof
 
@@ -81,6 +86,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Attacking the ranks](attacking-the-ranks.md)
 - [One vocabulary of faults, and scripts that fail without their fixes](one-vocabulary-of-faults.md)
 - [Fuzzing past the parsers](fuzzing-past-the-parsers.md)
+- [Schedules that fail a test](schedules-that-fail-a-test.md)
+- [A third attempt to break the contracts](a-third-break.md)
 
 ## Files and kernels
 
