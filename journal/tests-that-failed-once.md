@@ -20,7 +20,7 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `the_model_enters_each_site_once…` | once, with 1.52 copies | It counted the probes' padding. | It counts payload. |
 | `users_share_equally…` | twice, at loads of 400 and 600 | **Not found.** The scheduler did not answer in 5 s. | As in the first row. |
 | `between_jobs_a_site_behind_thin_links…` | 5 of 18, all with the cores over 90% busy | Probably slow starts of kernels, which shrink the far site's best share to the test's bound. **Not proved.** | It runs in the quiet lane. |
-| `a_sites_nodes_pass_a_file_on…` | once, with 11 copies for 12 nodes | It demanded one of several legal outcomes. | Changed with the other tests of MPI. |
+| `a_sites_nodes_pass_a_file_on…` | once, with 11 copies for 12 nodes | It demanded one of several legal outcomes. | Unchanged: its replacement has had too few runs. |
 | most of the fault suite | again and again, at loads of 300 to 700 | Its users' backlog had no bound. Not every record was read. | A user with a backlog cancels new jobs. |
 | `a_program_whose_rank_is_killed…` | once | [A fix went too far](bugs/series-overlooks-an-empty-file-in-a-writable-folder.md). | Fixed. |
 | `programs_leave_the_same_files…` | always, once ranks were traced | A timer no longer interrupted a lock on a folder. | Fixed. |
