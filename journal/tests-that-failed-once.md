@@ -24,3 +24,4 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | most of the fault suite | again and again, at loads of 300 to 700 | Its users' backlog had no bound. Not every record was read. | A user with a backlog cancels new jobs. |
 | `a_program_whose_rank_is_killed…` | once | [A fix went too far](bugs/series-overlooks-an-empty-file-in-a-writable-folder.md). | Fixed. |
 | `programs_leave_the_same_files…` | always, once ranks were traced | A timer no longer interrupted a lock on a folder. | Fixed. |
+| the known bug `busy-machine-hides…` gave no verdict | once | Its 32 labs took over three minutes to start, with syncs of 2 to 4 s, and the runner stopped it at 300 s, in the midst of their own wait of 120 s. The first guess, a hung lab, was wrong: in the three logs read, the result had been made. | The runner allows that script 900 s. The test's own limit is unchanged. |

@@ -5,10 +5,7 @@ program=$(ls -t "$root"/target/release/deps/site-* | grep -E 'site-[0-9a-f]+$' |
 cd "$root/testing/system" || exit 2
 labs=$(nproc)
 [ -z "${CONTROL:-}" ] || labs=1
-# One lab that shows the bug is enough, so the verdict does not wait for the slowest.
-log=$(mktemp)
-seq "$labs" | xargs -P "$labs" -I{} timeout 240 "$program" --nocapture --exact gateways::slow_gateways_are_named_as_the_limit &>>"$log"
-said=$(cat "$log" && rm "$log")
+said=$(seq "$labs" | xargs -P "$labs" -I{} "$program" --exact gateways::slow_gateways_are_named_as_the_limit 2>&1)
 grep -qF 'until the limit is named' <<<"$said" && echo 'DEFECT: the gateways were never named' && exit 1
 [ "$(grep -c '1 passed' <<<"$said")" = "$labs" ] && echo holds && exit
 echo "$said"
