@@ -52,6 +52,8 @@ pub enum Request {
     Submit(Rank, Submission),
     /// Where a folder is now.
     Path(InodeId),
+    /// This rank's node may map the file. Answered once all sites know.
+    MayMap(InodeId, Rank),
 }
 
 /// What only the sequencer can do.
@@ -152,6 +154,8 @@ pub enum FolderCall {
     Block(PieceId, u64),
     /// With what the caller's ranks may know of. Answered with `()`.
     Recall(Recall, Clock),
+    /// A node of the caller's may map the file. Answered with the callee's clock.
+    MayMap(InodeId),
 }
 
 /// What one node has changed, and Linux may still have as it was on the others.
@@ -159,6 +163,8 @@ pub enum FolderCall {
 pub enum Recall {
     /// A rank has synced its stores to this range of a mapped file. Those pages are to be dropped.
     Pages(InodeId, Range<u64>),
+    /// The same for what it has written by other means. Only nodes that may map the file are told.
+    Written(InodeId, Range<u64>),
     /// A rank has moved this folder.
     Place(InodeId),
 }

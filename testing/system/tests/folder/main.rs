@@ -65,6 +65,12 @@ fn ranks_follow_a_folder_that_another_node_moves() {
     assert_eq!(ours.differences(&on_one_machine(name)), [""; 0]);
 }
 
+#[test]
+fn a_store_through_a_mapping_outlasts_another_nodes_write() {
+    let (lab, name) = (TestLab::up(BINARY, THREE_SITES), "habits/stores");
+    assert_eq!(across_sites(&lab, name, "").differences(&on_one_machine(name)), [""; 0]);
+}
+
 /// The file is too short for any node to be out of its parent's reach, however they are timed.
 #[test]
 fn a_sites_nodes_pass_a_file_on_to_each_other() {

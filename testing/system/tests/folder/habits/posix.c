@@ -228,6 +228,23 @@ static void mapping_in_turns(void) {
     MUST(munmap(bytes, 4)), MUST(close(file));
 }
 
+/* One rank writes over what all have mapped, and the next stores the old bytes again. */
+static void mapping_after_writes(void) {
+    BY(1) put("cells", 0, "....");
+    for (int kind = 0; kind < 2; kind++) {
+        char *name = kind ? "given" : "cells", old[4];
+        int file = MUST(open(name, O_RDWR));
+        char *bytes = (char *)MUST(mmap(NULL, 4, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+        for (int turn = 0; turn < size; turn++) {
+            memcpy(old, bytes, 4), meet();
+            BY(turn) put(name, 0, "%4d", turn);
+            BY(turn + (turn % 2 ? 3 : 1)) memcpy(bytes, old, 4), MUST(msync(bytes, 4, MS_SYNC));
+            BY(turn) look(name);
+        }
+        MUST(munmap(bytes, 4)), MUST(close(file));
+    }
+}
+
 static int lock(int file, int is_flock, int waits, int type, int start) {
     if (is_flock) return flock(file, (type == F_WRLCK ? LOCK_EX : type == F_RDLCK ? LOCK_SH : LOCK_UN) | (waits ? 0 : LOCK_NB));
     return fcntl(file, waits ? F_SETLKW : F_SETLK, &(struct flock){.l_type = type, .l_start = start, .l_len = 8});
@@ -369,7 +386,7 @@ int main(int count, char **arguments) {
         HABIT(interleaving), HABIT(sparse), HABIT(linking), HABIT(mapping), HABIT(locking), HABIT(growing),
         HABIT(consuming), HABIT(handing_on), HABIT(mapping_written), HABIT(mapping_in_turns),
         HABIT(locking_folders), HABIT(guarding), HABIT(following), HABIT(making_sure),
-        HABIT(making_sure_while_busy), HABIT(following_unawares)};
+        HABIT(making_sure_while_busy), HABIT(following_unawares), HABIT(mapping_after_writes)};
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     seen = fopen(named("seen", rank), "w");

@@ -155,10 +155,14 @@ impl Folder {
             (*opened, shared.file.clone())
         };
         let is_new = made.as_ref().is_some_and(|it| it.0.bytes == 0);
-        let found = match made.and_then(|(it, stretches)| file.begin_with(it, stretches)) {
+        let mut found = match made.and_then(|(it, stretches)| file.begin_with(it, stretches)) {
             Some(attributes) => Ok(attributes),
             None => file.refresh(self).await,
         };
+        if found.as_ref().is_ok_and(|attributes| self.may_map_anothers(attributes, flags)) {
+            let _ = self.proxy.ask(Request::MayMap(id, rank)).await;
+            found = file.refresh(self).await;
+        }
         match found.and_then(|it| self.admit(&it, flags, is_new).map(|()| it)) {
             Ok(attributes) => {
                 let version = attributes.version;
@@ -177,6 +181,14 @@ impl Folder {
                 Err(errno)
             }
         }
+    }
+
+    /// All sites know that the node which made a file may map it.
+    fn may_map_anothers(&self, file: &Attributes, flags: i32) -> bool {
+        flags & (libc::O_ACCMODE | libc::O_DSYNC) == libc::O_RDWR
+            && !self.is_alone
+            && file.is_writable
+            && file.maker.is_none_or(|maker| !self.ranks.contains(&maker))
     }
 
     /// A call through a handle shows that its `open` is over, and has dropped any stale pages.
@@ -202,7 +214,7 @@ impl Folder {
     /// Returns once no rank here can see what another node has changed as it was before.
     pub async fn obey(&self, recall: Recall) {
         let (inode, range) = match recall {
-            Recall::Pages(inode, range) => (inode, range),
+            Recall::Pages(inode, range) | Recall::Written(inode, range) => (inode, range),
             Recall::Place(folder) => return self.follow(folder).await,
         };
         let file = lock(&self.handles).file(inode);

@@ -62,6 +62,8 @@ struct State {
     served: Layout,
     /// Encloses the stores through mappings of which other nodes may still have older pages.
     unrecalled: Option<Range<u64>>,
+    /// The same for what has been written by other means, but for appends.
+    written: Option<Range<u64>>,
     /// How many separate runs of bytes those stores have changed.
     stores: usize,
     drafts: BTreeMap<Rank, Draft>,
@@ -169,7 +171,9 @@ impl OpenFile {
         offset: Option<u64>,
         bytes: &[u8],
     ) -> Option<io::Result<()>> {
-        Some(self.state.try_lock().ok()?.write(folder, self.id, rank, offset, bytes))
+        let mut state = self.state.try_lock().ok()?;
+        state.note_written(offset.map(|start| start..start + bytes.len() as u64));
+        Some(state.write(folder, self.id, rank, offset, bytes))
     }
 
     pub async fn write(
@@ -179,7 +183,9 @@ impl OpenFile {
         offset: Option<u64>,
         bytes: &[u8],
     ) -> io::Result<()> {
-        self.state.lock().await.write(folder, self.id, rank, offset, bytes)
+        let mut state = self.state.lock().await;
+        state.note_written(offset.map(|start| start..start + bytes.len() as u64));
+        state.write(folder, self.id, rank, offset, bytes)
     }
 
     /// Writes back whole pages of a mapping. Ranks elsewhere may have written other bytes of them,
@@ -218,7 +224,7 @@ impl OpenFile {
             }
             let all = changed.iter().chain(joined.iter().map(|(run, _)| run));
             let all = all.cloned().chain(state.unrecalled.take());
-            state.unrecalled = all.reduce(|all, it| all.start.min(it.start)..all.end.max(it.end));
+            state.unrecalled = hull(all);
         }
         let write = |state: &mut State, run: &Range<u64>| {
             let bytes = &pages[(run.start - offset) as usize..(run.end - offset) as usize];
@@ -235,15 +241,19 @@ impl OpenFile {
         }))
     }
 
-    /// Returns once no other node has a page that is older than the stores which have been written back.
+    /// Returns once no other node has a page that is older than what has been written here.
     pub async fn recall_stores(&self, folder: &Folder) {
         let _in_turn = self.recalling.lock().await;
         let mut state = self.state.lock().await;
-        let Some(range) = state.unrecalled.take() else { return };
+        let stored = state.unrecalled.take().map(|range| Recall::Pages(self.id, range));
+        let written = state.written.take().filter(|_| !folder.is_alone);
+        let written = written.map(|range| Recall::Written(self.id, range));
         state.stores = 0;
         drop(state);
-        self.publish(folder, None).await;
-        let _ = folder.proxy.recall(Recall::Pages(self.id, range)).await;
+        for recall in [stored, written].into_iter().flatten() {
+            self.publish(folder, None).await;
+            let _ = folder.proxy.recall(recall).await;
+        }
     }
 
     /// Changes the length, the mode or the time, after all that has been written.
@@ -259,6 +269,7 @@ impl OpenFile {
         state.publish(folder, self.id, None);
         if let Some(bytes) = bytes {
             state.put(bytes..u64::MAX, None);
+            state.note_written(Some(bytes..i64::MAX as u64));
             state.bytes = bytes;
         }
         folder.record(rank, Change::Set { inode: self.id, bytes, mode, modified });
@@ -271,6 +282,7 @@ impl OpenFile {
         let mut state = self.state.lock().await;
         state.publish(folder, self.id, None);
         state.put(hole.clone(), None);
+        state.note_written(Some(hole.clone()));
         state.bytes = state.bytes.max(hole.end);
         folder.record(rank, Change::Write { inode: self.id, stretches: vec![(hole, None)] });
         folder.proxy.all_recorded().await;
@@ -486,7 +498,15 @@ impl OpenFile {
     }
 }
 
+fn hull(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
+    ranges.reduce(|all, range| all.start.min(range.start)..all.end.max(range.end))
+}
+
 impl State {
+    fn note_written(&mut self, range: Option<Range<u64>>) {
+        self.written = hull(range.into_iter().chain(self.written.take()));
+    }
+
     fn is_named(&self) -> bool {
         self.attributes.as_ref().is_some_and(|it| it.links > 0)
     }

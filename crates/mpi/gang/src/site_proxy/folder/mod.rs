@@ -31,7 +31,7 @@ use tokio::sync::{
     oneshot, watch,
 };
 
-use self::{blocks::Blocks, saving::Saving, sequencer::Sequencer};
+use self::{blocks::Blocks, recall::Mappers, saving::Saving, sequencer::Sequencer};
 pub use self::{
     blocks::supply,
     mounts::serve_mount,
@@ -61,6 +61,7 @@ pub struct Folder {
     sequencer: Option<Sequencer>,
     blocks: Blocks,
     saving: Saving,
+    mappers: Mutex<HashMap<InodeId, Mappers>>,
 }
 
 struct State {
@@ -99,6 +100,7 @@ impl Folder {
             sequencer: (site == 0).then(|| Sequencer::new(launch.parts.len(), arming)),
             blocks: Blocks::new(launch.parts.len()),
             saving: Saving::default(),
+            mappers: Mutex::default(),
         })
     }
 
@@ -232,6 +234,7 @@ pub async fn serve_site(proxy: &Arc<SiteProxy>, from: Peer, mut stream: Stream) 
     match wire::read(&mut stream).await? {
         FolderCall::Log => proxy.lose_path(from, sequencer::serve(proxy, site, stream).await),
         FolderCall::Block(piece, block) => blocks::pass_on(proxy, piece, block, stream).await?,
+        FolderCall::MayMap(inode) => recall::note_site(proxy, from, inode, stream).await?,
         FolderCall::Recall(recall, clock) => recall::serve(proxy, recall, &clock, stream).await?,
     }
     Ok(())

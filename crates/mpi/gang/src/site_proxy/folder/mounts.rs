@@ -10,7 +10,7 @@ use gridspan_model::{
 };
 use tokio::sync::mpsc;
 
-use super::Folder;
+use super::{Folder, recall};
 use crate::{
     folder_protocol::{Answer, Attributes, PAGE, Reply, Request, ToMount, exchange},
     mux::Channel,
@@ -35,7 +35,8 @@ pub async fn serve_mount(
         let (proxy_of_task, answers) = (proxy.clone(), answers.clone());
         let mut answering = Box::pin(async move {
             let Some(folder) = &proxy_of_task.folder else { return };
-            let _ = answers.send(ToMount::Answer(number, folder.answer(request).await));
+            let _ =
+                answers.send(ToMount::Answer(number, folder.answer(&proxy_of_task, request).await));
         });
         if (&mut answering).now_or_never().is_none() {
             proxy.spawn(answering);
@@ -82,7 +83,7 @@ impl Folder {
     }
 
     /// A submission is made at once, so those of one rank launcher keep their order.
-    async fn answer(&self, request: Request) -> Answer {
+    async fn answer(&self, proxy: &SiteProxy, request: Request) -> Answer {
         match request {
             Request::LookUp(at) => loop {
                 let id = self.state().mirror.head().look_up(&at)?;
@@ -114,6 +115,10 @@ impl Folder {
                 let tree = state.mirror.head();
                 let path = tree.inode(folder).and_then(|_| tree.path_of(folder));
                 Ok(Reply::Path(RawPath::new(path.ok_or(Refusal::Stale)?)))
+            }
+            Request::MayMap(inode, rank) => {
+                recall::note_node(proxy, self, inode, rank).await;
+                Ok(Reply::Done)
             }
             Request::Submit(rank, submission) => {
                 self.submit(rank, submission).await.expect("the folder keeps the sender")

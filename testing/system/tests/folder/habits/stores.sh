@@ -1,0 +1,2 @@
+HABITS=mapping_after_writes
+. "$SOURCES/habits/posix.sh"
