@@ -76,18 +76,20 @@ fn a_store_through_a_mapping_outlasts_another_nodes_write() {
 fn a_sites_nodes_pass_a_file_on_to_each_other() {
     const FILE_BYTES: u64 = 6_000_000;
     let lab = TestLab::up(BINARY, &THREE_SITES.replacen("nodes = 2", "nodes = 12", 1));
-    let sent_by = |gateway: &str| {
-        let mut awk = lab.exec_on(site("north"), gateway.parse().unwrap(), "awk");
-        let output = awk.args(["/eth0/ { print $10 }", "/proc/net/dev"]).output().unwrap();
+    // What gateways send also has probes and the cache's copies, at times of their own.
+    let sent_by = |host: &str| {
+        let mut awk = lab.exec_on(site("north"), host.parse().unwrap(), "awk");
+        let sum = "/ (eth0|lo):/ { bytes += $10 } END { print bytes }";
+        let output = awk.args([sum, "/proc/net/dev"]).output().unwrap();
         String::from_utf8_lossy(&output.stdout).trim().parse::<u64>().unwrap()
     };
-    let sent = || sent_by("gateway0") + sent_by("gateway1");
+    let sent = || sent_by("host0") + sent_by("host1");
     let sum = lab.run(HOME, &format!("head -c {FILE_BYTES} /dev/urandom | tee model | cksum"));
     let before = sent();
     let sums = lab.run(HOME, "gridspan mpirun -n 12 --sites north sh -c 'cksum < model'");
     let copies = (sent() - before) / FILE_BYTES;
     assert_eq!(sums, sum.repeat(12));
-    assert!((1..8).contains(&copies), "the gateways sent {copies} copies to 12 nodes");
+    assert!(copies >= 6, "12 nodes passed only {copies} copies on");
 }
 
 /// A lost packet holds up the log at the reader's site, while the writer's frees the old bytes.

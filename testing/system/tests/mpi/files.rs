@@ -186,12 +186,14 @@ while select.select([], [1], [], 2)[1]: count += os.write(1, b'x' * 99 + b'\\n')
 open({count:?}, 'w').write(str(count))"
     );
     fs::write(user.path("flood.py"), flood).unwrap();
-    let mut job =
-        user.start("job", "-n 1 --sites east --outage-limit 600 /usr/bin/python3 flood.py");
+    // A sandbox whose /tmp holds the mount waits for the gateway before it reports a rank's end.
+    let options = "-n 1 --sites east --outage-limit 600 --max-restarts 0 --no-shared-folder";
+    let mut job = user.start("job", &format!("{options} /usr/bin/python3 flood.py"));
     job.wait_for_lines(1);
+    let rank = format!("/proc/{}", job.rank(0));
     user.lab.event(r#"{ do = "pause", what = "leader", site = "east" }"#);
     user.open_gate();
-    wait_until("the rank has ended", || count.exists());
+    wait_until("the rank has ended", || !fs::exists(&rank).unwrap());
     // Longer than a node waits for a process that a rank has left behind.
     thread::sleep(Duration::from_secs(7));
     user.lab.event(r#"{ do = "heal" }"#);

@@ -164,8 +164,13 @@ fn jobs_of_both_kinds_wait_for_nodes_that_ranks_hold_unless_those_ranks_submitte
     let mut next = user.start("next", "-n 1 true");
     user.run(&format!("gridspan submit --id outer {divisible} -- cat"));
     wait_until("the next job waits", || next.status()["elapsed_s"].as_f64() > Some(3.0));
-    assert_eq!(next.status()["waiting_for"], "0 of the 1 slots that it needs are free");
-    assert!(user.run("gridspan status outer").contains("running, 0 of 8 chunks"));
+    // Neither could say so again, once it had run.
+    wait_until("it says why", || {
+        next.status()["waiting_for"] == "0 of the 1 slots that it needs are free"
+    });
+    wait_until("so does the other", || {
+        user.run("gridspan status outer").contains("running, 0 of 8 chunks")
+    });
     user.open_gate();
     holder.expect_exit(0);
     next.expect_exit(0);
@@ -183,8 +188,16 @@ fn ranks_start_only_once_their_nodes_have_finished_their_chunks() {
     user.run(&format!("printf a > in; gridspan submit --input in --split bytes:1 --reduce concat -- sh -c '{kernel}'"));
     wait_until("the chunk is running", || std::path::Path::new(&busy).exists());
     let mut job = user.start("all", &format!("-n 6 sh -c '! [ -e {busy} ]'"));
-    wait_until("the job has waited", || job.status()["elapsed_s"].as_f64() > Some(2.0));
-    assert_eq!(job.status()["waiting_for"], "its nodes are getting ready");
+    let ready_at_s = || {
+        let status = job.status();
+        status["elapsed_s"]
+            .as_f64()
+            .filter(|_| status["waiting_for"] == "its nodes are getting ready")
+    };
+    let mut placed_s = None;
+    wait_until("the job has been placed, and has waited", || {
+        ready_at_s().is_some_and(|now_s| now_s > *placed_s.get_or_insert(now_s) + 2.0)
+    });
     user.open_gate();
     job.expect_exit(0);
 }

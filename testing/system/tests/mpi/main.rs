@@ -107,6 +107,12 @@ impl User {
         self.run(&format!("{compiler}.{mpi} -o {program} {SOURCES}/{source}"));
     }
 
+    /// The payload that has entered these sites. Bytes on the wire also grow with the time taken.
+    fn received_at(&self, sites: &[&str]) -> u64 {
+        let at = |site: &&str| self.lab.metric(site, "gridspan_link_payload_received_bytes_total");
+        sites.iter().map(at).sum::<usize>() as u64
+    }
+
     /// A file for which programs wait.
     fn gate(&self) -> String {
         self.lab.shared().join("gate").display().to_string()

@@ -82,8 +82,7 @@ fn wait_clears_up_after_a_killed_command(user: &User) {
 
 /// The bytes that enter `west` during the job, and what it prints.
 fn into_west(user: &User, arguments: &str) -> (u64, Vec<String>) {
-    let entered =
-        || ["north", "east"].map(|from| user.lab.bytes_between(from, "west")).iter().sum::<u64>();
+    let entered = || user.received_at(&["west"]);
     let (before, mut printed) = (entered(), user.mpirun(arguments));
     printed.dedup();
     (entered() - before, printed)
@@ -101,7 +100,7 @@ fn a_file_enters_each_site_once_and_only_as_far_as_it_is_read(user: &User) {
     let sum = |line: &str| vec![user.run(line).trim().to_owned()];
     user.run("head -c 20000000 /dev/urandom > model; head -c 100000000 /dev/urandom > survey");
     let (first, printed) = into_west(user, "-n 6 sh -c 'cksum < model'");
-    assert!((20 * MB..28 * MB).contains(&first) && printed == sum("cksum < model"), "{first}");
+    assert!((20 * MB..26 * MB).contains(&first) && printed == sum("cksum < model"), "{first}");
     wait_until("it is cached", || user.run("gridspan cache").matches("model").count() == 2);
     user.run("echo new | dd of=model seek=9 conv=notrunc status=none");
     let (second, printed) = into_west(user, "-n 6 sh -c 'cksum < model'");

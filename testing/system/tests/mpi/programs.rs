@@ -58,9 +58,13 @@ fn scalapacks_own_tests_pass() {
 fn lammps_loses_the_site_that_wrote_its_checkpoint_and_finishes_from_that_checkpoint() {
     let user = User::at("east");
     user.run(&format!("mkdir alone && cp {MELT} . && cd alone && lmp -in ../melt.in"));
-    let mut job = user.start("melt", "-n 6 --checkpoint-on melt.restart lmp -in melt.in");
+    let wait = format!("until [ -e {} ]; do sleep 0.05; done", user.gate());
+    std::fs::write(user.path("wait"), wait).unwrap();
+    std::fs::write(user.path("held.in"), "include melt.in\nshell sh wait\n").unwrap();
+    let mut job = user.start("melt", "-n 6 --checkpoint-on melt.restart lmp -in held.in");
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"].as_u64() > Some(0));
     user.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
+    user.open_gate();
     job.expect_exit(0);
 
     let incarnations = &job.status()["mpi"]["incarnations"];

@@ -14,7 +14,7 @@ const STEPS: u64 = 20;
 /// Starts `steps.c`, and returns once it waits half way with that checkpoint saved.
 fn half_way<'a>(user: &'a User, mpi: &str, way: &str, options: &str) -> Running<'a> {
     user.compile("mpicc", mpi, "steps.c", "steps");
-    let program = format!("./steps {way} {STEPS} {}", user.gate());
+    let program = format!("./steps {way} {STEPS} {0} {0}-end", user.gate());
     let job = user.start("steps", &format!("-n {RANKS} --map-by site {options} {program}"));
     wait_until("half is saved", || job.status()["mpi"]["checkpoint"] == STEPS / 2);
     job.wait_for_lines(RANKS as usize);
@@ -38,6 +38,7 @@ fn expect_restart(job: &Running, number: usize, reason: &str) {
 #[track_caller]
 fn finish(mut job: Running, restarts: u32) {
     job.user.open_gate();
+    fs::write(job.user.gate() + "-end", "").unwrap();
     job.expect_exit(0);
     assert_eq!(job.status()["mpi"]["restarts"], restarts, "{}", job.status());
     let mix = |sum: u64, step| {
@@ -252,7 +253,7 @@ fn large_files_under(folder: &Path) -> usize {
 #[test]
 fn unchanged_files_are_sent_once_and_removed_in_the_end() {
     let user = User::at("north");
-    let sent = || user.lab.bytes().unwrap().iter().map(|link| link.bytes).sum::<u64>();
+    let sent = || user.received_at(&["north", "east", "west"]);
     let in_blob_stores = || {
         let processes = user.lab.processes().unwrap();
         let replicas = processes.iter().filter(|it| it.member.peer.role == Role::Replica);

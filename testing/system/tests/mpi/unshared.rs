@@ -231,7 +231,9 @@ fn a_log_that_grows_while_it_is_copied_is_not_taken_for_a_failed_disk() {
     user.run(
         "mkdir work; cd work; seq 9 >log
          (for row in $(seq 30000); do [ -e ../over ] && break; echo $row >>log; sleep 0.01; done) &
-         timeout 30 gridspan mpirun --id job -n 2 --no-shared-folder true 2>../said; : >../over; wait",
+         timeout 300 gridspan mpirun --id job -n 2 --no-shared-folder true 2>../said; echo $? >../over; wait",
     );
-    assert!(!user.read("said").contains("restart"), "{}", user.read("said"));
+    let said = user.read("said");
+    let has_ended = user.read("over") == "0\n" || said.contains("log has changed");
+    assert!(has_ended && !said.contains("restart"), "{said}");
 }
