@@ -15,4 +15,4 @@ and their answers carry their clocks. So each write is either seen by that `open
 **Cost.** Not timed. A close after writes asks its own gateway once more. Such an `open` takes one round trip between sites, once for each site and file. If N nodes all open one file in that way and write to it,
 as Fortran's direct access does, their closes send N² small messages within the sites. MPI-IO's opens are exempt, and its closes ask only the node that made the file.
 
-**Missing.** The new test has not had its twenty runs, and the folder has not been through random faults with this change.
+**Missing.** The folder has not been through random faults with this change.
