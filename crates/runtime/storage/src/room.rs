@@ -52,6 +52,13 @@ impl Room {
         self.free_beside(&mut self.claims.lock().unwrap())
     }
 
+    /// How many bytes would be free if the disk were empty. A file system that does not say has no limit.
+    pub fn whole_bytes(&self) -> u64 {
+        let disk = nix::sys::statvfs::statvfs(&self.folder).ok().filter(|disk| disk.blocks() > 0);
+        let bytes = disk.map_or(u64::MAX, |disk| disk.blocks() * disk.fragment_size());
+        bytes - reserve_bytes(bytes)
+    }
+
     /// `StorageFull` unless so many bytes are free just now. It reserves nothing.
     pub fn require(&self, bytes: u64) -> io::Result<()> {
         self.judge(bytes, self.free_bytes()?)
@@ -76,7 +83,7 @@ impl Room {
         claims.retain(|claim| claim.strong_count() > 0);
         let promised: u64 = claims.iter().flat_map(Weak::upgrade).map(|it| it.unfilled()).sum();
         let disk = nix::sys::statvfs::statvfs(&self.folder)?;
-        let reserve = RESERVE_BYTES.min(disk.blocks() * disk.fragment_size() / 20);
+        let reserve = reserve_bytes(disk.blocks() * disk.fragment_size());
         Ok((disk.blocks_available() * disk.fragment_size()).saturating_sub(reserve + promised))
     }
 
@@ -87,6 +94,10 @@ impl Room {
         }
         Ok(())
     }
+}
+
+fn reserve_bytes(disk_bytes: u64) -> u64 {
+    RESERVE_BYTES.min(disk_bytes / 20)
 }
 
 impl Promise {

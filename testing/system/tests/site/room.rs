@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gridspan_lab::testing::{site, wait_until};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 use gridspan_model::Role;
 
 use crate::{ONE_BUSY_SITE, World, noise};
@@ -48,6 +48,30 @@ fn a_model_that_no_gateway_could_ever_hold_is_refused_with_the_sizes() {
     let why = String::from_utf8_lossy(&refused.stderr);
     assert_eq!(refused.status.code(), Some(2), "{why}");
     assert!(why.contains("200000000 bytes at north") && why.contains("room for more"), "{why}");
+}
+
+/// Each replica has room for two partials beside the result. Whether that will do depends on how the
+/// chunks happen to be shared, and mostly it will not.
+#[test]
+fn a_job_whose_own_partials_fill_every_replica_ends() {
+    let lab = TestLab::up_with(env!("GRIDSPAN_PROGRAM"), THREE_SITES, |options| {
+        options.disk_mib = Some(128)
+    });
+    let begun = lab.shared().display().to_string();
+    let kernel = format!(
+        "sh -c 'touch {begun}/at-$GRIDSPAN_SITE; \
+         until [ $(ls {begun}/at-* | wc -l) -ge 2 ]; do sleep .05; done; yes | head -c 36000000'"
+    );
+    lab.run(
+        "north",
+        &format!(
+            "gridspan submit --id night --tasks 23 --reduce sum:u32 --cells 9000000 -- {kernel}"
+        ),
+    );
+    let ended = lab.attempt("north", "timeout 300 gridspan wait night");
+    let why = String::from_utf8_lossy(&ended.stderr);
+    let is_refused = ended.status.code() == Some(1) && why.contains("too small for this job");
+    assert!(ended.status.success() || is_refused, "{}: {why}", ended.status);
 }
 
 /// Submits a job of twelve chunks that each get a twelfth of the model, and returns its result.

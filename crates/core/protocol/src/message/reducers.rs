@@ -42,6 +42,9 @@ pub struct Holding {
     pub failure: Option<String>,
     /// Why this replica's disk did not take the result. It keeps trying.
     pub disk_trouble: Option<String>,
+    /// The size of these partials, if no two can be combined, and the next would not fit beside them
+    /// even if all else were removed from the disk.
+    pub jammed_bytes: Option<u64>,
 }
 
 /// A smaller partial or result is made, and crosses any link, in a moment.

@@ -29,6 +29,8 @@ pub enum Event {
     Refused {
         job: JobId,
         why: String,
+        /// The most that the job's other partials may take, for this one to fit an otherwise empty disk.
+        most_held_bytes: u64,
     },
     /// A partial failed its checksum while being served.
     Damaged {

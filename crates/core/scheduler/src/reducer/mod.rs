@@ -65,12 +65,16 @@ impl Context<'_> {
     fn collector(&self, result_bytes: Option<u64>) -> Option<Peer> {
         let collector = self.reducers.collector?;
         let (_, inventory) = self.inventories.iter().find(|(peer, _)| *peer == collector)?;
-        let is_able = inventory.holding.disk_trouble.is_none();
-        (is_able && is_dense(self.least_bytes()?, result_bytes)).then_some(collector)
+        (inventory.has_room() && is_dense(self.least_bytes()?, result_bytes)).then_some(collector)
     }
 }
 
 impl Inventory {
+    /// Nobody waits for a replica without room to copy anything.
+    fn has_room(&self) -> bool {
+        self.holding.disk_trouble.is_none()
+    }
+
     fn new(tree: Tree, mut holding: Holding) -> Self {
         holding.partials.retain(|&id| tree.has(id));
         let spans = holding.partials.iter().map(|&id| tree.span(id));
@@ -127,7 +131,9 @@ impl Reducer {
             Event::PullFailed { job, partial } => {
                 with(partial_sets, job, |s| s.pull_failed(now, partial))
             }
-            Event::Refused { job, why } => with(partial_sets, job, |s| s.refused(now, why)),
+            Event::Refused { job, why, most_held_bytes } => {
+                with(partial_sets, job, |s| s.refused(now, why, most_held_bytes))
+            }
             Event::Damaged { job, partial } => with(partial_sets, job, |s| s.damaged(partial)),
             Event::Combined { job, target, outcome } => {
                 with(partial_sets, job, |s| s.combined(now, target, outcome));
@@ -147,6 +153,9 @@ impl Reducer {
         let begun = self.begun_jobs();
         for (&job, partial_set) in self.partial_sets.iter_mut().filter(|it| begun.contains(it.0)) {
             let inventories = live_inventories(&self.inventories, now, view, job);
+            if let Some(why) = jam(view.voters, &self.reducers, &inventories) {
+                partial_set.fail(why);
+            }
             let context = Context {
                 now,
                 network: view.network,
@@ -213,6 +222,22 @@ impl Reducer {
         }
         self.note_holdings(now, self.me, holdings);
     }
+}
+
+/// Why the job can never be saved, if its own partials have filled every reducer. Waiting helps only
+/// where something else could be removed.
+fn jam(voters: &[Peer], reducers: &Reducers, inventories: &[(Peer, &Inventory)]) -> Option<String> {
+    let holding =
+        |replica: &Peer| Some(&inventories.iter().find(|(peer, _)| peer == replica)?.1.holding);
+    // One that is away may have a larger disk, and be chosen again.
+    voters.iter().all(|voter| holding(voter).is_some()).then_some(())?;
+    let chosen = reducers.needed.iter().chain(&reducers.reserve);
+    let bytes = chosen.map(|reducer| holding(reducer)?.jammed_bytes).min()??;
+    Some(format!(
+        "the replicas' disks are too small for this job: each holds {bytes} bytes or more of its \
+         partial results, and has no room for the next. Use fewer --cells, or one site (--sites), \
+         which sends fewer. With larger disks, `gridspan resume` goes on from here"
+    ))
 }
 
 fn with(

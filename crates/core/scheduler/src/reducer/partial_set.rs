@@ -56,6 +56,7 @@ pub struct PartialSet {
 /// The disk has taken no partial since it first refused one.
 struct Shortage {
     why: String,
+    most_held_bytes: u64,
     since: Time,
     latest: Time,
 }
@@ -128,6 +129,7 @@ impl PartialSet {
             first_nan: self.partials.values().find_map(|(_, extent)| extent.first_nan),
             failure: self.failure.clone(),
             disk_trouble: self.disk_trouble.clone().or_else(|| self.lasting_shortage()),
+            jammed_bytes: self.jammed_bytes(),
         }
     }
 
@@ -136,10 +138,21 @@ impl PartialSet {
         shortage.map(|it| it.why.clone())
     }
 
-    pub fn refused(&mut self, now: Time, why: String) {
+    fn jammed_bytes(&self) -> Option<u64> {
+        let shortage = self.shortage.as_ref().filter(|shortage| shortage.has_lasted())?;
+        let held: ChunkSet = self.partials.values().map(|(id, _)| self.tree.span(*id)).collect();
+        let can_combine = self.tree.subtrees(&held).len() < self.partials.len();
+        let is_whole =
+            self.result.is_some() || held.with(&self.skipped).count() == self.tree.chunks();
+        let bytes =
+            self.partials.values().map(|(_, extent)| extent.bytes).fold(0, u64::saturating_add);
+        (!can_combine && !is_whole && bytes > shortage.most_held_bytes).then_some(bytes)
+    }
+
+    pub fn refused(&mut self, now: Time, why: String, most_held_bytes: u64) {
         let earlier = self.shortage.take();
         let since = earlier.as_ref().map_or(now, |it| it.since);
-        let shortage = self.shortage.insert(Shortage { why, since, latest: now });
+        let shortage = self.shortage.insert(Shortage { why, most_held_bytes, since, latest: now });
         self.changed |= shortage.has_lasted() && !earlier.is_some_and(|it| it.has_lasted());
     }
 
@@ -243,10 +256,14 @@ impl PartialSet {
         }
     }
 
+    pub fn fail(&mut self, why: String) {
+        self.changed |= self.failure.replace(why).is_none();
+    }
+
     fn handle_fault(&mut self, now: Time, fault: CombineFault) {
         match fault {
             CombineFault::Unreadable(id) => self.damaged(id),
-            CombineFault::Mismatch(why) => (self.failure, self.changed) = (Some(why), true),
+            CombineFault::Mismatch(why) => self.fail(why),
             CombineFault::Disk(_) => self.disk_paused_until = now + FIRST_BACKOFF,
         }
     }
@@ -279,15 +296,28 @@ impl PartialSet {
                 None => effects.extend(self.pulls.back_up(context, collector, accounted)),
             }
             effects.extend(self.combine(held, &[]));
+        } else if let Some((from, inventory)) = self.result_in_place_of_partials(context) {
+            effects.extend(self.copy_result(from, inventory));
         } else if is_reducer {
             effects.extend(self.pulls.advance(context, accounted));
             let is_copying = |peer| reducers.needed.contains(peer) && collector.is_none();
-            let copying = inventories.iter().filter(|(peer, _)| is_copying(peer));
+            let copying =
+                inventories.iter().filter(|(peer, other)| is_copying(peer) && other.has_room());
             let copying: Vec<_> = copying.map(|(_, inventory)| &inventory.chunks).collect();
             effects.extend(self.combine(held, &copying));
             effects.extend(self.draft());
         }
         effects
+    }
+
+    /// Another replica's result, for a reducer that has no room for the partials that it lacks.
+    fn result_in_place_of_partials<'a>(
+        &self,
+        context: Context<'a>,
+    ) -> Option<(Peer, &'a Inventory)> {
+        (self.lasting_shortage().is_some() && context.reducers.needed.contains(&self.me))
+            .then_some(())?;
+        context.inventories.iter().copied().find(|(_, other)| other.holding.result.is_some())
     }
 
     fn discard_obsolete(&mut self) -> Vec<Effect> {

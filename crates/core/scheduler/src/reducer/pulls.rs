@@ -58,7 +58,8 @@ impl Pulls {
         let (mut expected, mut effects) = (held, Vec::new());
         expected.extend(self.under_way.keys().map(|&partial| self.tree.span(partial)));
         let ahead = reducers.needed.split(|&reducer| reducer == self.me).next().unwrap_or_default();
-        let earlier = inventories.iter().filter(|(peer, _)| ahead.contains(peer));
+        let earlier =
+            inventories.iter().filter(|(peer, other)| ahead.contains(peer) && other.has_room());
         for (from, inventory) in self.offers(context) {
             let is_congested = self.is_congested(network, from);
             for &partial in &inventory.holding.partials {

@@ -84,3 +84,63 @@ fn a_stopped_pull_is_awaited_without_its_fix() {
     gridspan_model::planted::Bug::StoppedPullAwaited.plant();
     a_pull_that_a_discard_has_stopped_is_made_again();
 }
+
+#[test]
+fn a_replica_is_jammed_only_by_the_jobs_own_partials_that_cannot_be_combined() {
+    let jammed_bytes = |chunks: [u64; 2], most_held_bytes| {
+        let mut set = PartialSet::new(replica("a"), JobId(1), Tree::new(4), None);
+        for chunk in chunks {
+            set.store(PartialId::leaf(chunk), Extent { bytes: 40, ..Extent::default() });
+        }
+        set.refused(Time::default(), "no room".into(), most_held_bytes);
+        assert_eq!(set.holding().jammed_bytes, None);
+        set.refused(Time::default() + crate::tuning::ABSENCE, "no room".into(), most_held_bytes);
+        set.holding().jammed_bytes
+    };
+    assert_eq!(jammed_bytes([0, 2], 79), Some(80));
+    assert_eq!(jammed_bytes([0, 2], 80), None);
+    assert_eq!(jammed_bytes([0, 1], 79), None);
+}
+
+#[test]
+fn a_reducer_without_room_holds_up_no_combine_and_copies_the_result() {
+    let [full, roomy] = ["a", "b"].map(replica);
+    let tree = Tree::new(4);
+    let now = Time::default() + crate::tuning::ABSENCE;
+    let reducers = &Reducers { needed: vec![full, roomy], ..Reducers::default() };
+    let advance = |set: &mut PartialSet, other: Peer, holding: Holding| {
+        let inventories = &[(other, &Inventory::new(tree, holding))];
+        set.advance(Context { now, network: &Network::default(), reducers, inventories })
+    };
+    let [mut at_full, mut at_roomy] =
+        [full, roomy].map(|me| PartialSet::new(me, JobId(1), tree, None));
+    for when in [Time::default(), now] {
+        at_full.refused(when, "no room".into(), u64::MAX);
+    }
+    for chunk in [0, 1] {
+        at_roomy
+            .store(PartialId::leaf(chunk), Extent { bytes: 40, cells: 0..10, ..Extent::default() });
+    }
+    let effects = advance(&mut at_roomy, full, at_full.holding());
+    assert!(matches!(effects[..], [Effect::Combine { .. }]), "{effects:?}");
+    at_roomy.finished(now, Ok((Blob { digest: Digest([1; 32]), bytes: 40 }, <_>::default())));
+    let effects = advance(&mut at_full, roomy, at_roomy.holding());
+    assert!(matches!(effects[..], [Effect::Copy { .. }]), "{effects:?}");
+}
+
+#[test]
+fn a_jam_fails_a_job_only_if_all_reducers_have_it_and_no_voter_is_away() {
+    let voters = ["a", "b", "c", "d", "e"].map(replica);
+    let reducers =
+        Reducers { needed: voters[..3].into(), reserve: Some(voters[3]), ..Reducers::default() };
+    let inventory =
+        |jammed_bytes| Inventory::new(Tree::new(4), Holding { jammed_bytes, ..Holding::default() });
+    let [jammed, free] = &[Some(80), None].map(inventory);
+    let fails = |said: &[&Inventory]| {
+        let inventories = Vec::from_iter(voters.into_iter().zip(said.iter().copied()));
+        super::jam(&voters, &reducers, &inventories).is_some()
+    };
+    assert!(fails(&[jammed, jammed, jammed, jammed, free]));
+    assert!(!fails(&[jammed, jammed, jammed, free, free]));
+    assert!(!fails(&[jammed, jammed, jammed, jammed]));
+}

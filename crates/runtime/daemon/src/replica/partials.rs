@@ -57,9 +57,13 @@ pub async fn take(
             .await?,
     );
     let partials = partials_of(context, job)?;
-    let admit = |_| Ok(partials.working_bytes());
+    let mut offered_bytes = 0;
+    let admit = |bytes| {
+        offered_bytes = bytes;
+        Ok(partials.working_bytes())
+    };
     let received = receive(context, &partials, partial, stream, admit).await;
-    report_shortage(context, job, &received).await;
+    report_shortage(context, job, &partials, offered_bytes, &received).await;
     let verdict = match received {
         Ok(extent) => {
             announce(context, &partials, job, partial, extent).await;
@@ -102,9 +106,13 @@ pub async fn pull(
 ) {
     let attempt = async {
         let partials = partials_of(&context, job)?;
-        let admit = |_| Ok(partials.working_bytes());
+        let mut offered_bytes = 0;
+        let admit = |bytes| {
+            offered_bytes = bytes;
+            Ok(partials.working_bytes())
+        };
         let fetched = fetch(&context, &partials, job, partial, from, priority, admit).await;
-        report_shortage(&context, job, &fetched).await;
+        report_shortage(&context, job, &partials, offered_bytes, &fetched).await;
         announce(&context, &partials, job, partial, fetched?).await;
         Ok::<_, partial::Error>(())
     };
@@ -114,11 +122,21 @@ pub async fn pull(
     }
 }
 
-async fn report_shortage(context: &Context, job: JobId, received: &Result<Extent, partial::Error>) {
+async fn report_shortage(
+    context: &Context,
+    job: JobId,
+    partials: &Partials,
+    offered_bytes: u64,
+    received: &Result<Extent, partial::Error>,
+) {
     if let Err(partial::Error::Disk(error)) = received
         && error.kind() == io::ErrorKind::StorageFull
     {
-        context.tell_reducer(Event::Refused { job, why: error.to_string() }).await;
+        let room = context.blob_store.room().clone();
+        let needed_bytes = offered_bytes.saturating_add(partials.working_bytes());
+        let most_held_bytes =
+            blocking(move || room.whole_bytes()).await.saturating_sub(needed_bytes);
+        context.tell_reducer(Event::Refused { job, why: error.to_string(), most_held_bytes }).await;
     }
 }
 
