@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 use gridspan_model::{
     Chunk, ChunkSet, Digest, Extent, InputDigest, PartialId, Site, Tree,
     job::*,
+    tiles::{PartialDigest, ResultTiles},
     workload::{Compute, Image, Model},
 };
 use gridspan_protocol::message::CombineFault;
@@ -39,6 +40,18 @@ pub struct Partial {
     /// Whether it would pass its checksum.
     pub sound: bool,
     pub inputs: InputDigest,
+}
+
+impl Partial {
+    pub fn digest(&self, id: PartialId) -> PartialDigest {
+        let values = blake3::hash(&self.values);
+        PartialDigest::of(&gridspan_model::codec::encode(&(
+            id,
+            &self.cells,
+            self.inputs,
+            values.as_bytes(),
+        )))
+    }
 }
 
 /// The description of the world's `index`th job. Each holding is a file of so many chunks.
@@ -169,6 +182,26 @@ impl SimulatedJob {
     pub fn extent(&self, partial: &Partial) -> Extent {
         let cells = partial.cells.clone();
         Extent { bytes: (cells.end - cells.start) * self.cell_bytes(), cells, ..Extent::default() }
+    }
+
+    /// As a replica knows it: with its digests and its tiles.
+    pub fn file_extent(&self, id: PartialId, partial: &Partial) -> Extent {
+        let mut extent =
+            Extent { digest: partial.digest(id), inputs: partial.inputs, ..self.extent(partial) };
+        if let Some(sections) = self.work.output.sections() {
+            let described = |cell| sections.cell_at(cell * self.saved_cell_bytes());
+            let cells = described(partial.cells.start)..described(partial.cells.end);
+            extent.tiles = ResultTiles::new(sections).touched_by(&cells).collect();
+        }
+        extent
+    }
+
+    /// How much of the result that the job describes each of its cells stands for.
+    pub fn saved_cell_bytes(&self) -> u64 {
+        match (&self.outputs, self.work.output.sections()) {
+            (Outputs::Exact { job, .. }, Some(sections)) => sections.bytes() / job.cells as u64,
+            _ => self.cell_bytes(),
+        }
     }
 
     /// A part is `None` if it could not be had.

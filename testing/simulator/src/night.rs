@@ -59,6 +59,9 @@ pub struct Night {
     /// The partials that sites sent to replicas, and those that replicas copied from each other.
     pub uploads: Transfers,
     pub copies: Transfers,
+    /// The slices that owners fetched, and the tiles that reducers copied.
+    pub slices: Transfers,
+    pub tiles: Transfers,
     /// Each lane's part of its capacity that was used, the fullest first.
     pub lanes: Vec<(Site, Site, f64)>,
     /// The real processor time that the busiest gateway's and replica's state machines took.
@@ -252,6 +255,8 @@ impl Night {
                 .collect(),
             uploads: world.totals.uploads,
             copies: world.totals.copies,
+            slices: world.totals.slices,
+            tiles: world.totals.tiles,
             lanes,
             gateway: busiest(Role::Gateway),
             replica: busiest(Role::Replica),
@@ -434,7 +439,11 @@ impl fmt::Display for Night {
             writeln!(f, "a site was without a leader for {seconds:.2} s at most")?;
         }
         writeln!(f, "from the last chunk to saved: {:.2} s", makespan_s - self.last_chunk_s())?;
-        writeln!(f, "partials: uploaded {}, copied {}", self.uploads, self.copies)?;
+        let Self { uploads, copies, slices, tiles, .. } = self;
+        writeln!(
+            f,
+            "partials: uploaded {uploads}, copied {copies}; slices {slices}; tiles {tiles}"
+        )?;
         write!(f, "wide area: {:.3} surveys", self.wide_surveys())?;
         self.traffic
             .iter()

@@ -25,6 +25,8 @@ pub struct Totals {
     pub wide_bytes: BTreeMap<Priority, f64>,
     pub uploads: Transfers,
     pub copies: Transfers,
+    pub slices: Transfers,
+    pub tiles: Transfers,
     pub longest_takeover: Option<Duration>,
     /// Real processor time, for gateways and replicas, if wanted. Nothing simulated depends on it.
     pub cpu_time: Option<BTreeMap<Pid, CpuTime>>,
@@ -38,7 +40,7 @@ pub struct Totals {
     pub timeline: Timeline,
 }
 
-/// The partials that have arrived whole at replicas.
+/// The partials, slices or tiles that have arrived whole at replicas.
 #[derive(Clone, Copy, Default)]
 pub struct Transfers {
     pub count: u64,
@@ -108,6 +110,8 @@ impl Totals {
             wide_bytes: BTreeMap::new(),
             uploads: Transfers::default(),
             copies: Transfers::default(),
+            slices: Transfers::default(),
+            tiles: Transfers::default(),
             longest_takeover: None,
             cpu_time: None,
             planning: None,

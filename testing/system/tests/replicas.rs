@@ -501,3 +501,34 @@ fn a_dense_result_outlives_the_replica_that_collects_it() {
     consortium.kill_replica_with("partials/1");
     consortium.expect_sum(&job);
 }
+
+/// Each attempt adds a number of its own to every cell, so a result that mixed two would be uneven.
+#[test]
+fn a_tiled_job_is_cancelled_previewed_and_resumed_and_all_its_tiles_agree() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    let gate = lab.shared().join("gate").display().to_string();
+    let job = format!(
+        "--tasks 7 --reduce sum:u32 --cells {LARGE_CELLS} -- sh -c \
+         'while [ $GRIDSPAN_CHUNK = 6 -a ! -e {gate} ]; do sleep .05; done; \
+         yes $(shuf -i 100-999 -n 1) | head -c {}'",
+        4 * LARGE_CELLS
+    );
+    // Every output's cell ends in a newline, whose code is ten.
+    let chunks_in = |file: &str| {
+        let bytes = fs::read(lab.dir(site("north")).join(file)).unwrap();
+        let cells: &[[u8; 4]] = bytes.as_chunks().0;
+        assert_eq!(cells.len() as u64, LARGE_CELLS);
+        assert_eq!(cells.iter().position(|cell| *cell != cells[0]), None, "{file} is uneven");
+        cells[0][3] / 10
+    };
+    let preview =
+        || lab.attempt("north", "gridspan fetch sum --partial -o preview").status.code() == Some(5);
+    lab.run("north", &format!("gridspan submit --id sum {job}"));
+    wait_until("a preview has some chunk", || preview() && chunks_in("preview") > 0);
+    lab.run("north", &format!("gridspan cancel sum && touch {gate}"));
+    lab.run("north", "gridspan resume sum && gridspan wait sum && gridspan fetch sum -o result");
+    assert_eq!(chunks_in("result"), 7);
+    let logs = fs::read_dir(lab.folder().logs()).unwrap().flatten();
+    let mut logs = logs.filter_map(|log| fs::read_to_string(log.path()).ok());
+    assert!(logs.any(|log| log.contains("made the result from tiles")));
+}

@@ -15,6 +15,8 @@ pub enum Bug {
     PartialAddedTwice,
     /// A site combines partials in the order in which they were made.
     ArrivalOrder,
+    /// A tile is named by how many partials it was made from, whichever they were.
+    TileNamedByCount,
     /// A leader takes its own word for the majority's.
     MinorityAccepts,
     /// A replica that restarts trusts its disk.

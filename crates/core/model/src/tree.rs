@@ -7,7 +7,11 @@ use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, ChunkSet, InputDigest, planted::Bug};
+use crate::{
+    Chunk, ChunkSet, InputDigest,
+    planted::Bug,
+    tiles::{PartialDigest, TileSet},
+};
 
 /// The value of chunks `index * 2^level` up to the next multiple, or to the job's last chunk.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -48,6 +52,9 @@ pub struct Extent {
     pub first_nan: Option<Chunk>,
     /// What its chunks held when they were computed.
     pub inputs: InputDigest,
+    /// This and the tiles that it has written in are known only on a replica.
+    pub digest: PartialDigest,
+    pub tiles: TileSet,
 }
 
 /// The tree over a job's chunks.

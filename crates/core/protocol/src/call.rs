@@ -75,6 +75,10 @@ pub enum Call {
     Stage { access: Access, survey: Survey },
     /// Asks a node or a replica for a partial.
     Partial { job: JobId, partial: PartialId },
+    /// Asks a replica for what one of its partials has written in one tile.
+    Slice { job: JobId, slice: gridspan_model::tiles::Slice },
+    /// Asks a replica for a tile's bytes, which end early unless it has this name.
+    Tile { job: JobId, tile: gridspan_model::tiles::Tile, name: gridspan_model::tiles::TileName },
     /// Asks a replica what it has of a job that has no result. Answered in bulk with each partial and
     /// its `InputDigest`.
     ListPartials(UnfinishedJob),
@@ -306,6 +310,7 @@ impl Call {
             (Self::Partial { .. }, Gateway | Node, Node) => is_same_site,
             (Self::NodeSet { .. } | Self::FolderBlocks(..), Node, Node) => is_same_site,
             (Self::Partial { .. } | Self::ListPartials(_), Replica, Replica) => true,
+            (Self::Slice { .. } | Self::Tile { .. }, Replica, Replica) => true,
             (Self::ListPartials(_) | Self::Preview(_) | Self::Thumbnail(..), Gateway, Replica) => {
                 true
             }

@@ -63,6 +63,18 @@ pub const NEGLIGIBLE_BYTES: u64 = 64 << 10;
 /// Partials are combined ahead of the end only if that shrinks them to this part of their size.
 pub const WORTH_COMBINING: f64 = 0.6;
 
+/// The same for a tiled job, whose partials' slices have crossed already. Those of their parent
+/// cross again, so this only bounds the room that a long job takes.
+pub const WORTH_SLICING_AGAIN: f64 = 0.1;
+
+/// A tiled job's partial is copied to a second site once it has lain for so long. Most come at the
+/// job's end, when a copy would guard nothing.
+pub const BACKUP_DELAY: Duration = Duration::from_secs(5);
+
+/// A tiled job is reviewed, and the others are told of it, less often by this much for each partial.
+/// So the lists take about a megabit a second of a link, however long they are.
+pub const TILING_PAUSE_EACH: Duration = Duration::from_micros(250);
+
 /// A reducer copies this many partials at once from one replica: enough to keep a route busy. Those
 /// that it has not yet asked for can still be combined where they are.
 pub const PULLS_PER_SOURCE: usize = 3;

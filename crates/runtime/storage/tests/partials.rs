@@ -3,15 +3,20 @@
 use std::{
     fs,
     io::{Read, Write},
+    sync::Arc,
 };
 
 use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, PartialId, Tree,
     job::{Cell, NamedResult, Operator, Output, TraceFormat},
+    tiles::{Ingredient, PartialVersion, Slice, TileName},
 };
 use gridspan_storage::{
     blob_store::BlobStore,
-    partial::{Draft, Error, Fetched, KernelOutput, MemoryBudget, Outgoing, PartialSet, Partials},
+    partial::{
+        Draft, Error, Fetched, KernelOutput, MemoryBudget, Outgoing, PartialSet, Partials,
+        TiledResult,
+    },
     room::Room,
 };
 use proptest::{collection::vec, prelude::*};
@@ -670,4 +675,106 @@ fn an_output_that_waits_to_be_taken_in_is_checked_and_can_no_longer_change() {
     let (output, extent) = check(&window(3, &[1.0, 2.0])).unwrap();
     assert!(output.file().set_len(0).is_err() && output.file().write_all(b"late").is_err());
     assert_eq!(node.adopt_leaf(0, Digest([0; 32]), output).unwrap(), extent);
+}
+
+/// A replica that holds none of the partials.
+fn tiled(chunks: u64, output: Output) -> (TempDir, BlobStore, Arc<TiledResult>) {
+    let (folder, partials) = store(chunks, output);
+    let blob_store = BlobStore::open(&folder.path().join("saved")).unwrap();
+    let result = TiledResult::new(&partials, &blob_store, folder.path()).unwrap();
+    (folder, blob_store, Arc::new(result))
+}
+
+/// Has `owner` make each tile from slices of the leaves at `home`, and returns the tiles' names.
+fn make_tiles(home: &Partials, chunks: u64, owner: &Arc<TiledResult>) -> Vec<TileName> {
+    let leaves = (0..chunks).map(PartialId::leaf);
+    let leaves = Vec::from_iter(leaves.map(|id| (id, home.check(id).unwrap())));
+    let make = |tile| {
+        let mut ingredients = Vec::new();
+        for (id, extent) in leaves.iter().filter(|(_, extent)| extent.tiles.contains(tile)) {
+            let slice = Slice { partial: PartialVersion { id: *id, digest: extent.digest }, tile };
+            let (mut file, _claim) = owner.begin_slice(0).unwrap();
+            std::io::copy(&mut home.cut(slice).unwrap(), &mut file).unwrap();
+            owner.adopt_slice(slice, file).unwrap();
+            ingredients.push(Ingredient::Slice(slice));
+        }
+        owner.writer(tile).unwrap().make(&ingredients).unwrap();
+        ingredients.iter().map(|ingredient| ingredient.partial().digest).sum()
+    };
+    (0..owner.layout().count()).map(make).collect()
+}
+
+/// One replica makes the tiles and seals them. Only then does another copy them.
+fn assert_tiles_make(expected: &[u8], home: &Partials, chunks: u64, output: Output) {
+    let (_folder, _, owner) = tiled(chunks, output.clone());
+    let names = make_tiles(home, chunks, &owner);
+    let blob = owner.seal(&names).unwrap();
+    assert_eq!((blob.digest.0, blob.bytes), (blake3::hash(expected).into(), expected.len() as u64));
+    let (_folder, blob_store, reducer) = tiled(chunks, output);
+    for (tile, &name) in names.iter().enumerate().rev() {
+        let mut writer = reducer.writer(tile).unwrap();
+        for block in owner.blocks(tile) {
+            writer.write_all(&owner.read_block(tile, name, block).unwrap()).unwrap();
+        }
+        writer.finish(name);
+    }
+    assert_eq!(reducer.seal(&names).unwrap(), blob);
+    blob_store.verify(blob).unwrap();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn tiles_made_from_slices_have_the_bits_of_the_reference(
+        shapes in vec(vec((length(), length()), 0..4), 1..7),
+    ) {
+        let (cells, written, outputs) = kernel_outputs(&shapes);
+        let chunks = shapes.len() as u64;
+        let (_folder, home) = store(chunks, sums(cells, true));
+        (0..).zip(written).for_each(|(chunk, bytes)| _ = leaf(&home, chunk, &bytes).unwrap());
+        assert_tiles_make(&reference(outputs), &home, chunks, sums(cells, true));
+    }
+}
+
+/// The result is large enough for tiles of two blocks.
+#[test]
+fn wide_cells_may_straddle_tiles_and_a_misfit_at_the_end_touches_only_the_last() {
+    const TILE_CELLS: u64 = 1 << 18;
+    let kinds =
+        [("odd", Cell::F32, 1), ("image", Cell::F64, 64 * TILE_CELLS), ("misfit", Cell::F64, 1)];
+    let results = Vec::from(kinds.map(|(name, cell, cells)| NamedResult {
+        name: name.into(),
+        operator: Operator::Sum,
+        cell,
+        shape: vec![cells],
+    }));
+    let output = Output::Named { since: <_>::default(), results, windows: true };
+    let (_folder, home) = store(2, output.clone());
+    let mut touched = Vec::new();
+    for (chunk, cells) in (0..).zip([1..TILE_CELLS + 1, TILE_CELLS..2 * TILE_CELLS + 1]) {
+        let mut written = Vec::new();
+        for cells in [cells, 64 * TILE_CELLS + 1..64 * TILE_CELLS + 2] {
+            written.extend([cells.start, cells.end - cells.start].map(u64::to_le_bytes).concat());
+            written.extend(cells.flat_map(|cell| (0.1 + cell as f64).to_le_bytes()));
+        }
+        let extent = home.check(leaf(&home, chunk, &written).unwrap()).unwrap();
+        touched.push(extent.tiles.runs());
+    }
+    assert_eq!(touched, [[0..2, 64..65], [0..3, 64..65]]);
+    assert_tiles_make(&result(&home, &[0, 1].map(PartialId::leaf)).unwrap(), &home, 2, output);
+}
+
+#[test]
+fn another_attempts_bits_are_never_given_under_the_first_ones_name() {
+    let (_folder, home) = store(1, sums(4, true));
+    let (_folder, _, owner) = tiled(1, sums(4, true));
+    let id = leaf(&home, 0, &window(0, &[1.0])).unwrap();
+    let partial = PartialVersion { id, digest: home.check(id).unwrap().digest };
+    let first = make_tiles(&home, 1, &owner);
+    leaf(&home, 0, &window(0, &[2.0])).unwrap();
+    assert!(matches!(home.cut(Slice { partial, tile: 0 }), Err(Error::Unreadable(_))));
+    let second = make_tiles(&home, 1, &owner);
+    assert!(owner.read_block(0, first[0], 0).is_err() && owner.seal(&first).is_err());
+    owner.seal(&second).unwrap();
 }

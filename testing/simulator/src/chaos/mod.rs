@@ -15,6 +15,8 @@ mod scenario;
 mod series;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod tiles;
 mod upgrade;
 mod users;
 

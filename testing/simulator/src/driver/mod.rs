@@ -10,6 +10,7 @@ mod node;
 mod ranks;
 mod reducer;
 mod replica;
+mod tiles;
 mod warming;
 
 use std::time::Duration;

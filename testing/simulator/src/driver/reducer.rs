@@ -47,6 +47,7 @@ impl World {
         let jobs = collection.open.iter().map(|(&id, work)| (id, self.job_of(work))).collect();
         let known = std::mem::replace(&mut self.replica(incarnation).jobs, jobs);
         self.replica(incarnation).drafts.retain(|job, _| collection.open.contains_key(job));
+        self.replica(incarnation).tiles.retain(|job, _| collection.open.contains_key(job));
         let found =
             self.disk(incarnation).partials.keys().filter(|(job, _)| !known.contains_key(job));
         for (job, partial) in found.copied().collect::<Vec<_>>() {
@@ -83,14 +84,14 @@ impl World {
         });
     }
 
-    fn read_partial(
+    pub(super) fn read_partial(
         &mut self,
         incarnation: Incarnation,
         job: JobId,
         id: PartialId,
     ) -> Option<(Extent, Partial)> {
         let (_, partial) = self.disk(incarnation).partials.get(&(job, id))?.clone();
-        Some((self.replica(incarnation).jobs.get(&job)?.extent(&partial), partial))
+        Some((self.replica(incarnation).jobs.get(&job)?.file_extent(id, &partial), partial))
     }
 
     fn write_partial(
@@ -104,8 +105,12 @@ impl World {
         if self.processes[incarnation.pid].machine.refuses_partials {
             return Err("the disk is full".into());
         }
-        let extent =
-            self.replica(incarnation).jobs.get(&job).ok_or("the job has no folder")?.extent(&value);
+        let extent = self
+            .replica(incarnation)
+            .jobs
+            .get(&job)
+            .ok_or("the job has no folder")?
+            .file_extent(id, &value);
         let now = self.now;
         self.disk(incarnation).partials.insert((job, id), (now, value));
         Ok(extent)
@@ -174,6 +179,7 @@ impl World {
                     },
                 );
             }
+            Effect::Tiles { job, order } => self.serve_tiles(incarnation, job, order),
             Effect::Discard { job, partial } => {
                 self.replica(incarnation)
                     .pulls

@@ -38,6 +38,7 @@ pub struct ReplicaDriver {
     pub replica: Replica,
     pub(super) jobs: BTreeMap<JobId, Rc<SimulatedJob>>,
     pub(super) pulls: BTreeMap<(JobId, PartialId), StreamId>,
+    pub(super) tiles: BTreeMap<JobId, super::tiles::Tiles>,
     pub(super) drafts: BTreeMap<JobId, Draft>,
     /// Written and not yet synced.
     writes: VecDeque<(WriteNumber, Write)>,
@@ -98,9 +99,15 @@ impl World {
             self.clock(incarnation),
             Start { me, listed, disk, trust_disk, disk_current_at: None, seed },
         );
-        let (jobs, pulls, drafts, writes) = Default::default();
-        self.processes[incarnation.pid].program =
-            Program::Replica(Box::new(ReplicaDriver { replica, jobs, pulls, drafts, writes }));
+        let (jobs, pulls, drafts, tiles, writes) = Default::default();
+        self.processes[incarnation.pid].program = Program::Replica(Box::new(ReplicaDriver {
+            replica,
+            jobs,
+            pulls,
+            drafts,
+            tiles,
+            writes,
+        }));
         self.later(incarnation, Duration::ZERO, move |world| {
             world.tell_replica(incarnation, Event::Membership(world.membership().into()));
             for blob in world.disk(incarnation).blob_store.keys().copied().collect::<Vec<_>>() {

@@ -7,6 +7,7 @@ use gridspan_model::{
     Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority,
     job::{Blob, SiteFile, Split},
     mpi::Incarnation,
+    tiles::{PartialVersion, Slice},
     version::Requires,
 };
 use gridspan_protocol::{
@@ -102,6 +103,17 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Caches { clear: None }, "g>g r>g n>g *u>g"),
         (Call::Caches { clear: Some(Filter::All) }, "g>g"),
         (Call::Caches { clear: Some(Filter::User("other@a".parse().unwrap())) }, "g>g"),
+        (
+            Call::Slice {
+                job,
+                slice: Slice {
+                    partial: PartialVersion { id: partial, digest: <_>::default() },
+                    tile: 0,
+                },
+            },
+            "*r>r",
+        ),
+        (Call::Tile { job, tile: 0, name: <_>::default() }, "*r>r"),
         (Call::Partial { job, partial }, "g>n n>n *r>r"),
         (Call::FolderBlocks(Requires, ReaderKey(1)), "n>n"),
         (Call::ListPartials(unfinished.clone()), "*g>r *r>r"),

@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::{Chunk, ChunkSet, InputDigest, JobId, PartialId, Peer, Priority, job::Blob};
+use gridspan_model::{
+    Chunk, ChunkSet, InputDigest, JobId, PartialId, Peer, Priority,
+    job::Blob,
+    tiles::{BLOCK_BYTES, PartialDigest, PartialVersion, TileName, TileSet},
+};
 use serde::{Deserialize, Serialize};
 
 /// The replicas that collect partials.
@@ -13,9 +17,10 @@ pub struct Reducers {
     pub needed: Vec<Peer>,
     /// A standby that copies partials at low priority, so that it can quickly replace one of them.
     pub reserve: Option<Peer>,
-    /// The one of the needed that alone is sent dense partials. The others copy its result. `None`
-    /// while a save is stuck: then every reducer copies every partial.
-    pub collector: Option<Peer>,
+    /// All the replicas that are in reach and sound. Any of them may own tiles.
+    pub able: Vec<Peer>,
+    /// The one of the needed that keeps a second copy of the partials of tiled jobs.
+    pub keeper: Option<Peer>,
 }
 
 /// What one replica has of each open job.
@@ -25,6 +30,10 @@ pub type Holdings = BTreeMap<JobId, Holding>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holding {
     pub partials: Vec<PartialId>,
+    /// The same, with what tiles need to know of them. Empty unless the job [`is_tiled`].
+    pub described: Vec<HeldPartial>,
+    /// `None` unless it takes part in making tiles.
+    pub tiles: Option<HeldTiles>,
     /// The size of the smallest that it has had.
     pub least_bytes: Option<u64>,
     /// The result, once it is synced to this replica's disk.
@@ -47,6 +56,41 @@ pub struct Holding {
     pub jammed_bytes: Option<u64>,
 }
 
+/// A partial that a replica has all of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldPartial {
+    pub id: PartialId,
+    pub digest: PartialDigest,
+    /// Those in which it has written a cell.
+    pub tiles: TileSet,
+    pub inputs: InputDigest,
+}
+
+impl HeldPartial {
+    pub fn version(&self) -> PartialVersion {
+        PartialVersion { id: self.id, digest: self.digest }
+    }
+}
+
+/// What one replica has of each tile of a result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldTiles {
+    /// The capacity of the links into its site. It stays as it first was, so that owners do too.
+    pub inbound_mbit: u32,
+    /// How many slices and tiles it has written, which shows that a save is not stuck.
+    pub steps: u64,
+    pub tiles: Vec<HeldTile>,
+}
+
+/// What one replica has of one tile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HeldTile {
+    /// `None` unless the tile has been written whole.
+    pub name: Option<TileName>,
+    /// How many slices of other replicas' partials it has for the tile, or is fetching.
+    pub slices: usize,
+}
+
 /// A smaller partial or result is made, and crosses any link, in a moment.
 pub const LARGE_BYTES: u64 = 4 << 20;
 
@@ -54,6 +98,17 @@ pub const LARGE_BYTES: u64 = 4 << 20;
 /// as long to copy as their sum, and the last one leaves no tile of the result as it was.
 pub fn is_dense(partial_bytes: u64, result_bytes: Option<u64>) -> bool {
     result_bytes.is_some_and(|bytes| bytes >= LARGE_BYTES && partial_bytes > bytes / 2)
+}
+
+/// The most partials' widths that a tiled result has.
+const MOST_WIDTHS: u64 = 32;
+
+/// Whether a job whose smallest partial has these bytes makes its result in tiles. Narrower partials
+/// overlap so little that their sum is hardly smaller, so every reducer may as well copy them.
+pub fn is_tiled(partial_bytes: u64, result_bytes: Option<u64>) -> bool {
+    result_bytes.is_some_and(|bytes| {
+        bytes >= LARGE_BYTES && partial_bytes > BLOCK_BYTES.max(bytes / MOST_WIDTHS)
+    })
 }
 
 /// Large partials rank with chunks, whose slots they would otherwise leave idle. Small ones overtake

@@ -19,7 +19,7 @@ use super::{
     uploading::{UploadPolicy, upload_targets},
 };
 use crate::tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, RETRY_DELAY};
-use gridspan_protocol::message::{Part, ToNode, is_dense};
+use gridspan_protocol::message::{Part, ToNode, is_tiled};
 
 /// The partials of one job that a site's nodes hold.
 pub struct Partials {
@@ -224,7 +224,7 @@ impl Partials {
         let rate = Some(cx.site.network.outbound(cx.site.me.site)).filter(|it| it.mbit() > 0.0);
         let sending = rate.map_or(Duration::ZERO, |rate| rate.time_for(bytes));
         self.handover_time = LEAST_HANDOVER.saturating_add(sending.saturating_mul(HANDOVER_MARGIN));
-        let reducers = upload_targets(cx.site, is_dense(self.least_bytes, self.result_bytes));
+        let reducers = upload_targets(cx.site, is_tiled(self.least_bytes, self.result_bytes));
         for (&at, held) in self.held.range_mut(slice) {
             let idle = match held.state {
                 State::Idle => true,
@@ -302,7 +302,7 @@ impl Partials {
 
     /// Each new attempt tries the next reducer.
     fn upload(&mut self, cx: &mut Context, at: Chunk) {
-        let reducers = upload_targets(cx.site, is_dense(self.least_bytes, self.result_bytes));
+        let reducers = upload_targets(cx.site, is_tiled(self.least_bytes, self.result_bytes));
         let held = self.held.get_mut(&at).expect("only held partials are uploaded");
         let Some(node) = cx.node_table.get(held.node).filter(|_| !reducers.is_empty()) else {
             return;

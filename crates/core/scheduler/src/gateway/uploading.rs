@@ -50,11 +50,17 @@ impl UploadPolicy<'_> {
 }
 
 /// The reducers in reach, in the scheduler's order and with the reserve last. The others copy from
-/// whichever one is sent a partial. A dense job's collector comes first.
-pub fn upload_targets(site: &SiteContext, is_dense: bool) -> Vec<Peer> {
+/// whichever one is sent a partial. A tiled job's partials stay where they are sent, so any
+/// replica at this site comes first.
+pub fn upload_targets(site: &SiteContext, is_tiled: bool) -> Vec<Peer> {
     let mut reducers = site.reducers.needed.clone();
-    reducers.sort_by_key(|&reducer| !(is_dense && site.reducers.collector == Some(reducer)));
     reducers.extend(site.reducers.reserve);
+    let is_here = |replica: &&Peer| replica.site == site.me.site;
+    let own = reducers.iter().chain(&site.reducers.able).find(is_here).copied();
+    if let Some(own) = own.filter(|_| is_tiled) {
+        reducers.retain(|&reducer| reducer != own);
+        reducers.insert(0, own);
+    }
     reducers.retain(|reducer| site.network.reachable.contains(reducer));
     reducers
 }

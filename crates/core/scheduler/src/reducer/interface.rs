@@ -1,7 +1,12 @@
 //! What a replica's driver tells its reducer, and does for it.
 
-use gridspan_model::{ChunkSet, Extent, InputDigest, JobId, PartialId, Peer, Priority, job::Blob};
+use gridspan_model::{
+    ChunkSet, Extent, InputDigest, JobId, PartialId, Peer, Priority,
+    job::Blob,
+    tiles::{Ingredient, Slice, Tile, TileName},
+};
 
+pub use super::tiles::Wanted;
 use crate::message::Message;
 use gridspan_protocol::message::CombineFault;
 
@@ -46,7 +51,18 @@ pub enum Event {
         job: JobId,
         outcome: Result<(), CombineFault>,
     },
-    /// Ends a `Finish` or a `Copy`: the blob is in the blob store, synced.
+    /// Ends a [`TileOrder::Fetch`].
+    Fetched {
+        job: JobId,
+        wanted: Wanted,
+        outcome: Result<(), TileFault>,
+    },
+    /// Ends a [`TileOrder::Make`].
+    Made {
+        job: JobId,
+        outcome: Result<(), TileFault>,
+    },
+    /// Ends a `Finish`, a `Seal` or a `Copy`: the blob is in the blob store, synced.
     /// With it comes the digest of the input of the parts that were read, or that of the `Copy`.
     Finished {
         job: JobId,
@@ -64,17 +80,82 @@ pub(crate) enum Output {
 #[derive(Clone, Debug)]
 pub enum Effect {
     /// Copy a partial from another replica. Replaces a pull of it that is under way.
-    Pull { job: JobId, partial: PartialId, from: Peer, priority: Priority },
+    Pull {
+        job: JobId,
+        partial: PartialId,
+        from: Peer,
+        priority: Priority,
+    },
     /// Make `target` from `parts`, which are ascending, and which stay.
-    Combine { job: JobId, target: PartialId, parts: Vec<PartialId> },
+    Combine {
+        job: JobId,
+        target: PartialId,
+        parts: Vec<PartialId>,
+    },
     /// Make and sync those tiles of the result that `parts` have changed since the last `Draft`,
     /// so that `Finish` has less to do. The parts are ascending, and stay.
-    Draft { job: JobId, parts: Vec<PartialId> },
+    Draft {
+        job: JobId,
+        parts: Vec<PartialId>,
+    },
     /// Combine `parts` into the root, and write that to the blob store as the job's result.
     /// They hold all the chunks but those `left_out`.
-    Finish { job: JobId, parts: Vec<PartialId>, left_out: ChunkSet },
+    Finish {
+        job: JobId,
+        parts: Vec<PartialId>,
+        left_out: ChunkSet,
+    },
     /// Take another replica's result: a kernel that is not repeatable has made two.
-    Copy { job: JobId, result: Blob, inputs: InputDigest, from: Peer },
+    Copy {
+        job: JobId,
+        result: Blob,
+        inputs: InputDigest,
+        from: Peer,
+    },
     /// Remove a partial, and stop any pull of it.
-    Discard { job: JobId, partial: PartialId },
+    Discard {
+        job: JobId,
+        partial: PartialId,
+    },
+    Tiles {
+        job: JobId,
+        order: TileOrder,
+    },
+}
+
+/// What a reducer asks its driver to do for a result that is made in tiles.
+#[derive(Clone, Debug)]
+pub enum TileOrder {
+    Fetch {
+        wanted: Wanted,
+        from: Peer,
+        priority: Priority,
+    },
+    /// Stop a fetch.
+    Abandon(Wanted),
+    Discard(Slice),
+    /// Write the tile from these, which ascend, and which stay.
+    Make {
+        tile: Tile,
+        ingredients: Vec<Ingredient>,
+    },
+    /// Put the tiles in the blob store as the job's result, provided that they have these names.
+    /// Other replicas can still fetch them afterwards.
+    Seal {
+        names: Vec<TileName>,
+        inputs: InputDigest,
+    },
+    /// Stop all fetches, and remove all slices and tiles. No order follows it.
+    DiscardAll,
+}
+
+/// Why a slice or a tile was not written.
+#[derive(Clone, Debug)]
+pub enum TileFault {
+    /// The other replica is out of reach or no longer has it, or an abandoned fetch is still writing.
+    Passing,
+    /// It is missing, damaged or another attempt's. What has become of a whole partial is reported
+    /// apart, as `Damaged` or `Stored`.
+    Unreadable(Ingredient),
+    Disk(String),
 }

@@ -1,20 +1,22 @@
 //! A replica's part in a running job: it collects partials and makes the result.
 //!
 //! A site sends a partial to one reducer, and the reducers copy from each other whatever they lack.
-//! Each then makes the result for itself, so that saving it costs no transfer at the end. But dense
-//! partials are each as large as the result, so one reducer collects them and the others copy that.
+//! Each then makes the result for itself, so that saving it costs no transfer at the end. But wide
+//! partials add up to many times the result, so theirs is made in tiles.
 
 mod interface;
 mod partial_set;
 mod pulls;
 #[cfg(test)]
 mod tests;
+mod tiles;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gridspan_model::{
     ChunkSet, JobId, Network, Peer, Role, Time, Tree,
     job::{Blob, Growth},
+    tiles::ResultTiles,
 };
 pub use interface::*;
 use partial_set::PartialSet;
@@ -61,11 +63,8 @@ impl Context<'_> {
         self.inventories.iter().filter_map(|(_, inventory)| inventory.holding.least_bytes).min()
     }
 
-    /// The replica that alone collects the job's partials, if they are dense and it is able to.
-    fn collector(&self, result_bytes: Option<u64>) -> Option<Peer> {
-        let collector = self.reducers.collector?;
-        let (_, inventory) = self.inventories.iter().find(|(peer, _)| *peer == collector)?;
-        (inventory.has_room() && is_dense(self.least_bytes()?, result_bytes)).then_some(collector)
+    fn is_dense(&self, result_bytes: u64) -> bool {
+        self.least_bytes().is_some_and(|bytes| is_dense(bytes, Some(result_bytes)))
     }
 }
 
@@ -75,8 +74,15 @@ impl Inventory {
         self.holding.disk_trouble.is_none()
     }
 
+    /// A number that changes for as long as its save advances.
+    pub fn progress(&self) -> u64 {
+        let steps = self.holding.tiles.as_ref().map_or(0, |tiles| tiles.steps);
+        self.chunks.count().wrapping_add(steps)
+    }
+
     fn new(tree: Tree, mut holding: Holding) -> Self {
         holding.partials.retain(|&id| tree.has(id));
+        holding.described.retain(|partial| tree.has(partial.id));
         let spans = holding.partials.iter().map(|&id| tree.span(id));
         Self { chunks: spans.chain(holding.skipped.within(0..tree.chunks())).collect(), holding }
     }
@@ -139,6 +145,10 @@ impl Reducer {
                 with(partial_sets, job, |s| s.combined(now, target, outcome));
             }
             Event::Drafted { job, outcome } => with(partial_sets, job, |s| s.drafted(now, outcome)),
+            Event::Fetched { job, wanted, outcome } => {
+                with(partial_sets, job, |set| set.fetched(now, wanted, outcome))
+            }
+            Event::Made { job, outcome } => with(partial_sets, job, |set| set.made(outcome)),
             Event::Finished { job, outcome } => {
                 with(partial_sets, job, |s| s.finished(now, outcome))
             }
@@ -179,8 +189,8 @@ impl Reducer {
             view.catalog.collected_jobs().map(|(id, entry, work)| (id, (entry, work))).collect();
         self.partial_sets.retain(|job, _| open.contains_key(job));
         for (job, (entry, work)) in open {
-            let result_bytes = || work.output.sections().map(|sections| sections.bytes());
-            let new = || PartialSet::new(self.me, job, work.tree(), result_bytes());
+            let layout = || work.output.sections().map(ResultTiles::new);
+            let new = || PartialSet::new(self.me, job, work.tree(), layout());
             let partial_set = self.partial_sets.entry(job).or_insert_with(new);
             partial_set.growth = Growth::of(work);
             partial_set.follow(&entry.kept);
@@ -197,15 +207,23 @@ impl Reducer {
     }
 
     fn note_holdings(&mut self, now: Time, replica: Peer, holdings: Holdings) {
+        let (_, earlier) = self.inventories.remove(&replica).unwrap_or_default();
         let inventories = holdings.into_iter().filter_map(|(job, holding)| {
-            Some((job, Inventory::new(self.partial_sets.get(&job)?.tree(), holding)))
+            let partial_set = self.partial_sets.get_mut(&job)?;
+            if earlier.get(&job).is_none_or(|inventory| inventory.holding != holding) {
+                partial_set.note_news();
+            }
+            Some((job, Inventory::new(partial_set.tree(), holding)))
         });
         self.inventories.insert(replica, (now, inventories.collect()));
     }
 
     fn announce(&mut self, now: Time, view: View) {
-        let changed =
-            self.partial_sets.values_mut().map(PartialSet::take_change).fold(false, |a, b| a | b);
+        let changed = self
+            .partial_sets
+            .values_mut()
+            .map(|set| set.take_change(now))
+            .fold(false, |a, b| a | b);
         if self.partial_sets.is_empty() || !(changed || now >= self.next_repeat) {
             return;
         }

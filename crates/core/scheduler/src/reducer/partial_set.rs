@@ -1,13 +1,17 @@
 //! One job's partials on one replica.
 
+mod tiling;
+
 use std::collections::BTreeMap;
 
 use gridspan_model::{
     Chunk, ChunkSet, Extent, InputDigest, JobId, PartialId, Peer, Time, Tree,
     job::{Blob, Growth},
     planted::Bug,
+    tiles::ResultTiles,
 };
 
+use self::tiling::Tiling;
 use super::{Context, Effect, Inventory, pulls::Pulls};
 use crate::tuning::{ABSENCE, DEFAULT_WAIT, FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING};
 use gridspan_protocol::{
@@ -33,6 +37,7 @@ pub struct PartialSet {
     /// Files to remove, once nothing can be reading them.
     obsolete: Vec<PartialId>,
     pulls: Pulls,
+    tiling: Tiling,
     combining: bool,
     drafting: bool,
     /// A partial has come since the last draft began.
@@ -76,12 +81,13 @@ struct Provenance {
 }
 
 impl PartialSet {
-    pub fn new(me: Peer, job: JobId, tree: Tree, result_bytes: Option<u64>) -> Self {
+    pub fn new(me: Peer, job: JobId, tree: Tree, layout: Option<ResultTiles>) -> Self {
         Self {
             me,
             job,
             tree,
-            result_bytes,
+            result_bytes: layout.as_ref().map(ResultTiles::result_bytes),
+            tiling: Tiling::new(layout),
             least_bytes: None,
             growth: Growth::UNLIMITED,
             partials: BTreeMap::new(),
@@ -121,6 +127,8 @@ impl PartialSet {
             .unwrap_or_else(|| Provenance { left_out: ChunkSet::default(), inputs: self.inputs() });
         Holding {
             partials: self.ids(),
+            described: self.described(),
+            tiles: self.tiling.held(),
             least_bytes: self.least_bytes,
             result,
             left_out,
@@ -150,6 +158,7 @@ impl PartialSet {
     }
 
     pub fn refused(&mut self, now: Time, why: String, most_held_bytes: u64) {
+        self.tiling.give_up();
         let earlier = self.shortage.take();
         let since = earlier.as_ref().map_or(now, |it| it.since);
         let shortage = self.shortage.insert(Shortage { why, most_held_bytes, since, latest: now });
@@ -168,8 +177,11 @@ impl PartialSet {
             || self.pulls.are_under_way()
     }
 
-    pub fn take_change(&mut self) -> bool {
-        std::mem::take(&mut self.changed)
+    pub fn take_change(&mut self, now: Time) -> bool {
+        let is_told = self.changed
+            && (self.result.is_some() || self.tiling.may_tell(now, self.partials.len()));
+        self.changed &= !is_told;
+        is_told
     }
 
     fn ids(&self) -> Vec<PartialId> {
@@ -189,7 +201,11 @@ impl PartialSet {
         self.least_bytes = self.least_bytes.into_iter().chain([extent.bytes]).min();
         let span = self.tree.span(id);
         match self.partials.range(..=span.start).next_back() {
-            Some((_, &(held, _))) if held == id => {}
+            Some((_, (held, known))) if (*held, known.digest) == (id, extent.digest) => {}
+            Some((_, &(held, _))) if held == id => {
+                self.partials.insert(span.start, (id, extent));
+                self.changed = true;
+            }
             Some((_, &(held, _))) if self.tree.span(held).end >= span.end => self.obsolete.push(id),
             _ => {
                 let descendants = self.partials.extract_if(span.clone(), |_, _| true);
@@ -212,7 +228,10 @@ impl PartialSet {
     }
 
     pub fn forget_result(&mut self, result: Blob) {
-        self.changed |= self.result.take_if(|(made, _)| *made == result).is_some();
+        if self.result.take_if(|(made, _)| *made == result).is_some() {
+            self.changed = true;
+            self.tiling.give_up();
+        }
     }
 
     pub fn pull_failed(&mut self, now: Time, id: PartialId) {
@@ -252,7 +271,10 @@ impl PartialSet {
                 self.result =
                     Some((blob, Provenance { left_out: self.leaving_out.clone(), inputs }))
             }
-            Err(fault) => self.handle_fault(now, fault),
+            Err(fault) => {
+                self.tiling.give_up();
+                self.handle_fault(now, fault)
+            }
         }
     }
 
@@ -272,7 +294,8 @@ impl PartialSet {
         let Context { now, reducers, inventories, .. } = context;
         let is_over = |shortage: &mut Shortage| now - shortage.latest > DEFAULT_WAIT;
         self.changed |= self.shortage.take_if(is_over).is_some();
-        let mut effects = self.discard_obsolete();
+        let mut effects = Vec::from_iter(self.choose_tiling(context));
+        effects.extend(self.discard_obsolete());
         let has_failed = self.failure.is_some() && !self.is_salvaging;
         if self.finishing || has_failed || now < self.disk_paused_until {
             return effects;
@@ -280,48 +303,47 @@ impl PartialSet {
         let held: ChunkSet = self.partials.values().map(|(id, _)| self.tree.span(*id)).collect();
         let accounted = held.clone().with(&self.skipped);
         let is_reducer = reducers.needed.contains(&self.me) || reducers.reserve == Some(self.me);
-        let collector = context.collector(self.result_bytes);
         if self.is_salvaging {
             effects.extend(
                 is_reducer.then(|| self.pulls.advance(context, accounted)).into_iter().flatten(),
             );
         } else if self.result.is_some() {
             effects.extend(self.adopt_first_result(inventories));
+        } else if self.tiling.is_under_way() {
+            effects.extend(self.advance_tiles(context, held));
         } else if accounted.count() == self.tree.chunks() {
             effects.push(self.finish());
-        } else if let Some(collector) = collector.filter(|&it| it != self.me) {
-            let result = inventories.iter().find(|(_, it)| it.holding.result.is_some());
-            match result.filter(|_| reducers.needed.contains(&self.me)) {
-                Some((from, inventory)) => effects.extend(self.copy_result(*from, inventory)),
-                None => effects.extend(self.pulls.back_up(context, collector, accounted)),
-            }
-            effects.extend(self.combine(held, &[]));
-        } else if let Some((from, inventory)) = self.result_in_place_of_partials(context) {
-            effects.extend(self.copy_result(from, inventory));
+        } else if let Some(copy) = self.copy_any_result(context) {
+            effects.push(copy);
         } else if is_reducer {
             effects.extend(self.pulls.advance(context, accounted));
-            let is_copying = |peer| reducers.needed.contains(peer) && collector.is_none();
-            let copying =
-                inventories.iter().filter(|(peer, other)| is_copying(peer) && other.has_room());
+            let copying = inventories
+                .iter()
+                .filter(|(peer, other)| reducers.needed.contains(peer) && other.has_room());
             let copying: Vec<_> = copying.map(|(_, inventory)| &inventory.chunks).collect();
-            effects.extend(self.combine(held, &copying));
+            effects.extend(self.combine(held, &copying, WORTH_COMBINING));
             effects.extend(self.draft());
         }
         effects
     }
 
-    /// Another replica's result, for a reducer that has no room for the partials that it lacks.
-    fn result_in_place_of_partials<'a>(
-        &self,
-        context: Context<'a>,
-    ) -> Option<(Peer, &'a Inventory)> {
-        (self.lasting_shortage().is_some() && context.reducers.needed.contains(&self.me))
-            .then_some(())?;
-        context.inventories.iter().copied().find(|(_, other)| other.holding.result.is_some())
+    /// Takes another replica's result in place of the partials that are lacking, if they are larger
+    /// than it, as a tiled job's are, or if there is no room for them.
+    fn copy_any_result(&mut self, context: Context) -> Option<Effect> {
+        let is_better = self.tiling.is_tiled || self.lasting_shortage().is_some();
+        (is_better && context.reducers.needed.contains(&self.me)).then_some(())?;
+        let mut others = context.inventories.iter().filter(|(peer, _)| *peer != self.me);
+        let (from, inventory) = others.find(|(_, other)| other.holding.result.is_some())?;
+        self.tiling.give_up();
+        self.copy_result(*from, inventory)
     }
 
     fn discard_obsolete(&mut self) -> Vec<Effect> {
-        let is_reading = self.combining || self.drafting || self.finishing;
+        if self.obsolete.is_empty() {
+            return Vec::new();
+        }
+        let is_reading =
+            self.tiling.stop_reading() || self.combining || self.drafting || self.finishing;
         if is_reading || Bug::PartialAddedTwice.is_planted() {
             return Vec::new();
         }
@@ -375,7 +397,12 @@ impl PartialSet {
     /// during the run, and the end finds little more than one image's worth to read.
     /// It leaves alone the partials that the `reducers` may be copying, and never adds to what one
     /// of them has yet to copy.
-    fn combine(&mut self, mut held: ChunkSet, reducers: &[&ChunkSet]) -> Option<Effect> {
+    fn combine(
+        &mut self,
+        mut held: ChunkSet,
+        reducers: &[&ChunkSet],
+        worth: f64,
+    ) -> Option<Effect> {
         if self.combining {
             return None;
         }
@@ -391,7 +418,7 @@ impl PartialSet {
             let largest_bytes = parts.iter().map(|(_, extent)| extent.bytes).max().unwrap_or(0);
             if parts.len() > 1
                 && self.growth.allows(target, largest_bytes)
-                && self.is_worth_combining(&parts, reducers)
+                && self.is_worth_combining(&parts, reducers, worth)
             {
                 self.combining = true;
                 let parts = parts.iter().map(|(id, _)| *id).collect();
@@ -403,8 +430,14 @@ impl PartialSet {
         None
     }
 
-    /// Sizes are judged by the stretches of the result that the parts touch.
-    fn is_worth_combining(&self, parts: &[&(PartialId, Extent)], reducers: &[&ChunkSet]) -> bool {
+    /// It is if the parts shrink to `worth` of their size. Sizes are judged
+    /// by the stretches of the result that the parts touch.
+    fn is_worth_combining(
+        &self,
+        parts: &[&(PartialId, Extent)],
+        reducers: &[&ChunkSet],
+        worth: f64,
+    ) -> bool {
         let cells =
             |part: &(PartialId, Extent)| part.1.cells.end.saturating_sub(part.1.cells.start) as f64;
         let apart: f64 = parts.iter().map(|part| cells(part)).sum();
@@ -414,7 +447,7 @@ impl PartialSet {
             let lacking = parts.iter().filter(|(id, _)| !theirs.covers(&self.tree.span(*id)));
             lacking.map(|part| cells(part)).reduce(|a, b| a + b).is_none_or(|it| together <= it)
         };
-        (parts.len() >= MOST_PARTS || together <= WORTH_COMBINING * apart)
+        (parts.len() >= MOST_PARTS || together <= worth * apart)
             && reducers.iter().all(copies_no_more)
     }
 }

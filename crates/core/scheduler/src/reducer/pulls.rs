@@ -1,12 +1,12 @@
 //! Which of a job's partials a reducer copies, and from whom.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{ChunkSet, JobId, Network, PartialId, Peer, Priority, Time, Tree};
 use gridspan_protocol::message::priority_of_partial;
 
 use super::{Context, Effect, Inventory};
-use crate::tuning::{BUSY_LINKS, LONGEST_UNSAVED_S, PULLS_PER_SOURCE, RETRY_DELAY};
+use crate::tuning::{BACKUP_DELAY, BUSY_LINKS, LONGEST_UNSAVED_S, PULLS_PER_SOURCE, RETRY_DELAY};
 
 /// Enough to keep several links busy when a new reducer catches up.
 const MOST_PULLS: usize = 8;
@@ -18,7 +18,7 @@ pub struct Pulls {
     tree: Tree,
     under_way: BTreeMap<PartialId, (Peer, Priority)>,
     avoided_until: BTreeMap<Peer, Time>,
-    /// The chunks that the collector had at the last checkpoint, and when that was.
+    /// The chunks that the replicas had at the last checkpoint, and when that was.
     checkpoint: Option<(ChunkSet, Time)>,
 }
 
@@ -76,31 +76,56 @@ impl Pulls {
         effects
     }
 
-    /// One reducer at another site now and then copies what the collector has. That bounds the work
-    /// that the loss of the collector's site would cost, and the partials that nodes must keep.
+    /// The keeper now and then copies a tiled job's partials, and a reducer at another site those that
+    /// only the keeper's site has. That bounds the work that the loss of a site would cost, and the
+    /// partials that nodes must keep. Dense ones are so large that it is done seldom.
     pub(super) fn back_up(
         &mut self,
         context: Context,
-        collector: Peer,
+        is_dense: bool,
         held: ChunkSet,
-    ) -> Option<Effect> {
+    ) -> Vec<Effect> {
         let Context { now, reducers, inventories, .. } = context;
-        let elsewhere = reducers.needed.iter().filter(|it| it.site != collector.site);
-        (elsewhere.min() == Some(&self.me)).then_some(())?;
-        let (_, inventory) = inventories.iter().find(|(peer, _)| *peer == collector)?;
-        let (due, at) = self.checkpoint.get_or_insert((ChunkSet::default(), now));
-        if (now - *at).as_secs_f64() > LONGEST_UNSAVED_S {
-            (*due, *at) = (inventory.chunks.clone(), now);
+        let Some(keeper) = reducers.keeper else { return Vec::new() };
+        let elsewhere = reducers.needed.iter().filter(|reducer| reducer.site != keeper.site);
+        if self.me != keeper && elsewhere.min() != Some(&self.me) {
+            return Vec::new();
         }
-        let lacking = due.clone().without(&held);
-        self.under_way.retain(|_, (from, _)| *from == collector);
+        let chunks_of = |counts: &dyn Fn(Peer) -> bool| -> ChunkSet {
+            let counted = inventories.iter().filter(|(peer, _)| counts(*peer));
+            counted.flat_map(|(_, inventory)| inventory.chunks.ranges()).collect()
+        };
+        let interval =
+            if is_dense { Duration::from_secs_f64(LONGEST_UNSAVED_S) } else { BACKUP_DELAY };
+        let anywhere = chunks_of(&|_| true);
+        if anywhere.count() == self.tree.chunks() {
+            return Vec::new();
+        }
+        let (due, at) = self.checkpoint.get_or_insert((ChunkSet::default(), now));
+        if now - *at > interval {
+            (*due, *at) = (anywhere, now);
+        }
+        let mut lacking = due.clone().without(&held);
+        if self.me != keeper {
+            lacking = lacking.without(&chunks_of(&|peer| peer.site != keeper.site));
+        }
+        self.under_way.retain(|_, (from, _)| inventories.iter().any(|(peer, _)| peer == from));
         self.avoided_until.retain(|_, until| now < *until);
-        (self.under_way.is_empty() && self.avoided_until.is_empty()).then_some(())?;
-        let partials = inventory.holding.partials.iter().copied();
-        let partial = partials.filter(|&it| lacking.touches(&self.tree.span(it))).max()?;
-        let priority = Priority::Background;
-        self.under_way.insert(partial, (collector, priority));
-        Some(Effect::Pull { job: self.job, partial, from: collector, priority })
+        self.under_way.keys().for_each(|&partial| lacking.remove(self.tree.span(partial)));
+        let mut effects = Vec::new();
+        for (from, inventory) in self.offers(context) {
+            for &partial in &inventory.holding.partials {
+                if lacking.is_empty() || self.under_way.values().any(|(asked, _)| *asked == from) {
+                    break;
+                } else if lacking.touches(&self.tree.span(partial)) {
+                    lacking.remove(self.tree.span(partial));
+                    let priority = Priority::Background;
+                    self.under_way.insert(partial, (from, priority));
+                    effects.push(Effect::Pull { job: self.job, partial, from, priority });
+                }
+            }
+        }
+        effects
     }
 
     fn has_room(&self, source: Peer) -> bool {

@@ -40,7 +40,7 @@ fn a_copied_result_is_reported_with_the_input_that_it_was_computed_from() {
         let (mut set, digest) =
             (PartialSet::new(replica, JobId(1), tree, None), Digest([byte; 32]));
         let inputs = InputDigest::of(0, digest);
-        set.store(partial, Extent { bytes: 1, cells: 0..1, first_nan: None, inputs });
+        set.store(partial, Extent { bytes: 1, cells: 0..1, inputs, ..Extent::default() });
         assert!(matches!(set.advance(context)[..], [Effect::Finish { .. }]));
         set.finished(now, Ok((Blob { digest, bytes: 1 }, inputs)));
         set
@@ -58,7 +58,10 @@ fn a_copied_result_is_reported_with_the_input_that_it_was_computed_from() {
 fn a_result_is_reported_with_the_input_of_the_files_that_were_read() {
     let [known, read] = [0, 1].map(|byte| InputDigest::of(0, Digest([byte; 32])));
     let mut set = PartialSet::new(replica("a"), JobId(1), Tree::new(1), None);
-    set.store(PartialId::leaf(0), Extent { bytes: 1, cells: 0..1, first_nan: None, inputs: known });
+    set.store(
+        PartialId::leaf(0),
+        Extent { bytes: 1, cells: 0..1, inputs: known, ..Extent::default() },
+    );
     set.finished(Time::default(), Ok((Blob { digest: Digest([1; 32]), bytes: 1 }, read)));
     assert_eq!(set.holding().inputs, read);
 }
@@ -69,7 +72,7 @@ fn a_result_that_is_found_damaged_before_its_job_ends_stops_counting_and_is_made
     let result = Blob { digest: Digest([1; 32]), bytes: 1 };
     let inputs = InputDigest::of(0, result.digest);
     let mut set = PartialSet::new(replica("a"), JobId(1), Tree::new(1), None);
-    set.store(PartialId::leaf(0), Extent { bytes: 1, cells: 0..1, first_nan: None, inputs });
+    set.store(PartialId::leaf(0), Extent { bytes: 1, cells: 0..1, inputs, ..Extent::default() });
     set.finished(now, Ok((result, inputs)));
     set.forget_result(result);
     assert_eq!(set.holding().result, None);

@@ -128,9 +128,13 @@ impl ScheduledJob {
         };
         self.ending_at = Some(now);
         self.note_saved(now, inventories);
-        if let Outcome::Saved(result) = outcome {
-            self.inputs = self.inputs_of(result, &ChunkSet::default(), inventories);
-        }
+        self.inputs = match &outcome {
+            Outcome::Saved(result) => self.inputs_of(*result, &ChunkSet::default(), inventories),
+            Outcome::Incomplete { result, skipped } => {
+                self.inputs_of(*result, skipped, inventories)
+            }
+            _ => self.inputs,
+        };
         self.update_history(now, view);
         let measurements = matches!(outcome, Outcome::Saved(_)).then(|| self.measurements());
         let job_record = Arc::new(JobRecord { measurements, ..self.job_record().clone() });

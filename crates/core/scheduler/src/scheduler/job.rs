@@ -87,7 +87,7 @@ pub struct ScheduledJob {
     pub(super) first_nan: Option<Chunk>,
     pub(super) inputs: Option<InputDigest>,
     pub(super) all_kept_since: Option<Time>,
-    /// How many chunks the replicas hold together, and when that last changed.
+    /// How far the replicas have got together, and when that last changed.
     copies: (u64, Time),
     pub(super) ending_at: Option<Time>,
 }
@@ -304,7 +304,8 @@ impl ScheduledJob {
         self.inputs = whole.map(|(_, inventory)| inventory.holding.inputs);
         self.first_nan =
             inventories.iter().filter_map(|(_, inventory)| inventory.holding.first_nan).min();
-        let copies = inventories.iter().map(|(_, inventory)| inventory.chunks.count()).sum();
+        let copies = inventories.iter().map(|(_, inventory)| inventory.progress());
+        let copies = copies.fold(0, u64::wrapping_add);
         if copies != self.copies.0 {
             self.copies = (copies, now);
         }

@@ -25,8 +25,6 @@ pub struct ReducerSelection {
     /// From each site to each other.
     round_trips: BTreeMap<Site, BTreeMap<Site, Duration>>,
     next_flows: Time,
-    /// It is remembered while a save is stuck.
-    collector: Option<Peer>,
 }
 
 fn majority(view: View) -> usize {
@@ -65,18 +63,17 @@ impl ReducerSelection {
             stuck && view.network.reachable.contains(&voter) || view.can_reduce(voter)
         });
         needed.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
+        let able = needed.clone();
         let reserve = needed.get(majority(view)).copied().filter(|_| !stuck);
         needed.truncate(if stuck { usize::MAX } else { majority(view) });
-        // A new collector too has everything to copy.
-        let collecting =
-            |it: &Peer| cost(it) / if self.collector == Some(*it) { SLOW } else { 1.0 };
-        let collector =
-            needed.iter().copied().min_by(|a, b| collecting(a).total_cmp(&collecting(b)));
+        // A new keeper too has everything to copy.
+        let keeping =
+            |it: &Peer| cost(it) / if self.reducers.keeper == Some(*it) { SLOW } else { 1.0 };
+        let keeper = needed.iter().copied().min_by(|a, b| keeping(a).total_cmp(&keeping(b)));
         // A congested site sends one copy only, to the first reducer, which must pass it on.
         let all = needed.clone();
         needed.sort_by_key(|reducer| self.spreading_time(reducer, &all, LARGE_PARTIAL_BYTES));
-        self.collector = collector;
-        self.reducers = Reducers { needed, reserve, collector: self.collector.filter(|_| !stuck) };
+        self.reducers = Reducers { needed, reserve, able, keeper };
     }
 
     /// The reducers in the order in which `site` should try them with partials of this size: its

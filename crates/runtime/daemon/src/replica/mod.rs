@@ -9,6 +9,7 @@ mod messages;
 mod partials;
 mod reducer_io;
 mod serve;
+mod tiles;
 mod unfinished;
 
 use std::{
@@ -26,7 +27,10 @@ use gridspan_scheduler::{
     reducer,
     replica::{Event, Start, Ticket, scrubber},
 };
-use gridspan_storage::{blob_store::BlobStore, partial::Partials};
+use gridspan_storage::{
+    blob_store::BlobStore,
+    partial::{Partials, TiledResult},
+};
 use gridspan_transport::{Fabric, Home};
 use tokio::sync::{mpsc, watch};
 
@@ -62,6 +66,7 @@ struct Context {
     metrics: metrics::ReplicaMetrics,
     blob_store: BlobStore,
     jobs: watch::Sender<BTreeMap<JobId, Partials>>,
+    tiled: Mutex<BTreeMap<JobId, Arc<TiledResult>>>,
     /// How many results are being made.
     finishing: watch::Sender<usize>,
     tickets: AtomicU64,
@@ -111,6 +116,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     for name in ["blob_store", "partials"] {
         crate::private::keep_from_accounts(&data.join(name));
     }
+    tiles::remove_old_slices(&data);
     let blobs = blob_store.list()?;
     let (fabric, inbox) = Fabric::start(&home).await?;
     gridspan_identity::follow_membership(&fabric);
@@ -127,6 +133,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         metrics,
         blob_store,
         jobs,
+        tiled: Mutex::default(),
         finishing,
         tickets,
         misread_at,

@@ -20,7 +20,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use super::{Context, Input, QUEUED_RESPONSES, blobs, messages, partials, unfinished};
+use super::{Context, Input, QUEUED_RESPONSES, blobs, messages, partials, tiles, unfinished};
 use crate::{
     calls, health,
     transfer::{INTER_SITE_STALL, within},
@@ -34,6 +34,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Request { user, request } => ask(context, caller, user, request, stream).await?,
         Call::Store { job, partial } => partials::take(context, job, partial, stream).await?,
         Call::Partial { job, partial } => partials::give(context, job, partial, stream).await?,
+        Call::Slice { job, slice } => tiles::give_slice(context, job, slice, stream).await?,
+        Call::Tile { job, tile, name } => {
+            tiles::give_tile(context, job, tile, name, stream).await?
+        }
         Call::ListPartials(job) => unfinished::inventory(context, job, stream).await?,
         Call::Preview(job) => unfinished::preview(context, job, stream).await?,
         Call::Thumbnail(subject, grid) => {

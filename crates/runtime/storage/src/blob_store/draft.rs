@@ -78,20 +78,17 @@ impl BlobDraft {
         self.file.as_file().sync_data()
     }
 
-    /// Reads these blocks back, against the checksums that they had when they were written.
-    pub fn verify(&self, numbers: &[u64]) -> io::Result<()> {
-        let mut buffer = vec![0; BLOCK_BYTES as usize];
-        for &number in numbers {
-            let offset = number * BLOCK_BYTES;
-            let bytes = &mut buffer[..BLOCK_BYTES.min(self.bytes - offset) as usize];
-            self.file.as_file().read_exact_at(bytes, offset)?;
-            let written = self.blocks.lock().unwrap()[number as usize];
-            if written.is_none_or(|block| block.checksum != crc32fast::hash(bytes)) {
-                let why = format!("block {number} of the draft has changed on the disk");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, why));
-            }
+    /// Reads a block back, against the checksum that it had when it was written.
+    pub fn read_block(&self, number: u64) -> io::Result<Vec<u8>> {
+        let offset = number * BLOCK_BYTES;
+        let mut bytes = vec![0; BLOCK_BYTES.min(self.bytes - offset) as usize];
+        self.file.as_file().read_exact_at(&mut bytes, offset)?;
+        let written = self.blocks.lock().unwrap()[number as usize];
+        if written.is_none_or(|block| block.checksum != crc32fast::hash(&bytes)) {
+            let why = format!("block {number} of the draft has changed on the disk");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
-        Ok(())
+        Ok(bytes)
     }
 
     /// Returns once the blob and its name are synced. Every block must have been written.

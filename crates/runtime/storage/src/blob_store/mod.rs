@@ -27,7 +27,7 @@ pub use writer::BlobWriter;
 use crate::{create_synced_folder, room::Room};
 
 /// The unit of checking and of handing between threads. Its CRCs are 8 KB for a 2 GB result.
-pub const BLOCK_BYTES: u64 = 1 << 20;
+pub const BLOCK_BYTES: u64 = gridspan_model::tiles::BLOCK_BYTES;
 
 /// A blob cannot be removed for this long after it was written or verified. Whoever ordered the
 /// removal may not have heard of that yet, and the blob may be counted as saved.

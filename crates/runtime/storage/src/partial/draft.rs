@@ -5,7 +5,7 @@
 //! is made from the partials that are here, and made again whenever one that touches it comes or
 //! goes. The end of the job then finds only its last partials' tiles left to do.
 
-use std::{collections::HashMap, sync::Arc, thread};
+use std::{collections::HashMap, io, sync::Arc, thread};
 
 use gridspan_model::{
     ChunkSet, InputDigest, PartialId,
@@ -80,13 +80,7 @@ impl Draft {
         // The tiles that stay may have been written hours ago.
         let all = Tiles::from(0..self.sections.bytes().div_ceil(TILE_BYTES));
         let old = Vec::from_iter(all.without(&self.stale).ranges().flatten());
-        let share = old.len().div_ceil(thread_count(old.len()).max(1)).max(1);
-        let blob = &self.blob;
-        thread::scope(|scope| {
-            let checks = old.chunks(share).map(|tiles| scope.spawn(move || blob.verify(tiles)));
-            let checks = Vec::from_iter(checks);
-            checks.into_iter().try_for_each(|it| it.join().expect("a panic ends the process"))
-        })?;
+        verify_blocks(&self.blob, &old)?;
         self.make(&self.stale.clone(), &parts, &steps)?;
         Ok(parts.iter().map(|part| part.contents().inputs).sum())
     }
@@ -139,24 +133,46 @@ impl Draft {
 
     fn make(&mut self, tiles: &Tiles, parts: &[Partial], steps: &Steps) -> Result<(), Error> {
         let numbers: Vec<u64> = tiles.ranges().flatten().collect();
-        let threads = thread_count(numbers.len().div_ceil(TILES_IN_A_ROW));
-        let take_turn = |turn: usize| {
-            let mut merge = Merge::new(parts, steps, &self.sections);
-            for &tile in numbers.chunks(TILES_IN_A_ROW).skip(turn).step_by(threads).flatten() {
-                let bytes = tile * TILE_BYTES..self.sections.bytes().min((tile + 1) * TILE_BYTES);
-                self.blob.write_block(tile, &make_bytes(&mut merge, &self.sections, bytes)?)?;
-            }
-            Ok::<_, Error>(())
-        };
-        thread::scope(|scope| {
-            let turns: Vec<_> =
-                (0..threads).map(|turn| scope.spawn(move || take_turn(turn))).collect();
-            let outcomes = turns.into_iter().map(|it| it.join().expect("a panic ends the process"));
-            // A fault of the disk must not be hidden behind a damaged part.
-            let errors = outcomes.filter_map(Result::err);
-            errors.max_by_key(|error| matches!(error, Error::Disk(_))).map_or(Ok(()), Err)
-        })?;
+        make_blocks(&self.blob, &numbers, parts, steps, &self.sections)?;
         self.stale = std::mem::take(&mut self.stale).without(tiles);
         Ok(())
     }
+}
+
+/// Writes these blocks of the result from `parts`, on several threads.
+pub fn make_blocks(
+    blob: &BlobDraft,
+    numbers: &[u64],
+    parts: &[Partial],
+    steps: &Steps,
+    sections: &Sections,
+) -> Result<(), Error> {
+    let threads = thread_count(numbers.len().div_ceil(TILES_IN_A_ROW));
+    let take_turn = |turn: usize| {
+        let mut merge = Merge::new(parts, steps, sections);
+        for &number in numbers.chunks(TILES_IN_A_ROW).skip(turn).step_by(threads).flatten() {
+            let bytes = number * BLOCK_BYTES..sections.bytes().min((number + 1) * BLOCK_BYTES);
+            blob.write_block(number, &make_bytes(&mut merge, sections, bytes)?)?;
+        }
+        Ok::<_, Error>(())
+    };
+    thread::scope(|scope| {
+        let turns: Vec<_> = (0..threads).map(|turn| scope.spawn(move || take_turn(turn))).collect();
+        let outcomes = turns.into_iter().map(|it| it.join().expect("a panic ends the process"));
+        // A fault of the disk must not be hidden behind a damaged part.
+        let errors = outcomes.filter_map(Result::err);
+        errors.max_by_key(|error| matches!(error, Error::Disk(_))).map_or(Ok(()), Err)
+    })
+}
+
+/// Reads these blocks back against their checksums, on several threads.
+pub fn verify_blocks(blob: &BlobDraft, numbers: &[u64]) -> io::Result<()> {
+    let share = numbers.len().div_ceil(thread_count(numbers.len()).max(1)).max(1);
+    let verify =
+        |numbers: &[u64]| numbers.iter().try_for_each(|&number| blob.read_block(number).map(drop));
+    thread::scope(|scope| {
+        let checks = numbers.chunks(share).map(|numbers| scope.spawn(move || verify(numbers)));
+        let checks = Vec::from_iter(checks);
+        checks.into_iter().try_for_each(|it| it.join().expect("a panic ends the process"))
+    })
 }

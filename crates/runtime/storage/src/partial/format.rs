@@ -5,7 +5,7 @@
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, time::SystemTime};
 
-use gridspan_model::{Chunk, Extent, InputDigest, JobId, PartialId, codec};
+use gridspan_model::{Chunk, Extent, InputDigest, JobId, PartialId, codec, tiles::PartialDigest};
 use serde::{Deserialize, Serialize};
 
 use super::Error;
@@ -29,6 +29,34 @@ struct Index {
     contents: Contents,
     /// One for each block of the data and headers.
     checksums: Vec<u32>,
+}
+
+impl Index {
+    /// It leaves out the job, since a partial stays the same when another job inherits it.
+    fn digest(&self) -> PartialDigest {
+        PartialDigest::of(&codec::encode(&(self.id, &self.contents, &self.checksums)))
+    }
+
+    fn extent(&self, file_bytes: u64) -> Extent {
+        Extent {
+            bytes: file_bytes,
+            cells: self.contents.cells.clone(),
+            first_nan: self.contents.first_nan,
+            inputs: self.contents.inputs,
+            digest: self.digest(),
+            ..Extent::default()
+        }
+    }
+
+    /// With the trailer.
+    fn encode(&self) -> io::Result<Vec<u8>> {
+        let mut end = codec::encode(self);
+        let length = u32::try_from(end.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        end.extend(
+            [length.to_le_bytes(), crc32fast::hash(&end).to_le_bytes(), MAGIC].as_flattened(),
+        );
+        Ok(end)
+    }
 }
 
 /// The part of a partial's index that describes its data.
@@ -55,15 +83,6 @@ pub struct Mark {
 impl Contents {
     pub fn bare(data_bytes: u64, cells: Range<u64>) -> Self {
         Self { data_bytes, cells, ..Self::default() }
-    }
-
-    fn extent(&self, file_bytes: u64) -> Extent {
-        Extent {
-            bytes: file_bytes,
-            cells: self.cells.clone(),
-            first_nan: self.first_nan,
-            inputs: self.inputs,
-        }
     }
 
     pub fn windows() -> Self {
@@ -166,6 +185,10 @@ impl Partial {
         self.index.id
     }
 
+    pub fn digest(&self) -> PartialDigest {
+        self.index.digest()
+    }
+
     pub fn version(&self) -> Version {
         self.version
     }
@@ -188,7 +211,7 @@ impl Partial {
 
     pub fn verify(&self) -> Result<Extent, Error> {
         self.read(0..self.body_bytes, |_| Ok(()))?;
-        Ok(self.contents().extent(self.file_bytes))
+        Ok(self.index.extent(self.file_bytes))
     }
 
     pub fn read(
@@ -244,10 +267,10 @@ pub fn seal(
     checksums: Vec<u32>,
 ) -> io::Result<Extent> {
     let body_bytes = file.metadata()?.len();
-    let extent = contents.extent(body_bytes);
-    let end = encode_index(job, id, contents, checksums)?;
+    let index = Index { job, id, contents, checksums };
+    let end = index.encode()?;
     file.write_all_at(&end, body_bytes)?;
-    Ok(Extent { bytes: body_bytes + end.len() as u64, ..extent })
+    Ok(index.extent(body_bytes + end.len() as u64))
 }
 
 /// With the trailer.
@@ -257,11 +280,7 @@ pub fn encode_index(
     contents: Contents,
     checksums: Vec<u32>,
 ) -> io::Result<Vec<u8>> {
-    let index = Index { job, id, contents, checksums };
-    let mut end = codec::encode(&index);
-    let length = u32::try_from(end.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
-    end.extend([length.to_le_bytes(), crc32fast::hash(&end).to_le_bytes(), MAGIC].as_flattened());
-    Ok(end)
+    Index { job, id, contents, checksums }.encode()
 }
 
 #[cfg(test)]

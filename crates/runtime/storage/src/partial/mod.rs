@@ -15,6 +15,7 @@ mod output;
 mod pool;
 mod resident;
 mod set;
+mod tiled;
 mod trace_headers;
 mod unfinished;
 mod writer;
@@ -39,6 +40,7 @@ pub use self::{
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},
     set::{Fetched, Outgoing, PartialSet},
+    tiled::{TileWriter, TiledResult},
 };
 use self::{
     format::{Contents, Partial},
@@ -137,7 +139,8 @@ impl Partials {
     }
 
     pub fn check(&self, id: PartialId) -> Result<Extent, Error> {
-        self.open_file(id, self.file(id)?)?.verify()
+        let partial = self.open_file(id, self.file(id)?)?;
+        Ok(Extent { tiles: self.tiles_of(&partial)?, ..partial.verify()? })
     }
 
     /// Checks all of a file that came from elsewhere, and keeps it as `id`.
@@ -282,7 +285,13 @@ impl Partials {
             .ok_or_else(|| Error::Mismatch(format!("{ids:?} do not make {target}")))
     }
 
-    fn keep(&self, id: PartialId, file: NamedTempFile, extent: Extent) -> Result<Extent, Error> {
+    fn keep(
+        &self,
+        id: PartialId,
+        file: NamedTempFile,
+        mut extent: Extent,
+    ) -> Result<Extent, Error> {
+        extent.tiles = self.tiles_of(&self.open_file(id, file.as_file().try_clone()?)?)?;
         file.persist(self.path(id)).map_err(|failure| failure.error)?;
         Ok(extent)
     }

@@ -105,7 +105,13 @@ impl Resident {
         let bytes = self.windows().map(|(_, it)| WINDOW_HEADER_BYTES + it.len() as u64).sum();
         let start = self.windows().next().map_or(0, |(cells, _)| cells.start);
         let end = self.windows().next_back().map_or(0, |(cells, _)| cells.end);
-        Extent { bytes, cells: start..end, first_nan: self.first_nan, inputs: self.inputs }
+        Extent {
+            bytes,
+            cells: start..end,
+            first_nan: self.first_nan,
+            inputs: self.inputs,
+            ..Extent::default()
+        }
     }
 
     /// Reads all of it, for the checksums.

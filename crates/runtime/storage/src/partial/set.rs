@@ -81,7 +81,12 @@ impl PartialSet {
         }
         let contents = leaf::examine_cells(&self.files, output.file(), |_, _| {})?;
         let (bytes, cells) = (contents.data_bytes, contents.cells);
-        Ok(Some(Extent { bytes, cells, first_nan: None, inputs: InputDigest::of(chunk, input) }))
+        Ok(Some(Extent {
+            bytes,
+            cells,
+            inputs: InputDigest::of(chunk, input),
+            ..Extent::default()
+        }))
     }
 
     /// Checks a kernel's output, and makes it the chunk's partial.

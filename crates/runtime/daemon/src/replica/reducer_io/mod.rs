@@ -30,6 +30,7 @@ use tokio::{sync::mpsc, task::AbortHandle};
 use super::{
     Context, blobs, kept_work,
     partials::{check, partials_of, pull, sync_later},
+    tiles::TileIo,
 };
 use crate::{
     health,
@@ -59,8 +60,8 @@ pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<ReducerCommand> {
     let folder = context.data.join("partials");
     let mut finishing = context.finishing.subscribe();
     let mut reducer_io = {
-        let (pulls, drafts, restock, unopened, sweep_all_but) = Default::default();
-        ReducerIo { context, folder, pulls, drafts, restock, unopened, sweep_all_but }
+        let (pulls, drafts, tiles, restock, unopened, sweep_all_but) = Default::default();
+        ReducerIo { context, folder, pulls, drafts, tiles, restock, unopened, sweep_all_but }
     };
     tokio::spawn(async move {
         let mut retries = ticks(REOPEN_EVERY);
@@ -86,6 +87,7 @@ struct ReducerIo {
     folder: PathBuf,
     pulls: BTreeMap<(JobId, PartialId), AbortHandle>,
     drafts: BTreeMap<JobId, SharedDraft>,
+    tiles: TileIo,
     restock: Option<(JobId, AbortHandle)>,
     /// The latest collection, if the disk has refused one of its folders.
     unopened: Option<Collection>,
@@ -103,6 +105,7 @@ impl ReducerIo {
             .for_each(|(_, p)| p.abort());
         let ended = self.drafts.extract_if(.., |job, _| !jobs.contains_key(job));
         drop(BackgroundDrop::new(Vec::from_iter(ended)));
+        self.tiles.retain(&self.context, |job| jobs.contains_key(&job));
         let is_stopped = |job: &_| collection.stopped.as_ref().is_some_and(|it| it.contains(job));
         self.restock.take_if(|(job, _)| !is_stopped(job)).inspect(|(_, task)| task.abort());
         let mut to_keep = collection.clone();
@@ -212,6 +215,7 @@ impl ReducerIo {
             Effect::Copy { job, result, inputs, from } => {
                 drop(tokio::spawn(copy(context, job, result, inputs, from)))
             }
+            Effect::Tiles { job, order } => self.tiles.carry_out(context, job, order).await,
             Effect::Discard { job, partial } => {
                 self.pulls.remove(&(job, partial)).inspect(AbortHandle::abort);
                 if let Ok(partials) = partials_of(&context, job) {

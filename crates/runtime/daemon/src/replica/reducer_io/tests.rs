@@ -32,6 +32,7 @@ async fn context(data: &Path) -> Arc<Context> {
         metrics,
         blob_store,
         jobs,
+        tiled: <_>::default(),
         finishing,
         tickets,
         misread_at,

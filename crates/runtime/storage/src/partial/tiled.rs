@@ -1,0 +1,285 @@
+//! A result that several replicas make between them, each some tiles.
+
+use std::{
+    fs::{self, File},
+    io::{self, Seek, Write},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, RwLock},
+};
+
+use gridspan_model::{
+    ChunkSet,
+    job::{Blob, Sections},
+    tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName, TileSet},
+};
+use tempfile::{NamedTempFile, TempDir};
+
+use super::{
+    Error, Partials,
+    cursor::Cursor,
+    draft::{make_blocks, verify_blocks},
+    format::{self, Partial},
+    merge::Merge,
+    writer::Writer,
+};
+use crate::{
+    blob_store::{BLOCK_BYTES, BlobDraft, BlobReader, BlobStore},
+    room::Claim,
+};
+
+/// One replica's slices and tiles of one job. Only a sealed result outlasts it.
+pub struct TiledResult {
+    partials: Partials,
+    sections: Arc<Sections>,
+    layout: ResultTiles,
+    slices: TempDir,
+    blob_store: BlobStore,
+    file: RwLock<Stage>,
+    tiles: Mutex<Vec<TileState>>,
+}
+
+/// Where the tiles lie.
+enum Stage {
+    Draft(BlobDraft),
+    Sealed(BlobReader),
+    /// The disk failed the seal.
+    Lost,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct TileState {
+    name: Option<TileName>,
+    is_being_written: bool,
+    /// How often it has been begun, so that a reader can tell that it has stayed the same.
+    writes: u64,
+}
+
+/// The sole right to write one tile, which has no name until this has finished.
+pub struct TileWriter {
+    result: Arc<TiledResult>,
+    tile: Tile,
+    /// The bytes that are not yet in the file. `block` has the first of them.
+    rest: Range<u64>,
+    block: Vec<u8>,
+}
+
+impl Partials {
+    /// A partial like the slice's own, but for the cells that lie outside its tile.
+    pub fn cut(&self, slice: Slice) -> Result<File, Error> {
+        let no_such_tile = || Error::Mismatch(format!("the job has no tile {}", slice.tile));
+        let sections = self.cells().ok_or_else(no_such_tile)?;
+        let layout = ResultTiles::new(Sections::clone(sections));
+        (slice.tile < layout.count()).then_some(()).ok_or_else(no_such_tile)?;
+        let whole = [self.open_version(slice.partial)?];
+        let (file, claim) = self.scratch_for(0)?;
+        let mut file = file.into_file();
+        let mut writer = Writer::new(claim.writer(&file));
+        let append = |first, run: &[u8]| writer.append_cells(first, sections.at(first), run);
+        Merge::new(&whole, &Vec::new(), sections).run(layout.cells(slice.tile), append)?;
+        let contents = writer.end_cells()?;
+        format::seal(&file, self.job, slice.partial.id, contents, writer.into_checksums())?;
+        file.rewind()?;
+        Ok(file)
+    }
+
+    /// The tiles in which it has written a cell. It reads about one block for each.
+    pub(super) fn tiles_of(&self, partial: &Partial) -> Result<TileSet, Error> {
+        let Some(sections) = self.cells() else { return Ok(TileSet::default()) };
+        let layout = ResultTiles::new(Sections::clone(sections));
+        let mut cursor = Cursor::new(partial, sections);
+        let spanned = layout.touched_by(&partial.contents().cells);
+        let is_written = |tile| match tile == spanned.start || tile + 1 == spanned.end {
+            true => Some(Ok(tile)),
+            false => Some(cursor.seek(&layout.cells(tile)).transpose()?.map(|_| tile)),
+        };
+        spanned.clone().filter_map(is_written).collect()
+    }
+
+    /// Another attempt's partial may have taken its place, and is then as good as none.
+    fn open_version(
+        &self,
+        PartialVersion { id, digest }: PartialVersion,
+    ) -> Result<Partial, Error> {
+        let partial = self.open_file(id, self.file(id)?)?;
+        (partial.digest() == digest).then_some(partial).ok_or(Error::Unreadable(id))
+    }
+}
+
+impl TiledResult {
+    /// Its slices will lie in a new folder within `folder`. `StorageFull` if the result cannot fit.
+    pub fn new(partials: &Partials, blob_store: &BlobStore, folder: &Path) -> io::Result<Self> {
+        let sections = partials.cells().cloned().ok_or(io::ErrorKind::InvalidInput)?;
+        let layout = ResultTiles::new(Sections::clone(&sections));
+        Ok(Self {
+            partials: partials.clone(),
+            slices: TempDir::new_in(folder)?,
+            blob_store: blob_store.clone(),
+            file: RwLock::new(Stage::Draft(blob_store.draft(sections.bytes())?)),
+            tiles: Mutex::new(vec![TileState::default(); layout.count()]),
+            sections,
+            layout,
+        })
+    }
+
+    pub fn layout(&self) -> &ResultTiles {
+        &self.layout
+    }
+
+    /// An empty file for a slice of so many bytes.
+    pub fn begin_slice(&self, bytes: u64) -> io::Result<(NamedTempFile, Claim)> {
+        let file = NamedTempFile::new_in(&self.slices)?;
+        let claim = self.blob_store.room().claim(file.as_file(), bytes)?;
+        Ok((file, claim))
+    }
+
+    /// Checks all of a file that [`Partials::cut`] has made elsewhere, and keeps it.
+    pub fn adopt_slice(&self, slice: Slice, file: NamedTempFile) -> Result<(), Error> {
+        self.partials.open_file(slice.partial.id, file.as_file().try_clone()?)?.verify()?;
+        file.persist(self.path(slice)).map_err(|failure| failure.error)?;
+        Ok(())
+    }
+
+    pub fn remove_slice(&self, slice: Slice) {
+        // What cannot be removed now goes with the folder.
+        let _ = fs::remove_file(self.path(slice));
+    }
+
+    fn path(&self, Slice { partial, tile }: Slice) -> PathBuf {
+        self.slices.path().join(format!("{tile}-{}-{:016x}", partial.id, partial.digest.0))
+    }
+
+    /// Does not block. `None` while an earlier writer of the tile is still about.
+    pub fn writer(self: &Arc<Self>, tile: Tile) -> Option<TileWriter> {
+        let state = &mut self.tiles.lock().unwrap()[tile];
+        (!state.is_being_written).then_some(())?;
+        *state = TileState { name: None, is_being_written: true, writes: state.writes + 1 };
+        Some(TileWriter {
+            result: self.clone(),
+            tile,
+            rest: self.layout.bytes(tile),
+            block: Vec::new(),
+        })
+    }
+
+    /// The numbers of the tile's blocks.
+    pub fn blocks(&self, tile: Tile) -> Range<u64> {
+        let bytes = self.layout.bytes(tile);
+        bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
+    }
+
+    /// One of the tile's blocks, checked. `NotFound` unless the tile had this name throughout.
+    pub fn read_block(&self, tile: Tile, name: TileName, number: u64) -> io::Result<Vec<u8>> {
+        assert!(self.blocks(tile).contains(&number), "tile {tile} has no block {number}");
+        let state = || self.tiles.lock().unwrap()[tile];
+        let before = state();
+        let block = match &*self.file.read().unwrap() {
+            Stage::Draft(draft) => draft.read_block(number),
+            Stage::Sealed(reader) => reader.read(number * BLOCK_BYTES..self.sections.bytes()),
+            Stage::Lost => Err(io::ErrorKind::NotFound.into()),
+        };
+        if before.name == Some(name) && state() == before {
+            block
+        } else {
+            Err(io::ErrorKind::NotFound.into())
+        }
+    }
+
+    /// Puts the tiles in the blob store, synced, provided that they have these names.
+    pub fn seal(&self, names: &[TileName]) -> io::Result<Blob> {
+        self.with_draft(|draft| {
+            // Some tiles may have been written hours ago.
+            verify_blocks(draft, &Vec::from_iter(0..self.sections.bytes().div_ceil(BLOCK_BYTES)))?;
+            draft.sync()
+        })?;
+        let mut stage = self.file.write().unwrap();
+        let held = Vec::from_iter(self.tiles.lock().unwrap().iter().map(|state| state.name));
+        if !held.into_iter().eq(names.iter().copied().map(Some)) {
+            return Err(io::Error::other("the tiles are not all of the same partials"));
+        }
+        let Stage::Draft(draft) = std::mem::replace(&mut *stage, Stage::Lost) else {
+            return Err(no_draft());
+        };
+        let blob = draft.finish()?;
+        *stage = Stage::Sealed(self.blob_store.reader(blob)?);
+        Ok(blob)
+    }
+
+    fn with_draft<E: From<io::Error>>(
+        &self,
+        work: impl FnOnce(&BlobDraft) -> Result<(), E>,
+    ) -> Result<(), E> {
+        match &*self.file.read().unwrap() {
+            Stage::Draft(draft) => work(draft),
+            Stage::Sealed(_) | Stage::Lost => Err(no_draft().into()),
+        }
+    }
+
+    fn open(&self, ingredient: Ingredient) -> Result<Partial, Error> {
+        match ingredient {
+            Ingredient::Whole(partial) => self.partials.open_version(partial),
+            Ingredient::Slice(slice) => {
+                let id = slice.partial.id;
+                let file = File::open(self.path(slice)).map_err(|_| Error::Unreadable(id))?;
+                self.partials.open_file(id, file)
+            }
+        }
+    }
+}
+
+fn no_draft() -> io::Error {
+    io::Error::other("the result is no longer a draft")
+}
+
+impl TileWriter {
+    /// Writes the tile from these, which ascend, and names it after them.
+    pub fn make(self, ingredients: &[Ingredient]) -> Result<(), Error> {
+        let result = &*self.result;
+        let tree = result.partials.tree;
+        let ids = Vec::from_iter(ingredients.iter().map(|ingredient| ingredient.partial().id));
+        let held = ids.iter().map(|&id| tree.span(id)).collect();
+        let others = ChunkSet::from(0..tree.chunks()).without(&held);
+        let steps = result.partials.steps(tree.root(), &ids, &others)?;
+        let parts = ingredients.iter().map(|&ingredient| result.open(ingredient));
+        let parts: Vec<_> = parts.collect::<Result<_, _>>()?;
+        let blocks = Vec::from_iter(result.blocks(self.tile));
+        result.with_draft(|draft| make_blocks(draft, &blocks, &parts, &steps, &result.sections))?;
+        self.name(ingredients.iter().map(|ingredient| ingredient.partial().digest).sum());
+        Ok(())
+    }
+
+    /// For a copy, once all its bytes have been written.
+    pub fn finish(self, name: TileName) {
+        assert!(self.rest.is_empty(), "bytes {:?} have not been written", self.rest);
+        self.name(name);
+    }
+
+    fn name(self, name: TileName) {
+        self.result.tiles.lock().unwrap()[self.tile].name = Some(name);
+    }
+}
+
+impl Write for TileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let block_bytes = BLOCK_BYTES.min(self.rest.end - self.rest.start) as usize;
+        let taken = bytes.len().min(block_bytes - self.block.len());
+        self.block.extend_from_slice(&bytes[..taken]);
+        if taken > 0 && self.block.len() == block_bytes {
+            let number = self.rest.start / BLOCK_BYTES;
+            self.result.with_draft(|draft| draft.write_block(number, &self.block))?;
+            self.rest.start += block_bytes as u64;
+            self.block.clear();
+        }
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Drop for TileWriter {
+    fn drop(&mut self) {
+        self.result.tiles.lock().unwrap()[self.tile].is_being_written = false;
+    }
+}

@@ -1,0 +1,60 @@
+# Results in tiles
+
+This work was begun too early: the list of known bugs still had wrong results, which come before speed. It was then paused as it stands here.
+
+**The problem.** Every reducer, and the reserve, copied every sparse partial, and all dense ones went to one collector. Simulated, seed 0, before any change:
+
+| | seconds | last chunk to saved | uploaded | copied | the result |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `steps`, the first and the sixth | 114, 92 | 23, 11 | 94, 54 GB | 164, 147 GB | 2 GB |
+| `gradient`, the third step | 183 | 29 | 14 GB | 42 GB | 4 GB |
+| `big-image` | 1,618 | 57 | 150 GB | 383 GB | 100 GB |
+| `dense` | 1,541 | 19 | 28 GB | 9 GB | 0.5 GB |
+| `night --thin 10` with a dense result | 3,469 | 1,791 | 700 GB | 500 GB | 20 GB |
+
+So copies are about three quarters of a sparse job's bytes. The large dense night is another matter: luanda's links need nine minutes for each of its partials.
+
+## The design
+
+**Where are partials cut?** Nodes could send slices straight to the owners. But then a partial is delivered in pieces, and the ledger, salvage,
+previews and series would all have to know that. So a partial still goes whole to one replica, at its own site if there is one, and replicas cut it.
+Only the reducer changed. The price is that a site without a replica sends its bytes twice, and that a replica must hold its site's partials.
+
+**How do tiles agree?** Each replica works out a *recipe* from what all have said: the largest partials that hold no chunk twice, and of two attempts
+the one with the lower digest. A tile's name is the sum of the digests of the recipe's partials that have written in it. A reducer seals only if all its tiles
+have the names of one complete recipe. Nothing is agreed or logged, and two owners of a tile cost only bytes. A digest has 64 bits, and is taken from
+the partial's index, which has a CRC for each 64 KiB. It guards against accidents only. With tiles named by their count of partials instead, the simulator's own check of a seal fails.
+
+**Which tiles has a partial written in?** My first answer was all from its first cell to its last. A misfit at the end of a gradient would defeat that, so a replica looks, once, and tells the set.
+
+**The way out.** A replica whose disk refuses anything, or that sees no progress for half a minute after the last chunk, copies whole partials for the rest of the job. The collector is gone.
+
+## What it gains
+
+Simulated, one seed each, with the same planner. *Soonest* gives a tile to the replica that lacks least of it for its links. *Shared out* deals tiles in proportion to links, whoever has what.
+Dense results are always shared out, and the code uses *soonest* for the others. Rows with a star were measured before the race below was mended.
+
+| seconds | before | soonest | shared out |
+| --- | --- | --- | --- |
+| `steps --thin 10` | 92, 269, 293 | 94, 203, 227 | 91, 167, 178 |
+| `gradient --shrink 4 --thin 8` * | 50.0, 45.1, 45.8 | 47.9, 43.6, 43.5 | 46.9, 44.4, 44.0 |
+| `few-rounds --shrink 20` | 106.8, 97.1 | 106.9, 89.9 | |
+| `wide-aperture --shrink 10 --thin 10` * | 146.3 | 146.5 | |
+| `dense --shrink 10 --thin 20` * | 154.0 | | 153.4 |
+| the dense night of 20 GB, `--shrink 10 --thin 10` * | 293 | | 280 |
+| `big-image --shrink 4 --thin 8`, if it were tiled * | 405 | 398 | |
+
+In the third step of `steps`, replicas sent each other 302 GB in place of 776: 236 of slices, 62 of second copies and 4 of tiles. In that of `gradient` it was 6.7 in place of 10.9.
+
+**Wrong guesses.** I expected the owner that has most of a tile to win, since fewer bytes cross. On `steps` sharing out moves a quarter to a third more slices, and is faster.
+I expected much for the dense night, and got 5%. And at first each replica told how many of a tile's slices it had, its own partials included. That count
+lagged behind its list of partials, so two replicas each thought themselves ahead and fetched from each other: 21 slices for partials that had 18.
+
+## What is missing
+
+- No real processes were timed, and nothing was simulated at full size after the change. The first step of `steps` and `wide-aperture` are slightly slower, in one seed.
+- `ratios.txt` has not been recorded anew. `wide-aperture` and `dense` give what it says, but `few-shots` gives 2.196, 1.553 and 1.508 for its 2.180, 1.549 and 1.470. That must be explained or mended first.
+- By the table, all wide results should be shared out, and narrow ones tiled under *soonest*. The old draft would then serve only as the way out.
+- The 2,300 partials of a thinned step come from the plan, and no way of sending them is quick.
+- Slices are not cut until a partial has arrived whole, and are not combined until all of a tile's are in. So a dense job takes more room than under the collector, until a disk refuses.
+- Store hosts, reserved room and the node's reduce have not been begun.
