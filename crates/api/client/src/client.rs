@@ -12,6 +12,7 @@ use std::{
 use futures::{StreamExt, stream};
 use gridspan_model::{Role, Site, job::Blob, status::Outcome};
 use gridspan_protocol::{
+    carried::Carried,
     client_api::ApiRequest,
     request::{ClusterStatus, JobStatus, Request, Response},
 };
@@ -44,6 +45,8 @@ pub struct Client {
     pub(crate) proposal: LatestProposal,
     /// A change that has surely not been made is not tried again.
     pub(crate) is_stopping: AtomicBool,
+    /// The small result that came with the end of the job that was last waited for.
+    pub(crate) last_result: Mutex<Carried>,
 }
 
 impl Client {
@@ -61,6 +64,7 @@ impl Client {
                 identities: <_>::default(),
                 proposal: <_>::default(),
                 is_stopping: <_>::default(),
+                last_result: <_>::default(),
             });
         }
         let advice = "set GRIDSPAN_HOME to the folder with your gridspan.toml and certificate";
@@ -96,6 +100,7 @@ impl Client {
             identities: <_>::default(),
             proposal: <_>::default(),
             is_stopping: <_>::default(),
+            last_result: <_>::default(),
         })
     }
 
@@ -275,6 +280,7 @@ impl Client {
                 response => self.identities.require_same_run(job_in(response, id)?)?,
             };
             if status.outcome.is_some() {
+                *self.last_result.lock().unwrap() = status.carried.clone();
                 return Ok(status);
             }
             observe(Ok(&status));

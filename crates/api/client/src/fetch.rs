@@ -110,7 +110,11 @@ impl Client {
         result: Blob,
         sink: &mut impl Write,
     ) -> Result<(), Error> {
-        self.download(id, result, sink, Duration::MAX).await
+        let at_hand = self.last_result.lock().unwrap().get(&result).cloned();
+        match at_hand {
+            Some(bytes) => sink.write_all(&bytes).map_err(Error::unwritable),
+            None => self.download(id, result, sink, Duration::MAX).await,
+        }
     }
 
     async fn download(

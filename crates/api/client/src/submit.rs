@@ -13,6 +13,7 @@ use gridspan_model::{
     version::Since,
 };
 use gridspan_protocol::{
+    carried::Carried,
     request::{JobStatus, Request, Response, different_job, is_different_job},
     series::Reuse,
 };
@@ -26,6 +27,7 @@ use crate::{
     describe::Described,
     identities::Proposal,
     installations::{Comparison, OwnPrograms, Purpose, unconfirmed},
+    upload::carrying_small_files,
 };
 
 /// An older confirmation is repeated, or a partition during a long upload would make the outcome
@@ -77,10 +79,15 @@ impl Client {
     async fn submit_once(&self, job: &ValidJob) -> Result<Submitted, Error> {
         let wanted = job.wanted_input(self.site);
         let described = async {
-            let described = self.describe_with(job, &wanted).await?;
-            Ok((self.reuse(job, &described).await?, described))
+            let describing = Box::pin(self.describe_with(job, &wanted));
+            let (described, carried) = match job.series {
+                None => carrying_small_files(describing).await,
+                Some(_) => (describing.await, Carried::default()),
+            };
+            let described = described?;
+            Ok((self.reuse(job, &described).await?, carried, described))
         };
-        let ((reuse, Described { work, warnings, own_files, programs, .. }), confirmed) =
+        let ((reuse, carried, Described { work, warnings, own_files, programs, .. }), confirmed) =
             self.prepare(described).await?;
         let keeps_nothing = reuse.as_ref().is_some_and(|reuse| reuse.keys.is_none());
         let matched = wanted.globs.into_inner().unwrap();
@@ -98,7 +105,13 @@ impl Client {
             let about =
                 (own_files.clone(), Globs { may_look_closer, ..globs.clone() }, programs.clone());
             let prepared = (Work::Divisible(work), confirmed);
-            self.propose(&job.id, (job.priority, job.keep), about, reuse.clone(), prepared)
+            self.propose(
+                &job.id,
+                (job.priority, job.keep),
+                about,
+                (reuse.clone(), carried.clone()),
+                prepared,
+            )
         };
         let work = Arc::new(work);
         let mut outcome = propose(work.clone(), !matched.is_empty()).await;
@@ -197,7 +210,7 @@ impl Client {
                 id,
                 (priority, None),
                 Default::default(),
-                None,
+                Default::default(),
                 self.prepare(describe()).await?,
             )
             .await
@@ -230,7 +243,7 @@ impl Client {
         id: &str,
         (priority, keep): (i8, Option<Duration>),
         (uploaded_from, globs, programs): (Vec<(String, PathBuf)>, Globs, OwnPrograms),
-        reuse: Option<Reuse>,
+        (reuse, carried): (Option<Reuse>, Carried),
         (work, confirmed): (Work, Instant),
     ) -> Result<Submitted, Error> {
         // The gateway puts in the owner that the certificate names.
@@ -260,7 +273,8 @@ impl Client {
         }
         let request = match reuse {
             Some(reuse) => Request::SubmitToSeries(Arc::new(spec), reuse),
-            None => Request::Submit(Arc::new(spec)),
+            None if carried.is_empty() => Request::Submit(Arc::new(spec)),
+            None => Request::SubmitWithFiles(Arc::new(spec), carried),
         };
         self.proposal.send_replace(Proposal::UnderWay);
         let response = self.change(request).await;

@@ -7,6 +7,7 @@ use gridspan_model::{
     job::{Blob, Divisible, SiteFile},
 };
 use gridspan_protocol::{
+    carried::{Carried, MOST_CARRIED_BYTES},
     client_api::ApiRequest,
     request::{MOST_KEPT_UPLOADS, Request},
 };
@@ -21,6 +22,18 @@ const RENEW_EVERY: Duration = Duration::from_secs(60);
 tokio::task_local! {
     /// What has been sent, or is being sent, for the job that is being prepared.
     static UPLOADS: RefCell<Vec<Blob>>;
+    /// What is to go with the submission itself.
+    static CARRIED: RefCell<Carried>;
+}
+
+/// Runs `work`, and returns its small uploads in place of sending them.
+pub(crate) async fn carrying_small_files<T>(work: impl Future<Output = T>) -> (T, Carried) {
+    CARRIED.scope(RefCell::default(), async { (work.await, CARRIED.with(RefCell::take)) }).await
+}
+
+fn can_carry(bytes: u64) -> bool {
+    let room = CARRIED.try_with(|carried| MOST_CARRIED_BYTES - carried.borrow().bytes());
+    room.is_ok_and(|room| (1..=room).contains(&bytes))
 }
 
 fn note_upload(blob: Blob) {
@@ -64,6 +77,9 @@ impl Client {
     }
 
     pub(crate) async fn upload_all(&self, bytes: &[u8]) -> Result<Blob, Error> {
+        if can_carry(bytes.len() as u64) {
+            return Ok(CARRIED.with(|carried| carried.borrow_mut().insert(bytes.to_vec().into())));
+        }
         let blob = Blob { digest: Digest(blake3::hash(bytes).into()), bytes: bytes.len() as u64 };
         note_upload(blob);
         self.retry_from_start(|| self.upload_bytes(bytes, blob)).await.map(|()| blob)
@@ -89,6 +105,13 @@ impl Client {
         let digest = hashed.expect("hashing does not panic");
         let digest = digest.map_err(|error| Error::in_file(&file.path, error))?;
         let blob = Blob { digest, bytes: file.bytes };
+        // If a second reading differs, the upload says so.
+        if can_carry(blob.bytes)
+            && let Ok(bytes) = tokio::fs::read(&file.path).await
+            && blake3::hash(&bytes) == digest.0
+        {
+            return self.upload_all(&bytes).await;
+        }
         note_upload(blob);
         self.retry_from_start(|| self.upload_once(&file, blob)).await?;
         Ok(blob)

@@ -6,6 +6,7 @@
 pub mod allowance;
 pub mod cache;
 pub mod call;
+pub mod carried;
 pub mod client_api;
 pub mod estimate;
 pub mod exports;

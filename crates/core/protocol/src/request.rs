@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     allowance::{AllowanceChange, Allowances},
+    carried::Carried,
     exports::{Changes, Exports},
     recovery::{Resumption, Verified},
     series::{Reuse, Series},
@@ -89,6 +90,8 @@ pub enum Request {
     Reads(String),
     /// What the glob of this name matched in the user's last job on it. Only after a [`Glob::DOUBT`].
     LastGlob(String),
+    /// As `Submit`, with those of the job's uploads that have not been sent to the replicas.
+    SubmitWithFiles(Arc<JobSpec>, Carried),
 }
 
 /// What an operator asks about all users' jobs.
@@ -199,6 +202,8 @@ pub struct JobStatus {
     pub exclusions: Vec<crate::reads::Exclusion>,
     /// Its first number. It gets another when it starts again with the right version of a file.
     pub began_as: JobId,
+    /// Its result, if that is small and has only just been saved.
+    pub carried: Carried,
 }
 
 /// The scheduler's view of the replicas, the sites, the links and the jobs.

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use gridspan_protocol::{
     allowance::{Allowance, AllowanceChange, Allowances},
+    carried::Carried,
     exports::{Changes, ExportTable},
     gang::{self, GangId},
     reads::Report,
@@ -126,6 +127,10 @@ pub enum Command {
     Start(Vec<JobId>),
     /// Moves the log's clock to this reading, and removes the results that have expired by it.
     PassTime(Duration),
+    /// The log holds these blobs itself, for the entry that comes straight after this one.
+    Carry(Carried),
+    /// A majority's stores have these, so the log need not carry them, nor any that no job names.
+    Release(BTreeSet<Blob>),
 }
 
 impl Command {
@@ -239,6 +244,9 @@ pub struct Catalog {
     /// By which results expire.
     #[serde(default)]
     clock: Duration,
+    /// Small blobs that count as saved, and that the replicas' stores may still lack.
+    #[serde(default)]
+    carried: Carried,
 }
 
 impl Default for Catalog {
@@ -278,6 +286,7 @@ impl Catalog {
             shared_reads: BTreeMap::new(),
             last_break: Some(ProtocolVersion::OLDEST_PEER),
             clock: Duration::ZERO,
+            carried: Carried::default(),
         }
     }
 
@@ -356,6 +365,10 @@ impl Catalog {
                 }
             }
             Command::PassTime(clock) => self.pass_time(clock),
+            Command::Carry(blobs) => self.carried.extend(blobs),
+            Command::Release(stored) => {
+                self.carried.retain(|blob| self.jobs.has_blob(blob) && !stored.contains(blob))
+            }
             Command::Remove(job) => self.remove(job),
             Command::SkipNumbers(count) => self.submitted += count,
         }
@@ -479,6 +492,10 @@ impl Catalog {
     /// run.
     pub fn blobs(&self) -> BTreeSet<Blob> {
         self.jobs.blobs().collect()
+    }
+
+    pub(crate) fn carried(&self) -> &Carried {
+        &self.carried
     }
 
     pub(crate) fn has_blob(&self, blob: &Blob) -> bool {

@@ -1,6 +1,9 @@
 //! The envelope in which the state machines of gateways and replicas reach each other.
 
-use gridspan_protocol::message::{Directive, Holdings, Reducers, Report};
+use gridspan_protocol::{
+    carried::Carried,
+    message::{Directive, Holdings, Reducers, Report},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::copies::{self, roll_call};
@@ -28,4 +31,6 @@ pub enum Message {
     /// Between replicas, as is its answer.
     RollCall(roll_call::Question),
     Present(roll_call::Answer),
+    /// From a replica to the scheduler: a small result that it has made.
+    Offer(Carried),
 }

@@ -163,6 +163,7 @@ impl World {
                 Effect::Collect(jobs) => self.collect(incarnation, jobs),
                 Effect::Reducer(effect) => self.serve_reducer(incarnation, effect),
                 Effect::Restock(order) => self.restock(incarnation, order),
+                Effect::Carried(_) => unreachable!("simulated blobs have no bytes to offer"),
                 Effect::Plan(questions) => self.plan(incarnation, questions),
                 Effect::BlobStore(effect) => self.serve_scrubber(incarnation, effect),
             }

@@ -112,6 +112,7 @@ impl Scheduler {
             (Request::Confirm, _) => return Some(Response::Confirmed),
             (Request::Submit(spec), None) => {
                 *job = Some(JobStatus {
+                    carried: Default::default(),
                     job: JobId(1),
                     spec,
                     outcome: None,

@@ -61,6 +61,8 @@ pub(crate) enum Subject {
     Draft(GangId),
     /// Blobs that this replica lacks.
     Repairs,
+    /// Blobs that the log carries.
+    Carried,
 }
 
 /// What the answers so far show of a roll call's blobs, from the worst to the best.
@@ -196,6 +198,13 @@ impl RollCalls {
 impl RollCall {
     pub fn standing(&self) -> Standing {
         self.pages.iter().map(|page| page.standing).min().unwrap_or(Standing::Saved)
+    }
+
+    pub fn saved(&self, roll: &Roll) -> BTreeSet<Blob> {
+        let pages = self.pages.iter();
+        let all = pages
+            .flat_map(|page| page.question.blobs.iter().zip(page.standings(roll, &self.named)));
+        all.filter(|&(_, standing)| standing == Standing::Saved).map(|(&blob, _)| blob).collect()
     }
 
     pub fn is_answered_by_all(&self, roll: &Roll) -> bool {

@@ -17,6 +17,7 @@ use crate::{
     scheduler::{Answers, Questions},
 };
 use gridspan_protocol::{
+    carried::Carried,
     recovery::Inheritance,
     request::{Request, Response},
 };
@@ -56,6 +57,8 @@ pub enum Event {
     Restocked(Restocked),
     /// Ends a `Plan`.
     Planned(Answers),
+    /// The bytes of a small result, just before the reducer hears that it is finished.
+    Made(Carried),
 }
 
 /// What a replica asks its driver to do.
@@ -78,6 +81,8 @@ pub enum Effect {
     Restock(Restock),
     /// Answer these on another thread, since that may take longer than an election.
     Plan(Questions),
+    /// All that the log carries, whenever that changes. Serve these, and store those that are new.
+    Carried(Carried),
 }
 
 /// The jobs whose partials a replica holds.

@@ -1,6 +1,7 @@
 //! A whole replica: the log, the catalog that it builds, the reducer and the blob store's scrubber,
 //! and on the leader the scheduler and the users' requests.
 
+mod carrying;
 mod interface;
 mod kept_work;
 mod membership;
@@ -51,7 +52,7 @@ use crate::{
     scheduler::{self, Scheduler},
     tuning::SLOW_ROUND,
 };
-use gridspan_protocol::{gang::Step, request::Response};
+use gridspan_protocol::{carried::Carried, gang::Step, request::Response};
 
 /// A replica's state machine.
 pub struct Replica {
@@ -63,6 +64,8 @@ pub struct Replica {
     /// `None` until the replica has caught up.
     reducer: Option<Reducer>,
     collecting: Option<Collection>,
+    /// What the driver was last told that the log carries.
+    carried: Carried,
     scrubber: Scrubber,
     kept_work: KeptWork,
     roll_calls: RollCalls,
@@ -99,6 +102,9 @@ struct LeaderState {
     /// When it began to lead, and what the log's clock read then.
     clock: (Time, Duration),
     next_passage: Time,
+    /// The small results that replicas have lately made.
+    offered: Carried,
+    next_release: Time,
 }
 
 impl Environment {
@@ -127,6 +133,7 @@ impl Replica {
             applied: 0,
             reducer: None,
             collecting: None,
+            carried: Carried::default(),
             scrubber: Scrubber::default(),
             kept_work: KeptWork::default(),
             next_membership_round: now,
@@ -177,6 +184,7 @@ impl Replica {
                 }
                 self.tell_reducer(now, event);
             }
+            Event::Made(result) => self.offer(result),
             Event::Restocked(restocked) => {
                 self.kept_work.end(now, restocked);
                 self.restock(now);
@@ -244,6 +252,7 @@ impl Replica {
             self.report_copies(now);
             self.apply_membership(now);
             self.pass_time(now);
+            self.release_carried(now);
         }
         if let (Some(lead), Some((catalog, _))) = (&mut self.lead, self.log.state()) {
             let progress = |job| Some((job, &lead.scheduler.job_record(job)?.progress));
@@ -295,6 +304,7 @@ impl Replica {
                 self.effects.push_back(Effect::Send(from, Message::Present(answer)));
             }
             (Message::Present(answer), Role::Replica) => self.roll_calls.hear(from, answer),
+            (Message::Offer(result), Role::Replica) => self.take_offer(result),
             (message, Role::Replica) => {
                 self.tell_reducer(now, reducer::Event::Message { from, message })
             }
@@ -329,6 +339,7 @@ impl Replica {
         self.roll_calls.retain(|subject| match (subject, &self.lead) {
             (Subject::Submission(ticket), Some(lead)) => lead.requests.is_open(ticket),
             (Subject::Draft(gang), Some(lead)) => lead.seals.holds(gang),
+            (Subject::Carried, lead) => lead.is_some(),
             _ => subject == Subject::Repairs,
         });
         self.call_rolls(now);
@@ -373,6 +384,10 @@ impl Replica {
             (self.environment.voters, self.environment.voters_since) = (voters, self.applied);
         }
         self.kept_work.follow(catalog, self.applied);
+        if !self.carried.blobs().eq(catalog.carried().blobs()) {
+            self.carried = catalog.carried().clone();
+            self.effects.push_back(Effect::Carried(self.carried.clone()));
+        }
         let jobs = Collection::of(catalog);
         if self.collecting.as_ref().is_none_or(|old| !old.has_the_jobs_of(&jobs)) {
             self.effects.push_back(Effect::Collect(jobs.clone()));
@@ -393,6 +408,8 @@ impl Replica {
             watchdog: Watchdog::default(),
             clock: (now, self.catalog().map(Catalog::clock).unwrap_or_default()),
             next_passage: now,
+            offered: Carried::default(),
+            next_release: now,
         });
         let Some(old) = std::mem::replace(&mut self.lead, next) else { return };
         for (ticket, proposed) in old.requests.abandon() {
@@ -406,7 +423,7 @@ impl Replica {
     fn schedule(&mut self, now: Time) {
         let (Some(lead), Some(reducer)) = (&mut self.lead, &self.reducer) else { return };
         let Some(view) = self.environment.view(&self.log) else { return };
-        lead.scheduler.advance(now, view, reducer);
+        lead.scheduler.advance(now, view, reducer, &lead.offered);
         while let Some(effect) = lead.scheduler.poll() {
             match effect {
                 scheduler::Effect::Send(to, message) => {
@@ -418,7 +435,14 @@ impl Replica {
                 scheduler::Effect::Propose(Command::Gang(gang, Step::Seal(file_set))) => {
                     lead.seals.hold(now, view.catalog, &mut self.roll_calls, gang, file_set)
                 }
-                scheduler::Effect::Propose(command) => lead.unproposed.push_back(command),
+                scheduler::Effect::Propose(command) => {
+                    if let Command::End { ending, .. } = &command {
+                        let result = lead.offered.only(ending.outcome.result());
+                        lead.unproposed
+                            .extend((!result.is_empty()).then_some(Command::Carry(result)));
+                    }
+                    lead.unproposed.push_back(command);
+                }
             }
         }
         // A seal that cannot be proposed at once is dropped. The scheduler asks for it again, and it

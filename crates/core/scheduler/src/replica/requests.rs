@@ -13,6 +13,7 @@ use gridspan_model::{
 
 use super::{
     Effect, Environment, Replica, Ticket,
+    carrying::can_carry_more,
     operations::{self, Next},
     ownership::may_name,
     responses::LeaderView,
@@ -27,6 +28,7 @@ use crate::{
     scheduler::fit::Refusal,
 };
 use gridspan_protocol::{
+    carried::{Carried, MOST_CARRIED_BYTES},
     exports::{Changes, MOST_FOLDERS_A_SITE},
     gang::{self, GangId},
     reads::Report,
@@ -237,7 +239,10 @@ impl Pass<'_> {
             let why = format!("the certificate of {} has been revoked", open.user);
             return Step::End(Response::Unavailable { leader: None, why });
         }
-        if let Request::Submit(spec) | Request::SubmitToSeries(spec, _) = &open.request {
+        if let Request::Submit(spec)
+        | Request::SubmitToSeries(spec, _)
+        | Request::SubmitWithFiles(spec, _) = &open.request
+        {
             if let Err(why) = validate(spec, open.user) {
                 return Step::End(Response::Rejected(why));
             }
@@ -268,7 +273,9 @@ impl Pass<'_> {
                 return Step::End(may_name(self.catalog(), open.user, files));
             }
             Request::Cluster => return Step::End(self.known.cluster(self.log, open.user)),
-            Request::Submit(spec) => return self.submit(open, spec, self.acceptance(spec)),
+            Request::Submit(spec) | Request::SubmitWithFiles(spec, _) => {
+                return self.submit(open, spec, self.acceptance(spec));
+            }
             Request::SubmitToSeries(spec, reuse) => {
                 return match validate_reuse(spec, reuse) {
                     Ok(()) => self.submit(
@@ -435,19 +442,39 @@ impl Pass<'_> {
         }
         let has_partials =
             matches!(&command, Command::Resume(it) if !it.inheritance.partials.is_empty());
-        match require_room(work, has_partials, voters, rooms) {
-            Ok(()) => self.await_files(open.ticket, work).unwrap_or_else(|| self.propose(command)),
-            Err(why) => Step::End(Response::Rejected(why)),
+        if let Err(why) = require_room(work, has_partials, voters, rooms) {
+            return Step::End(Response::Rejected(why));
+        }
+        let carried = match &open.request {
+            Request::SubmitWithFiles(_, files) => files.only(work.uploads()),
+            _ => Carried::default(),
+        };
+        self.await_files(open.ticket, work, &carried)
+            .or_else(|| self.carry(carried))
+            .unwrap_or_else(|| self.propose(command))
+    }
+
+    /// `None` once the files have been proposed. Their job must follow at once.
+    fn carry(&mut self, files: Carried) -> Option<Step> {
+        if files.is_empty() {
+            None
+        } else if files.bytes() > MOST_CARRIED_BYTES {
+            Some(Step::End(Response::Rejected("such large files must be uploaded first".into())))
+        } else if !can_carry_more(self.catalog()) {
+            Some(Step::End(Response::Unavailable { leader: None, why: STILL_COPYING.into() }))
+        } else {
+            self.log.propose(&Command::Carry(files)).is_none().then_some(Step::Stay)
         }
     }
 
     /// `None` once the replicas have said that they hold the job's files, and will keep them.
-    fn await_files(&mut self, ticket: Ticket, work: &Work) -> Option<Step> {
+    fn await_files(&mut self, ticket: Ticket, work: &Work, carried: &Carried) -> Option<Step> {
         let subject = Subject::Submission(ticket);
         let call = match self.roll_calls.get(subject) {
             Some(call) => call,
             None => {
-                let blobs = BTreeSet::from_iter(work.uploads());
+                let mut blobs = BTreeSet::from_iter(work.uploads());
+                blobs.retain(|blob| !carried.has(blob));
                 let named = blobs.iter().filter(|blob| self.catalog().has_blob(blob));
                 let named = named.copied().collect();
                 self.roll_calls.begin(self.now, subject, blobs, named)

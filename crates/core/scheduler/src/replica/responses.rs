@@ -49,6 +49,7 @@ impl LeaderView<'_> {
         let (spec, is_salvaging) = (entry.spec.clone(), entry.kept.is_salvaging);
         let file_digests = entry.kept.file_digests.iter().copied().collect();
         let programs = entry.kept.programs.clone();
+        let carried = catalog.carried().only(outcome.as_ref().and_then(Outcome::result));
         Response::Job(Box::new(JobStatus {
             job,
             spec,
@@ -61,6 +62,7 @@ impl LeaderView<'_> {
             has_reads: !entry.kept.reads.sites.is_empty(),
             exclusions: entry.kept.reads.exclusions.clone(),
             began_as: entry.kept.began_as.unwrap_or(job),
+            carried,
         }))
     }
 

@@ -21,7 +21,7 @@ use crate::{
     reducer::Inventory,
     tuning::{ABSENCE, SLOW_ROUND},
 };
-use gridspan_protocol::{message::TAINTED, recovery::TOUCHED};
+use gridspan_protocol::{carried::Carried, message::TAINTED, recovery::TOUCHED};
 
 impl ScheduledJob {
     /// Whether to delay the job's end for the sites' counts of chunks, which go into its record. A
@@ -50,14 +50,29 @@ impl ScheduledJob {
         Some(holdings.find(|it| it.result == Some(result) && it.left_out == *left_out)?.inputs)
     }
 
+    /// A result that the entry which ends the job will save. A series waits for a majority all the
+    /// same, since its next job needs the partials that they copy.
+    fn result_to_carry(
+        &self,
+        inventories: &[(Peer, &Inventory)],
+        offered: &Carried,
+    ) -> Option<Outcome> {
+        inventories.iter().filter(|_| self.work.series.is_none()).find_map(|(_, inventory)| {
+            let result = inventory.holding.result.filter(|result| offered.has(result))?;
+            Some(Outcome::of_result(result, inventory.holding.left_out.clone()))
+        })
+    }
+
     /// The saved result, once it is known to be that of one state of the job's files.
     fn verified_result(
         &mut self,
         view: View,
         inventories: &[(Peer, &Inventory)],
+        offered: &Carried,
     ) -> Option<Outcome> {
-        let (saved, entry) =
-            (reducers::saved_result(view, inventories), view.catalog.job(self.job())?);
+        let saved = reducers::saved_result(view, inventories)
+            .or_else(|| self.result_to_carry(inventories, offered));
+        let entry = view.catalog.job(self.job())?;
         let work = &self.work;
         let (result, left_out) = match saved.clone().filter(|_| entry.kept.verifies_input(work)) {
             Some(Outcome::Saved(result)) => (Some(result), ChunkSet::default()),
@@ -97,6 +112,7 @@ impl ScheduledJob {
         now: Time,
         view: View,
         inventories: &[(Peer, &Inventory)],
+        offered: &Carried,
     ) -> Option<Command> {
         match self.skips.judge(now, view, self.job(), &self.ledger.kept()) {
             Ok(None) => {}
@@ -115,7 +131,7 @@ impl ScheduledJob {
         }
         self.disk_trouble = self.disk_trouble_among(view, inventories);
         let is_tainted = self.failure.as_ref().is_some_and(|why| why.ends_with(TAINTED));
-        let saved = self.verified_result(view, inventories).filter(|_| !is_tainted);
+        let saved = self.verified_result(view, inventories, offered).filter(|_| !is_tainted);
         let failure = self
             .failure
             .as_ref()

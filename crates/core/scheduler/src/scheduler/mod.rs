@@ -48,7 +48,10 @@ use sites::Sites;
 
 use crate::tuning::{REPORT_TIMEOUT, ROUND};
 use crate::{View, catalog::Command, gang::GangScheduler, message::Message, reducer::Reducer};
-use gridspan_protocol::message::{Directive, Report, Serial};
+use gridspan_protocol::{
+    carried::Carried,
+    message::{Directive, Report, Serial},
+};
 
 pub const TICK: Duration = Duration::from_millis(50);
 
@@ -169,10 +172,12 @@ impl Scheduler {
         }
     }
 
-    pub fn advance(&mut self, now: Time, view: View, reducer: &Reducer) {
+    /// Whoever proposes a job's end must have the log carry its result, if that is among the `offered`.
+    pub fn advance(&mut self, now: Time, view: View, reducer: &Reducer, offered: &Carried) {
         let news = self.follow_catalog(now, view);
         for run in self.jobs.values_mut() {
-            let ending = run.conclude(now, view, &reducer.inventories(now, view, run.job()));
+            let ending =
+                run.conclude(now, view, &reducer.inventories(now, view, run.job()), offered);
             self.effects.extend(ending.map(Effect::Propose));
         }
         // Ranks are never preempted, so they wait for the divisible jobs that matter more.

@@ -5,6 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use gridspan_model::{JobId, Peer, Priority, Route};
 use gridspan_protocol::{
     call::Call,
+    carried::Carried,
     client_api::ApiError,
     recovery::Resumption,
     request::{Request, Response, objection_to_version},
@@ -43,7 +44,12 @@ pub async fn serve(
     mut request: Request,
     client: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
+    let carried = match &request {
+        Request::SubmitWithFiles(_, files) => files.clone(),
+        _ => Carried::default(),
+    };
     if let Request::Submit(spec)
+    | Request::SubmitWithFiles(spec, _)
     | Request::SubmitToSeries(spec, _)
     | Request::Resume(Resumption { spec, .. }) = &mut request
     {
@@ -51,7 +57,7 @@ pub async fn serve(
         (spec.owner, spec.parent) = (user, parent);
         let checking = async {
             let misfit = super::client_api::room::refusal(context, &spec.work).await;
-            misfit.or(ownership::refusal(context, user, &spec.work).await)
+            misfit.or(ownership::refusal(context, user, &spec.work, &carried).await)
         };
         if let Some(refusal) = heartbeat::during(client, checking).await? {
             return wire::write(client, &Some(Ok::<_, ApiError>(&refusal))).await;

@@ -2,8 +2,13 @@
 
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use gridspan_model::{Peer, Priority, Role, job::Blob};
-use gridspan_scheduler::replica::scrubber::{Effect, Event, UPLOAD_LEASE};
+use gridspan_protocol::carried::{Carried, MOST_CARRIED_BYTES};
+use gridspan_scheduler::replica::{
+    self,
+    scrubber::{Effect, Event, UPLOAD_LEASE},
+};
 use gridspan_storage::blob_store::REMOVAL_GRACE;
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncRead;
@@ -42,6 +47,10 @@ pub async fn give(
     if range.start > range.end || range.end > blob.bytes {
         return Err(io::ErrorKind::InvalidInput.into());
     }
+    if let Some(bytes) = carried(context, blob).filter(|_| !range.is_empty()) {
+        get::accept(stream, range.end - range.start, None).await?;
+        return get::send_step(stream, &bytes[range.start as usize..range.end as usize]).await;
+    }
     let blob_store = context.blob_store.clone();
     let reader = checked(context, blob, move || blob_store.reader(blob)).await.map(Arc::new);
     let Ok(reader) = reader else { return get::refuse(stream, Refusal::Missing).await };
@@ -54,6 +63,37 @@ pub async fn give(
         range.start += bytes.len() as u64;
     }
     Ok(())
+}
+
+fn carried(context: &Context, blob: Blob) -> Option<Bytes> {
+    context.carried.lock().unwrap().get(&blob).cloned()
+}
+
+/// If the store does not take one, the scrubber has it repaired.
+pub fn store_carried(context: &Arc<Context>, all: Carried) {
+    let mut known = context.carried.lock().unwrap();
+    for blob in all.blobs().filter(|blob| !known.has(blob)) {
+        let context = context.clone();
+        let bytes = all.get(&blob).expect("it is among them").clone();
+        tokio::spawn(async move {
+            if is_secure(&context, blob).await || write(&context, blob, &mut &*bytes).await.is_ok()
+            {
+                context.tell_scrubber(Event::Leased(blob, REMOVAL_GRACE)).await;
+            }
+        });
+    }
+    *known = all;
+}
+
+/// Lets the log carry a result that has just been made, if it is small.
+pub async fn offer(context: &Context, result: Blob) {
+    let blob_store = context.blob_store.clone();
+    let read = move || blob_store.reader(result)?.read(0..result.bytes);
+    if (1..=MOST_CARRIED_BYTES).contains(&result.bytes)
+        && let Ok(bytes) = blocking(read).await
+    {
+        context.tell(replica::Event::Made(vec![Bytes::from(bytes)].into())).await;
+    }
 }
 
 pub async fn carry_out(context: Arc<Context>, effect: Effect) {
@@ -88,6 +128,9 @@ async fn repair(context: &Context, blob: Blob, priority: Priority) -> io::Result
     let _ = context.finishing.subscribe().wait_for(|&results| results == 0).await;
     if is_secure(context, blob).await {
         return Ok(());
+    }
+    if let Some(bytes) = carried(context, blob) {
+        return write(context, blob, &mut &*bytes).await;
     }
     let network = context.fabric.network();
     let mut sources: Vec<Peer> = network.reachable.iter().copied().collect();

@@ -144,6 +144,7 @@ impl Driver {
                             .await
                     });
                 }
+                Effect::Carried(carried) => blobs::store_carried(&self.context, carried),
                 Effect::BlobStore(effect) => self.serve_scrubber(effect),
             }
         }

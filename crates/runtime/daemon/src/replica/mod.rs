@@ -67,6 +67,8 @@ struct Context {
     blob_store: BlobStore,
     jobs: watch::Sender<BTreeMap<JobId, Partials>>,
     tiled: Mutex<BTreeMap<JobId, Arc<TiledResult>>>,
+    /// The blobs that the log holds itself, and that the store may still lack.
+    carried: Mutex<gridspan_protocol::carried::Carried>,
     /// How many results are being made.
     finishing: watch::Sender<usize>,
     tickets: AtomicU64,
@@ -134,6 +136,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
         blob_store,
         jobs,
         tiled: Mutex::default(),
+        carried: Mutex::default(),
         finishing,
         tickets,
         misread_at,

@@ -2,6 +2,7 @@
 
 mod blob_store;
 mod bounds;
+mod carrying;
 mod copies;
 mod expiry;
 mod fit;

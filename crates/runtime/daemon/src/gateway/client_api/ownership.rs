@@ -10,6 +10,7 @@ use futures::future::join_all;
 use gridspan_model::{Digest, Peer, Priority, User, job::Work};
 use gridspan_protocol::{
     call::{Call, Machine},
+    carried::Carried,
     request::{Request, Response},
 };
 use gridspan_transport::{heartbeat, wire};
@@ -43,8 +44,14 @@ impl Uploads {
 
 /// The answer to a submission that may not go on. Most jobs name only what has just been sent
 /// through this gateway, and then nobody is asked.
-pub async fn refusal(context: &Context, user: Peer, work: &Work) -> Option<Response> {
-    let mut unproven = Vec::from_iter(work.uploads().into_iter().map(|blob| blob.digest));
+pub async fn refusal(
+    context: &Context,
+    user: Peer,
+    work: &Work,
+    carried: &Carried,
+) -> Option<Response> {
+    let uploaded = work.uploads().into_iter().filter(|blob| !carried.has(blob));
+    let mut unproven = Vec::from_iter(uploaded.map(|blob| blob.digest));
     let sent = context.uploads.sent_by(user.user(), &unproven);
     unproven.retain(|file| !sent.contains(file));
     let first = ask_scheduler(context, user, &unproven).await?;

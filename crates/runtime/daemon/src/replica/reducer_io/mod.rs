@@ -313,7 +313,10 @@ async fn finish(
     });
     let outcome = outcome.await.map_err(combine_fault);
     match &outcome {
-        Ok(_) => tracing::info!(%job, took_s = started.elapsed().as_secs_f64(), "made the result"),
+        Ok((result, _)) => {
+            tracing::info!(%job, took_s = started.elapsed().as_secs_f64(), "made the result");
+            blobs::offer(&context, *result).await;
+        }
         Err(fault) => tracing::warn!(%job, ?fault, "cannot make the result"),
     }
     context.tell_reducer(Event::Finished { job, outcome }).await;

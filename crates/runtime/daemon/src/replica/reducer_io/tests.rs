@@ -27,6 +27,7 @@ async fn context(data: &Path) -> Arc<Context> {
     let ((jobs, finishing, tickets, misread_at), data) = (Default::default(), data.into());
     let waiting = Default::default();
     Arc::new(Context {
+        carried: Default::default(),
         fabric,
         data,
         metrics,
