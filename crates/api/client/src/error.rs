@@ -1,7 +1,7 @@
 use std::{fmt::Display, path::Path};
 
 use gridspan_model::{ChunkSet, status::list_chunks};
-use gridspan_protocol::request::NOT_SENT;
+use gridspan_protocol::request::{FILE_IS_GONE, NOT_SENT};
 
 /// Why a call did not succeed. Each kind has an exit code of its own.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -70,9 +70,10 @@ impl Error {
         Self::in_file(&std::env::temp_dir(), error)
     }
 
-    /// Whether a job was refused because the gateway that took one of its files has gone or restarted.
+    /// Whether a job was refused because a gateway, or the replicas, have forgotten one of its files.
     pub(crate) fn wants_files_again(&self) -> bool {
         matches!(self, Self::Unavailable(why) if why == NOT_SENT)
+            || matches!(self, Self::Invalid(why) if why == FILE_IS_GONE)
     }
 
     /// Whether asking again may help.

@@ -19,6 +19,9 @@ use crate::{Client, Error, gateways::STEP_BYTES};
 /// The replicas keep an upload for 15 minutes, so many renewals in a row may fail.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
+/// A smaller file is sent again in no time, which also has the replicas check their copies.
+const LEAST_SPARED_BYTES: u64 = 8 << 20;
+
 tokio::task_local! {
     /// What has been sent, or is being sent, for the job that is being prepared.
     static UPLOADS: RefCell<Vec<Blob>>;
@@ -113,7 +116,11 @@ impl Client {
             return self.upload_all(&bytes).await;
         }
         note_upload(blob);
-        self.retry_from_start(|| self.upload_once(&file, blob)).await?;
+        let was_sent = blob.bytes >= LEAST_SPARED_BYTES
+            && self.gateways.call(&ApiRequest::WasSent(blob)).await.unwrap_or(false);
+        if !was_sent {
+            self.retry_from_start(|| self.upload_once(&file, blob)).await?;
+        }
         Ok(blob)
     }
 

@@ -36,6 +36,8 @@ pub enum ApiRequest {
     /// Answered with `()` if there is room. The blob's bytes then follow, and are answered with `()`
     /// once a majority of replicas has synced them.
     Upload(Blob),
+    /// Answered with whether the user has uploaded it so lately that the replicas must still keep it.
+    WasSent(Blob),
     /// Answered with `()`, and then the bytes of the job's result from `offset` on.
     Download {
         job: String,

@@ -30,6 +30,10 @@ pub const NODES_ARE_AWAY: &str = "lacks nodes that may be restarting: try again 
 pub const NOT_SENT: &str = "one of the job's files is not yours, and no gateway remembers that you \
                             have sent it: submit the job again";
 
+/// Why a submission is refused if every replica lacks one of its files.
+pub const FILE_IS_GONE: &str = "the replicas no longer have one of the job's files: if it is another \
+                                job's result, that job has been removed, and otherwise submit the job again";
+
 /// One [`Request::KeepUploads`] renews no more leases than this.
 pub const MOST_KEPT_UPLOADS: usize = 1000;
 

@@ -7,12 +7,14 @@ use std::{
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
     thread,
+    time::SystemTime,
 };
 
 use gridspan_model::Digest;
 
 use crate::{
-    relocation,
+    digests::Digests,
+    kept, relocation,
     tree::{Entry, Tree},
 };
 
@@ -40,9 +42,12 @@ impl Fingerprint {
     pub fn of(tree: &Tree, root: &Path) -> io::Result<Self> {
         let placeless = relocation::placeless(tree, root)?;
         let entries = Vec::from_iter(tree);
+        let digests = Digests::load(kept::digests_of(root), SystemTime::now());
         let share = |turn| {
             let own = entries.iter().skip(turn).step_by(MOST_THREADS);
-            Vec::from_iter(own.map(|(name, entry)| Ok((*name, describe(name, entry, &placeless)?))))
+            Vec::from_iter(
+                own.map(|(name, entry)| Ok((*name, describe(name, entry, &placeless, &digests)?))),
+            )
         };
         let members: io::Result<BTreeMap<_, _>> = thread::scope(|scope| {
             let threads =
@@ -60,6 +65,9 @@ impl Fingerprint {
                 essence.update(format!("{name:?} {essential_line}\n").as_bytes());
             }
             total += bytes;
+        }
+        if total >= kept::LEAST_BYTES {
+            let _ = digests.save();
         }
         let essence = Digest(essence.finalize().into());
         Ok(Self { exact: exact.finalize().to_string(), essence, bytes: total })
@@ -106,6 +114,7 @@ fn describe(
     name: &Path,
     entry: &Entry,
     placeless: &BTreeMap<PathBuf, Vec<u8>>,
+    digests: &Digests,
 ) -> io::Result<Lines> {
     let essential = |is_program: bool, whole| {
         format!("file {is_program} {}", placeless.get(name).map_or(whole, |it| blake3::hash(it)))
@@ -117,7 +126,7 @@ fn describe(
             (format!("bytes {bytes:?}"), essential(true, blake3::hash(bytes)), 0)
         }
         Entry::File(path) => {
-            let (about, whole) = (path.metadata()?, hash(path)?);
+            let (about, whole) = (path.metadata()?, digests.hash(path)?);
             let exact = format!("file {} {} {whole}", about.mode(), about.mtime());
             (exact, essential(about.mode() & 0o111 != 0, whole), about.len())
         }

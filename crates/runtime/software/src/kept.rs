@@ -1,7 +1,6 @@
 //! The archives of the user's latest environments, so that each is packed once and not for every job.
 //!
-//! An archive is found by the hash of all that went into it. Reading the files takes a tenth of the
-//! time that packing does, and unlike their dates it misses no change.
+//! An archive is found by the hash of all that went into it.
 
 use std::{
     env,
@@ -17,19 +16,28 @@ use tempfile::{Builder, TempPath};
 use crate::fingerprint::{Fingerprint, hash};
 
 /// Smaller software is packed in no time.
-const LEAST_BYTES: u64 = 8 << 20;
+pub const LEAST_BYTES: u64 = 8 << 20;
 
 const MOST_KEPT: usize = 4;
 
 /// The place in the user's cache for one state of one folder.
 pub struct Kept(PathBuf);
 
+fn folder() -> Option<PathBuf> {
+    let home = || Some(env::home_dir()?.join(".cache"));
+    Some(env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home)?.join("gridspan/software"))
+}
+
+/// Where the hashes of a folder's files are remembered. There are 256 such places, which folders share.
+pub fn digests_of(root: &Path) -> Option<PathBuf> {
+    let place = blake3::hash(root.as_os_str().as_encoded_bytes()).as_bytes()[0];
+    Some(folder()?.join(format!("digests-{place:02x}")))
+}
+
 impl Kept {
     /// `None` if the tree is small, or the user has no cache.
     pub fn of(tree: &Fingerprint) -> Option<Self> {
-        let home = || Some(env::home_dir()?.join(".cache"));
-        let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).or_else(home)?;
-        (tree.bytes >= LEAST_BYTES).then(|| Self(cache.join("gridspan/software").join(&tree.exact)))
+        (tree.bytes >= LEAST_BYTES).then_some(Self(folder()?.join(&tree.exact)))
     }
 
     /// The archive, which another program may evict without harm, and what it needs of a node.

@@ -6,6 +6,7 @@
 
 mod archive;
 mod contents;
+mod digests;
 mod fingerprint;
 mod installed;
 mod kept;

@@ -34,8 +34,8 @@ use gridspan_protocol::{
     reads::Report,
     recovery::{Resumption, Verified},
     request::{
-        MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING, different_job,
-        objection_to_version,
+        FILE_IS_GONE, MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING,
+        different_job, objection_to_version,
     },
     series::Series,
 };
@@ -486,11 +486,7 @@ impl Pass<'_> {
             // The log has taken no proposal for so long that the replicas may not keep them.
             Standing::Saved if is_late => unavailable(STILL_COPYING),
             Standing::Saved => return None,
-            Standing::Lost => Response::Rejected(
-                "the replicas no longer have one of the job's files: if it is another job's \
-                 result, that job has been removed, and otherwise submit the job again"
-                    .into(),
-            ),
+            Standing::Lost => Response::Rejected(FILE_IS_GONE.into()),
             _ if !is_late => return Some(Step::Stay),
             Standing::Unseen => unavailable("no replica in reach has one of the job's files"),
             Standing::Short => unavailable(STILL_COPYING),

@@ -66,6 +66,9 @@ pub async fn serve(
     let repeats = matches!(request, Request::Wait(_));
     let (mut response, mut exchange) =
         heartbeat::during(client, begin(context, user, request)).await?;
+    if matches!(response, Response::Rejected(_) | Response::Unavailable { .. }) {
+        context.uploads.doubt(user.user());
+    }
     loop {
         wire::write(client, &Some(Ok::<_, ApiError>(&response))).await?;
         let is_running = matches!(&response, Response::Job(job) if job.outcome.is_none());

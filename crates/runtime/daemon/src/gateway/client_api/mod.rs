@@ -47,6 +47,10 @@ pub async fn serve(
             super::cache::stage(context, user, survey, needs, stream).await
         }
         ApiRequest::Upload(blob) => blob_store::upload(context, user, blob, stream).await,
+        ApiRequest::WasSent(blob) => {
+            let was_sent = context.uploads.is_leased(user.user(), blob.digest);
+            heartbeat::answer(stream, async { Ok::<_, ApiError>(was_sent) }).await
+        }
         ApiRequest::Download { job, offset, expected } => {
             blob_store::download(context, user, job, offset, expected, stream).await
         }

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Mutex,
+    time::Instant,
 };
 
 use futures::future::join_all;
@@ -13,6 +14,7 @@ use gridspan_protocol::{
     carried::Carried,
     request::{Request, Response},
 };
+use gridspan_scheduler::replica::scrubber::UPLOAD_LEASE;
 use gridspan_transport::{heartbeat, wire};
 
 use super::{Context, relay};
@@ -23,21 +25,42 @@ const REMEMBERED_UPLOADS: usize = 4096;
 
 /// The latest files of which each user has sent this gateway every byte.
 #[derive(Default)]
-pub struct Uploads(Mutex<BTreeMap<User, VecDeque<Digest>>>);
+pub struct Uploads(Mutex<BTreeMap<User, VecDeque<Sent>>>);
+
+struct Sent {
+    file: Digest,
+    /// When a majority had it. `None` once that is in doubt.
+    saved_at: Option<Instant>,
+}
 
 impl Uploads {
     pub fn record(&self, user: User, file: Digest) {
         let mut all = self.0.lock().unwrap();
         let own = all.entry(user).or_default();
-        own.retain(|known| *known != file);
-        own.push_front(file);
+        own.retain(|known| known.file != file);
+        own.push_front(Sent { file, saved_at: Some(Instant::now()) });
         own.truncate(REMEMBERED_UPLOADS);
+    }
+
+    /// Whether the replicas should still have the user's file. The scheduler asks them all the same.
+    pub fn is_leased(&self, user: User, file: Digest) -> bool {
+        let all = self.0.lock().unwrap();
+        let sent = all.get(&user).and_then(|own| own.iter().find(|sent| sent.file == file));
+        sent.and_then(|sent| sent.saved_at).is_some_and(|at| at.elapsed() < UPLOAD_LEASE / 2)
+    }
+
+    /// For when a job has been refused, perhaps for want of its files.
+    pub fn doubt(&self, user: User) {
+        let mut all = self.0.lock().unwrap();
+        all.get_mut(&user).into_iter().flatten().for_each(|sent| sent.saved_at = None);
     }
 
     /// Those of the files that the user has sent.
     pub fn sent_by(&self, user: User, files: &[Digest]) -> Vec<Digest> {
         let all = self.0.lock().unwrap();
-        let is_sent = |file: &&Digest| all.get(&user).is_some_and(|own| own.contains(file));
+        let is_sent = |file: &&Digest| {
+            all.get(&user).is_some_and(|own| own.iter().any(|sent| sent.file == **file))
+        };
         files.iter().filter(is_sent).copied().collect()
     }
 }
