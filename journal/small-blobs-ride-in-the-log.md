@@ -1,0 +1,18 @@
+# Small files and results ride in the log
+
+**The problem.** A step of an inversion made nine trips to a majority, one after another: two to upload its task, a roll call of that, the submission, the register of reads, two to copy and announce its partial,
+the end, and a confirmation before the download. The first promise needs two.
+
+| | trips saved | against |
+| --- | --- | --- |
+| Send the bytes with the offer, and with the holdings | 3 | Two mechanisms, and the roll call stays. |
+| Each replica writes an entry's blob to its store before it acknowledges the entry | 5 | A full or hung store would stop the log. |
+| The catalog holds the bytes until a roll call finds them in a majority's stores | 5 | One more entry a second, off every job's path. **Chosen.** |
+
+Only the last was built. Up to 32 KiB of a job's files go with its submission, and a result of that size with its end, once one replica has made it. `wait` answers with the result.
+Four trips are left: the client's confirmation, which lets a minority refuse plainly, the submission, the register of reads, and the end.
+
+**An unchanged environment** was hashed whole, and its archive sent to the gateway and read by each replica, for every job. Its files' hashes are now remembered by stamp, but only where a write must move the stamp,
+and a file of 8 MiB or more that the user has sent in the last seven minutes is not sent again. The scheduler's roll call still decides whether the replicas have it. The client still hashes the archive twice.
+
+**Missing.** The simulator's blobs have no bytes, so its seeds never take this path. Series, resumptions and MPI jobs upload as before. Computing does not begin before the submission commits. There is no `lease` or `save=False`.
