@@ -12,7 +12,14 @@ the end, and a confirmation before the download. The first promise needs two.
 Only the last was built. Up to 32 KiB of a job's files go with its submission, and a result of that size with its end, once one replica has made it. `wait` answers with the result.
 Four trips are left: the client's confirmation, which lets a minority refuse plainly, the submission, the register of reads, and the end.
 
+**Measured** on three emulated sites 40 ms apart, with 30 jobs a run, each `gridspan run` of eight chunks with a new script. Old and new builds alternated. The new one also had other changes, such as the indexed catalog.
+
+| the scheduler is at | before: median, and slowest, ms | after |
+| --- | --- | --- |
+| the user's site | 502, 573 | 292, 401 |
+| another | 624, 681; 636, 673 | 444, 551; 461, 494 |
+
 **An unchanged environment** was hashed whole, and its archive sent to the gateway and read by each replica, for every job. Its files' hashes are now remembered by stamp, but only where a write must move the stamp,
-and a file of 8 MiB or more that the user has sent in the last seven minutes is not sent again. The scheduler's roll call still decides whether the replicas have it. The client still hashes the archive twice.
+and a file of 8 MiB or more that the user has sent in the last seven minutes is not sent again. The scheduler's roll call still decides whether the replicas have it. The client still hashes the archive twice. What this gains has not been measured, and no test shows that the upload is spared.
 
 **Missing.** The simulator's blobs have no bytes, so its seeds never take this path. Series, resumptions and MPI jobs upload as before. Computing does not begin before the submission commits. There is no `lease` or `save=False`.
