@@ -179,6 +179,30 @@ fn status_tells_of_the_failures_of_a_chunk_that_hangs_at_the_last_site() {
     assert!(why.contains("still running at c") && why.contains("exit code 1"), "{why}");
 }
 
+/// Until the chunk ends, the scheduler sees just what it sees if the last site hangs.
+#[test]
+fn an_only_chunk_that_fails_at_two_sites_may_take_long_at_the_third() {
+    let mut world = consortium(&[2, 2, 2], 1);
+    (0..2).for_each(|site| {
+        drop(world.alter(site, |machine| machine.longest_kernel = Some(seconds(0.1))))
+    });
+    job("job", 1, 300.0).follow(&mut world);
+    world.saves_within("job", 400.0);
+}
+
+#[test]
+fn sites_that_are_mended_get_a_chunk_back_from_the_one_where_it_hangs() {
+    for chunks in [1, 2] {
+        let mut world = consortium(&[2, 2, 2], 1);
+        (0..2).for_each(|site| drop(world.alter(site, misconfigure)));
+        world.alter(2, |machine| machine.slowness = Some(1e6));
+        job("job", chunks, 0.1).follow(&mut world);
+        world.run_for(seconds(20.0));
+        (0..2).for_each(|site| drop(world.alter(site, |machine| machine.kernels_fail = false)));
+        world.saves_within("job", 120.0);
+    }
+}
+
 #[test]
 fn bad_nodes_do_not_condemn_a_chunk_while_good_ones_are_still_at_their_first() {
     let mut world = consortium(&[8, 0, 0], 1);
