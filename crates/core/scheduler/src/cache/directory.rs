@@ -6,6 +6,10 @@ use gridspan_model::{Chunk, ChunkSet};
 
 use gridspan_protocol::cache::{Host, Room, Version, charge};
 
+/// A gateway takes at most this much more of one job's data than another that has room. The nodes
+/// read the cache through all the gateways' cables, and one cable carries this in a fifth of a second.
+const GREATEST_LEAD_BYTES: u64 = 256 << 20;
+
 /// The site leader's view of the cache, for one job. It may be wrong, which costs only time.
 #[derive(Default)]
 pub struct Directory {
@@ -15,6 +19,7 @@ pub struct Directory {
 #[derive(Default)]
 struct Holding {
     room: Room,
+    placed_bytes: u64,
     chunks: ChunkSet,
     /// The versions of the chunks that the host listed, and that have not been used since.
     versions: BTreeMap<Chunk, Version>,
@@ -36,7 +41,7 @@ impl Directory {
 
     pub fn add_host(&mut self, host: Host, room: Room, versions: BTreeMap<Chunk, Version>) {
         let chunks = versions.keys().map(|&chunk| chunk..chunk + 1).collect();
-        self.hosts.insert(host, Holding { room, chunks, versions });
+        self.hosts.insert(host, Holding { room, placed_bytes: 0, chunks, versions });
     }
 
     /// The host seems to have these chunks too, under another survey's name.
@@ -88,15 +93,24 @@ impl Directory {
     }
 
     /// Takes room for `bytes` on some host. Free space is used up before anything is evicted;
-    /// `preferred`, where the bytes arrive, comes before the others; and those fill evenly, to be
-    /// read at once.
+    /// `preferred`, where the bytes arrive, comes before the others unless it is far ahead of another
+    /// gateway; and the others fill evenly, to be read at once.
     pub fn place(&mut self, preferred: Host, bytes: u64) -> Option<Host> {
         let bytes = charge(bytes);
+        let placed = self.hosts.get(&preferred).map_or(0, |holding| holding.placed_bytes);
+        let behind = self.hosts.iter().filter(|(host, holding)| {
+            matches!(host, Host::Gateway(_))
+                && holding.room.free_bytes >= bytes
+                && placed.saturating_sub(holding.placed_bytes) > GREATEST_LEAD_BYTES
+        });
+        let behind = behind.min_by_key(|(_, holding)| holding.placed_bytes);
+        let preferred = behind.map_or(preferred, |(&host, _)| host);
         let total = |room: Room| room.free_bytes.saturating_add(room.evictable_bytes);
         let fitting = self.hosts.iter_mut().filter(|(_, it)| total(it.room) >= bytes);
-        let (&host, Holding { room, .. }) = fitting.max_by_key(|(host, it)| {
+        let (&host, Holding { room, placed_bytes, .. }) = fitting.max_by_key(|(host, it)| {
             (it.room.free_bytes >= bytes, **host == preferred, total(it.room))
         })?;
+        *placed_bytes = placed_bytes.saturating_add(bytes);
         room.evictable_bytes -= bytes.saturating_sub(room.free_bytes);
         room.free_bytes = room.free_bytes.saturating_sub(bytes);
         Some(host)
@@ -127,5 +141,24 @@ mod tests {
         }
         let placed = std::iter::from_fn(|| directory.place(host(0), 1));
         assert_eq!(Vec::from_iter(placed), [0, 0, 2, 1, 2, 1, 0].map(host));
+    }
+
+    #[test]
+    fn a_large_survey_that_arrives_at_one_gateway_is_spread_over_all() {
+        let site = "oslo".parse().unwrap();
+        let role = gridspan_model::Role::Gateway;
+        let host = |name: &str| {
+            Host::Gateway(gridspan_model::Peer { site, role, name: name.parse().unwrap() })
+        };
+        let gateways = ["a", "b", "c"].map(host);
+        let mut directory = Directory::default();
+        for gateway in gateways {
+            let room = Room { free_bytes: 1 << 40, evictable_bytes: 0 };
+            directory.add_host(gateway, room, BTreeMap::new());
+        }
+        let placed =
+            Vec::from_iter((0..900).filter_map(|_| directory.place(gateways[0], 16 << 20)));
+        let counts = gateways.map(|gateway| placed.iter().filter(|&&host| host == gateway).count());
+        assert!(counts.iter().all(|count| (280..320).contains(count)), "{counts:?}");
     }
 }
