@@ -23,8 +23,13 @@ pub(crate) const PRECISION: f64 = 0.003;
 /// Placing a chunk is worth 1 in the objective. Sparing it a link, or leaving it in its present
 /// share, is worth this much.
 const TIE_BREAK: f64 = 1e-4;
+/// A program that places all but this part of one chunk has placed all.
+const SHORTFALL: f64 = 0.01;
 /// More chunks than any job has, and few enough for the solver's arithmetic.
 const UNLIMITED: f64 = 1e10;
+
+/// Solving takes about as long as so many passes over a large program, since most links never bind.
+const MOST_PIVOTS: usize = 128;
 
 type Terms = Vec<(Variable, f64)>;
 
@@ -59,23 +64,40 @@ pub(crate) fn solve(problem: &Problem, supply: &Supply, guess_s: f64) -> (Plan, 
     let size = supply.costs.len() * (problem.network.links.len() + problem.sites.len())
         + supply.groups.len();
     let mut effort = 0.0;
+    let mut attempt_at = |deadline_s| {
+        effort += (size * size.min(MOST_PIVOTS)) as f64;
+        Program::new(problem, supply, deadline_s).solve()
+    };
+    let mut unsolved_s = None;
     while chunks > 0.0 && high_s > low_s * (1.0 + PRECISION) {
-        effort += (size as f64).powi(2);
-        let attempt = Program::new(problem, supply, deadline_s).solve();
-        if attempt.as_ref().is_some_and(|attempt| attempt.placed() > chunks - 0.01) {
+        let has_slots = slots_suffice(problem, supply, deadline_s);
+        let attempt = if has_slots { attempt_at(deadline_s) } else { None };
+        if attempt.as_ref().is_some_and(|attempt| attempt.placed() > chunks - SHORTFALL) {
             (high_s, enough) = (deadline_s, attempt);
         } else {
             (low_s, short) = (deadline_s, attempt);
+            unsolved_s = (!has_slots).then_some(deadline_s);
         }
         // Steps away from the guess grow until they bracket the answer.
         let middle_s = (low_s * high_s).sqrt();
         deadline_s = middle_s.clamp(deadline_s / step, deadline_s * step);
         step = step.powi(3).min(HORIZON_S[1]);
     }
+    let short = unsolved_s.map_or(short, attempt_at);
     let bottleneck = short.as_ref().map(Attempt::bottleneck).unwrap_or_default();
     let Some(attempt) = enough.or(short) else { return Default::default() };
     let (flows, quotas) = attempt.traffic().routes(problem, supply);
     (Plan { finish_s: high_s, flows, bottleneck, effort, ..Plan::default() }, quotas)
+}
+
+/// Whether the slots could do the work by the deadline if links were free. If not, no program need
+/// be solved to see that it is too early.
+fn slots_suffice(problem: &Problem, supply: &Supply, deadline_s: f64) -> bool {
+    let cheapest = supply.costs[0];
+    let kinds = supply.kinds.iter();
+    let work: f64 = kinds.map(|kind| kind.chunks.count() as f64 * supply.costs[kind.class]).sum();
+    let starts = problem.sites.values().map(|slots| whole(slots.starts_by(deadline_s, cheapest)));
+    starts.sum::<f64>() * cheapest > work - SHORTFALL * supply.costs[supply.costs.len() - 1]
 }
 
 impl<'a> Program<'a> {
