@@ -174,7 +174,10 @@ impl ScheduledJob {
         let guess = blake3::hash(format!("{} {site}", self.job().0).as_bytes()).as_bytes()[0];
         let lent_s = pace.mean.as_secs_f64() * (0.5 + f64::from(guess) / 2048.0);
         let lent = (slots.max(report.slots.min(1) as f64) - running - idle).max(0.0);
-        at.add_idle(lent, ready_in_s + lent_s, in_hand, interval);
+        // Slots that are still loading its own chunks are neither running nor idle, but are not lent.
+        let loading = lent.min(at.queued);
+        at.free.extend((loading > 0.0).then_some((loading, -age_s)));
+        at.add_idle(lent - loading, ready_in_s + lent_s, in_hand, interval);
         at
     }
 

@@ -3,18 +3,39 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{
-    Site,
+    Chunk, Site,
     cost::{Costs, Measurements, Pace},
 };
-use gridspan_protocol::message::Straggler;
+use gridspan_protocol::message::{JobReport, Straggler};
 
 use super::{job::ScheduledJob, share::Share};
-use crate::tuning::{FEW_ROUNDS, SPEED_RANGE};
+use crate::tuning::{FEW_ROUNDS, OUTLIER, SLOW, SPEED_RANGE};
 
 impl Share {
     /// What its own chunks have shown, if any has ended.
     fn measured_pace(&self) -> Option<Pace> {
         self.report.pace.or(self.report.early_pace)
+    }
+
+    /// The first chunks to end are the quickest, or those whose costs were overstated. So the last
+    /// job's pace gives way to theirs only over a round, unless it is plainly wrong.
+    fn revised(&self, earlier: Pace) -> Pace {
+        let Some(measured) = self.measured_pace() else { return earlier };
+        let weight = self.computed.count() as f64 / self.report.slots.max(1) as f64;
+        let is_near =
+            (earlier.mean / OUTLIER..earlier.mean.saturating_mul(OUTLIER)).contains(&measured.mean);
+        if weight >= 1.0 || !is_near {
+            return measured;
+        }
+        let [old, new] = [earlier.scaled(1.0 - weight), measured.scaled(weight)];
+        Pace { mean: old.mean + new.mean, slow: old.slow + new.slow }
+    }
+
+    /// The pace that explains all its chunks' times, given each one's cost.
+    fn overall_pace(&self, costs: &Costs) -> Option<Pace> {
+        let work: f64 = self.times.keys().map(|&chunk| costs.of(chunk)).sum();
+        let total = self.times.values().copied().reduce(Duration::saturating_add)?;
+        Some(Pace { mean: total, slow: total }.scaled(work.recip()))
     }
 
     /// The median of its paces at the job's plans. With few rounds the last is the best informed.
@@ -36,7 +57,8 @@ impl ScheduledJob {
             let slowest = paces.max_by_key(|pace| pace.mean)?;
             Some(std::cmp::max_by_key(slowest, Pace::untimed(age), |pace| pace.mean))
         };
-        self.shares[&site].measured_pace().or_else(earlier).or_else(slowest)
+        let share = &self.shares[&site];
+        earlier().map(|earlier| share.revised(earlier)).or(share.measured_pace()).or_else(slowest)
     }
 
     pub(super) fn is_timed(&self, site: Site) -> bool {
@@ -75,9 +97,22 @@ impl ScheduledJob {
     /// In groups: how many of the site's slots are computing, and how much longer they will take.
     pub(super) fn busy_slots(&self, site: Site) -> impl Iterator<Item = (u32, Duration)> {
         let (report, pace) = (&self.shares[&site].report, self.pace(site));
-        // A site that has no pace says how old its chunks are.
-        let left = move |time| if report.pace.is_some() { time } else { pace.time_left(time) };
-        report.busy.iter().map(move |&(count, time)| (count, left(time)))
+        // A site that has no pace says how old its chunks are, and the oldest are the costliest.
+        let mut costs = report.pace.is_none().then(|| self.running_costs(report));
+        report.busy.iter().map(move |&(count, time)| {
+            let Some(costs) = &mut costs else { return (count, time) };
+            let cost = costs.take(count as usize).last().unwrap_or(1.0);
+            (count, pace.scaled(cost).time_left(time))
+        })
+    }
+
+    /// The cost of each chunk that a site is computing, in ascending order.
+    fn running_costs(&self, report: &JobReport) -> impl Iterator<Item = f64> + use<> {
+        let running = report.started.clone().without(&report.computed);
+        let costs = &self.learner.estimate().costs;
+        let mut stretches = Vec::from_iter(running.ranges().flat_map(|range| costs.within(range)));
+        stretches.sort_by(|one, other| one.1.total_cmp(&other.1));
+        stretches.into_iter().flat_map(|(chunks, cost)| chunks.map(move |_| cost))
     }
 
     /// Whether the paces of most of the slots that are at work are known.
@@ -85,7 +120,11 @@ impl ScheduledJob {
         let reports = || self.present().map(|(_, share)| &share.report);
         let timed: u64 = reports().filter(|it| it.pace.is_some()).map(|it| it.slots).sum();
         let untimed: u64 = reports().filter(|it| it.pace.is_none()).map(|it| it.dispatched).sum();
-        timed > untimed || self.earlier.as_ref().is_some_and(|earlier| !earlier.paces.is_empty())
+        timed > untimed || self.remembers_paces()
+    }
+
+    pub(super) fn remembers_paces(&self) -> bool {
+        self.earlier.as_ref().is_some_and(|earlier| !earlier.paces.is_empty())
     }
 
     pub(super) fn slots(&self) -> u64 {
@@ -116,6 +155,12 @@ impl ScheduledJob {
         if !self.has_few_rounds() {
             return paces;
         }
+        // A site's last chunks are its cheapest, among which are all whose costs were understated.
+        let estimate = self.learner.estimate();
+        let timed = self.shares.iter().filter(|_| estimate.has_each_cost);
+        paces.extend(
+            timed.filter_map(|(&site, share)| Some((site, share.overall_pace(&estimate.costs)?))),
+        );
         // Where most chunks were overtaken, each has its cost from the site that ended it, and so
         // shows how slow this one is at least. But it may only have hung, and must not be shut out.
         let costs = self.cost_of_each_chunk(&paces);
@@ -125,6 +170,7 @@ impl ScheduledJob {
             let overtaken =
                 share.ages.keys().filter(|it| !share.times.contains_key(it) && is_timed(it));
             if overtaken.count() <= share.times.len() {
+                paces.entry(site).and_modify(|pace| *pace = self.compared(site, *pace, &costs));
                 continue;
             }
             let times = share.ages.iter().chain(&share.times).filter(|(chunk, _)| is_timed(chunk));
@@ -137,6 +183,24 @@ impl ScheduledJob {
             paces.insert(site, pace);
         }
         paces
+    }
+
+    /// A site's own chunks cannot tell a slow site from a costly share, but one that a faster site has
+    /// ended can. If both ended it, the site is no slower than that shows. If it was overtaken here, the
+    /// site is no faster, unless the attempt was so late that its node is to blame.
+    fn compared(&self, site: Site, pace: Pace, costs: &Costs) -> Pace {
+        let Share { times, ages, .. } = &self.shares[&site];
+        let shown = |(chunk, time): (&Chunk, &Duration)| {
+            let mut others = self.shares.values().filter_map(|share| share.times.get(chunk));
+            others.any(|other| other < time).then(|| time.div_f64(costs.of(*chunk)))
+        };
+        let believable = pace.scaled(SLOW.sqrt()).mean;
+        let least = ages.iter().chain(times).filter_map(shown).filter(|&least| least < believable);
+        let mean = times
+            .iter()
+            .filter_map(shown)
+            .fold(least.fold(pace.mean, Duration::max), Duration::min);
+        Pace { mean, slow: pace.slow.max(mean) }
     }
 
     /// Each chunk's time over its site's pace. If several sites ended it, the fastest counts, since
