@@ -228,3 +228,15 @@ fn a_notice_saves_most_of_what_reclaimed_nodes_would_lose() {
     let (with, without) = (repeated(15), repeated(0));
     assert!(with < without / 2, "{with} chunks were repeated with a notice, {without} without");
 }
+
+/// Each site's nodes need more input than one gateway's cable carries, and outputs are ten times
+/// as large as chunks.
+#[test]
+fn a_step_whose_costs_are_known_sends_no_more_partials_than_the_first() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/steps.toml");
+    let workload = Workload { runs: 2, ..load_workload(&file).unwrap() }.thin(25);
+    let steps = Night::simulate_runs(&workload, 0, Trace::Off, false).unwrap();
+    let [first, second] = &steps[..] else { panic!("there are two runs") };
+    assert!(second.uploads.count <= first.uploads.count, "{first}\n{second}");
+    assert!(first.ratio() < 1.5 && second.ratio() < 1.5, "{first}\n{second}");
+}

@@ -327,11 +327,7 @@ impl Shares<'_> {
     fn fetching(&self, site: Site, kind: usize) -> (f64, f64) {
         let Kind { source, chunks, .. } = &self.supply.kinds[kind];
         let count = self.among(Some(site), chunks).without(&self.problem.sites[&site].held).count();
-        let rate = self.flows.between(*source, site);
-        (
-            count as f64,
-            rate.time_for(self.problem.chunk_bytes).as_secs_f64() / self.problem.link_share,
-        )
+        (count as f64, self.problem.sending_s(self.flows.between(*source, site)))
     }
 
     /// How many more of this kind the site could make in time.

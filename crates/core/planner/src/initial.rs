@@ -32,8 +32,13 @@ pub struct InitialState {
 
 impl InitialState {
     pub fn plan(&self) -> Plan {
+        let plan = self.problem().solve(1.0);
+        Plan { finish_s: plan.finish_s + self.overhead_s, ..plan }
+    }
+
+    pub(crate) fn problem(&self) -> Problem {
         let all = self.sources.iter().flat_map(|source| source.chunks.ranges());
-        let problem = Problem {
+        Problem {
             network: self.network.clone(),
             link_share: 1.0,
             chunk_bytes: self.chunk_bytes,
@@ -44,9 +49,7 @@ impl InitialState {
             is_listed: false,
             costs: self.costs.clone(),
             sites: self.sites.iter().map(|(&site, it)| (site, self.slots(site, it))).collect(),
-        };
-        let plan = problem.solve(1.0);
-        Plan { finish_s: plan.finish_s + self.overhead_s, ..plan }
+        }
     }
 
     /// The chunks that each site should have cached before this job, if the links would otherwise

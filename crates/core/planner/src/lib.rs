@@ -29,7 +29,7 @@ use std::collections::BTreeMap;
 pub use assign::Move;
 pub use bottleneck::{Bottleneck, Limit};
 pub use flows::{Flows, max_flow};
-use gridspan_model::{ChunkSet, Network, Site, cost::Costs, job::Source};
+use gridspan_model::{ChunkSet, Network, Rate, Site, cost::Costs, job::Source};
 pub use initial::InitialState;
 pub use layout::{Allotment, Candidate, Layout};
 pub use learn::Learner;
@@ -102,6 +102,11 @@ impl Problem {
         let sites = self.sites.values();
         let per_return = sites.map(|site| site.return_s * site.count() / site.chunk_s(1.0));
         per_return.fold(0.0, f64::max) / tuning::OVERHEAD
+    }
+
+    /// How long one chunk takes on the job's part of this rate.
+    fn sending_s(&self, rate: Rate) -> f64 {
+        rate.time_for(self.chunk_bytes).as_secs_f64() / self.link_share
     }
 
     /// How long one partial keeps the replicas' links busy, which all the sites share.

@@ -369,3 +369,35 @@ fn few_chunks_go_longest_first_and_slow_slots_get_only_what_they_end_in_time() {
     assert_near(plan.finish_s, 2.0);
     assert_eq!(assigned(&plan, "home"), (0..4).into());
 }
+
+/// A first plan for unequal shots on three sites of 100 slots, and how many partials it causes.
+fn unequal_shots(chunks: u64, output_bytes: u64) -> (f64, usize) {
+    let names = ["home", "fast", "slow"];
+    let links = names[1..].iter().flat_map(|&far| [("home", far, 1e4), (far, "home", 1e4)]);
+    let mut job = InitialState { output_bytes, ..job(&Vec::from_iter(links), &[]) };
+    job.sites.extend(names.map(site).into_iter().zip([10.0, 5.0, 20.0].map(|s| (100, pace(s)))));
+    job.sources[0].chunks = (0..chunks).into();
+    let cost = |chunk: u64| 0.5 + (chunk * chunk * 7_919 % 1_009) as f64 / 1_009.0;
+    job.costs = Costs::from_steps((1..=chunks).map(|end| (end, cost(end))));
+    let plan = Problem { is_listed: true, ..job.problem() }.solve(1.0);
+    let shares = names.map(|name| assigned(&plan, name));
+    assert_eq!(shares.iter().map(ChunkSet::count).sum::<u64>(), chunks);
+    assert_eq!(shares.iter().fold(ChunkSet::default(), ChunkSet::with), (0..chunks).into());
+    let tree = gridspan_model::Tree::new(chunks);
+    (plan.finish_s, shares.iter().map(|share| tree.subtrees(share).len()).sum())
+}
+
+#[test]
+fn a_few_rounds_of_known_costs_are_balanced_in_large_blocks() {
+    let (finish_s, partials) = unequal_shots(2_048, 1_000);
+    assert!(
+        finish_s < 1.08 * 2_048.0 / 35.0 && partials <= 24,
+        "{finish_s} s, {partials} partials"
+    );
+}
+
+#[test]
+fn shots_are_picked_one_by_one_only_if_their_partials_are_cheap() {
+    let [cheap, costly] = [1, 10_000].map(|output_bytes| unequal_shots(256, output_bytes));
+    assert!(cheap.1 > 2 * costly.1 && cheap.0 < costly.0 - 1.0, "{cheap:?} and {costly:?}");
+}

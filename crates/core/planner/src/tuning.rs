@@ -38,9 +38,20 @@ pub const AVERAGING_ROUNDS: u32 = 3;
 /// placed one by one. With more, their differences average out.
 pub const FEW_ROUNDS: u64 = 8;
 
-/// A chunk that is moved by itself causes a partial. Most of those cross while slots still work, so
-/// the job's end is delayed by only this part of a partial's time.
-pub const DELAY_PER_PARTIAL: f64 = 0.3;
+/// The replicas together take in about so many partials in the time that one alone would need.
+pub const PARTIALS_AT_ONCE: f64 = 1.5;
+
+/// A partial that crosses while slots still work holds up their input. That is taken to delay the
+/// job's end by this part of the replicas' time for it.
+pub const DELAY_PER_PARTIAL: f64 = 0.1;
+
+/// Shares of known costs are changed only to gain this part of the time that is left. Less is the
+/// noise in the paces, which would move chunks to and fro.
+pub const DOUBT_IN_PACES: f64 = 0.05;
+
+/// A block that has begun is split for good, while the gain is only forecast. So such a change must
+/// also gain this part of the time that its further partials take.
+pub const DELAY_PER_SPLIT: f64 = 0.5;
 
 /// A time or a rate within this factor of another does not differ from it.
 pub const SLOW: f64 = 1.5;

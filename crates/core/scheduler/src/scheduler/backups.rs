@@ -3,7 +3,8 @@
 //! There is one rule: a running chunk is copied to the slot that would end it soonest, if that would
 //! probably beat the attempts that it has. The chunks with the most time left choose first. One that
 //! chooses a busy slot is copied once that slot is free, so that idle slow slots do not take chunks
-//! that a fast one is about to end sooner.
+//! that a fast one is about to end sooner. Copies split blocks, so none is made whose pieces would
+//! still be queued on the links when the chunk ends by itself.
 
 use std::{
     cmp::Reverse,
@@ -19,7 +20,7 @@ use gridspan_model::{
 use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{forecast::Routes, job::ScheduledJob, share::Share};
-use crate::tuning::{JITTER, LONG_WAIT, SLICE, SPEED_RANGE};
+use crate::tuning::{JITTER, LONG_WAIT, PARTIALS_AT_ONCE, SLICE, SPEED_RANGE};
 
 /// While nothing has been timed, a chunk is copied to no more sites than this, its own included.
 const MOST_BLIND_SITES: usize = 3;
@@ -47,7 +48,9 @@ impl ScheduledJob {
         let sites = self.present().map(|(site, share)| (site, self.openings(&routes, site, share)));
         let mut sites: BTreeMap<Site, Openings> = sites.collect();
         let is_blind = !self.shares.keys().any(|&site| self.is_timed(site));
-        for (left, chunk) in lagging {
+        let copied = self.present().map(|(site, _)| (site, self.ledger.copied_from(site)));
+        let mut copied: BTreeMap<Site, u64> = copied.collect();
+        for (left, chunk, first_site) in lagging {
             let have_it = self.ledger.sites_with(chunk);
             let ends = sites
                 .iter()
@@ -56,9 +59,14 @@ impl ScheduledJob {
             let Some((time, site)) = ends.min() else { continue };
             let openings = sites.get_mut(&site).expect("it was just chosen");
             let is_free = openings.free.peek() == Some(&Reverse(Duration::ZERO));
-            let wins =
-                if is_blind { is_free && self.needs_timing(now, chunk) } else { time < left };
+            let queue = self.time_for_pieces(&copied, first_site);
+            let wins = if is_blind {
+                is_free && self.needs_timing(now, chunk)
+            } else {
+                time.max(queue) < left
+            };
             if wins {
+                *copied.entry(first_site).or_default() += 1;
                 openings.free.pop();
                 openings.free.push(Reverse(time));
                 if is_free {
@@ -69,27 +77,51 @@ impl ScheduledJob {
         }
     }
 
+    /// How long the further partials queue at the replicas or on their way out of `site`, if so many
+    /// of each site's chunks are computed elsewhere. The closer together those lie, the fewer pieces
+    /// each leaves.
+    fn time_for_pieces(&self, copied: &BTreeMap<Site, u64>, site: Site) -> Duration {
+        // Other jobs' stragglers end far apart, and their pieces leave one by one.
+        let is_foreseen = self.learner.estimate().has_each_cost && self.remembers_paces();
+        if self.output_bytes() < LARGE_BYTES || !is_foreseen {
+            return Duration::ZERO;
+        }
+        let pieces = |site: &Site| {
+            let count = copied[site] as f64;
+            count * (1.0 + self.shares[site].report.slots as f64 / count.max(1.0)).log2()
+        };
+        let quickest = self.present().map(|(_, share)| share.saving_time).min().unwrap_or_default();
+        let shared = scaled(quickest, copied.keys().map(pieces).sum::<f64>() / PARTIALS_AT_ONCE);
+        // The few that stay when most are copied cannot make more pieces than there are of them.
+        let staying = self.shares[&site].report.started.count().saturating_sub(copied[&site]);
+        shared.max(scaled(self.shares[&site].saving_time, pieces(&site).min(staying as f64)))
+    }
+
     /// The chunks that may hold up the job's end, each with the time until its soonest attempt
-    /// ends, the longest first.
-    fn lagging(&self) -> Vec<(Duration, Chunk)> {
-        let mut attempts: BTreeMap<Chunk, Vec<(Duration, Duration)>> = BTreeMap::new();
+    /// ends and with that attempt's site, the longest first.
+    fn lagging(&self) -> Vec<(Duration, Chunk, Site)> {
+        let mut attempts: BTreeMap<Chunk, Vec<(Duration, Duration, Site)>> = BTreeMap::new();
         for (site, share) in self.present() {
             let is_hidden = Bug::UntimedAwaitsEnd.is_planted() && self.has_work_left();
             for it in share.report.stragglers.iter().filter(|it| it.left.is_some() || !is_hidden) {
-                attempts.entry(it.chunk).or_default().push((self.time_left(site, it), it.age));
+                attempts.entry(it.chunk).or_default().push((
+                    self.time_left(site, it),
+                    it.age,
+                    site,
+                ));
             }
         }
         let paces = self.shares.values().filter_map(|share| share.report.pace);
         let fastest = paces.map(|pace| pace.mean).min().unwrap_or_default();
         let plan_time = Duration::from_secs_f64(self.plan.finish_s);
         let lagging = attempts.into_iter().filter_map(|(chunk, times)| {
-            let &(left, age) = times.iter().min()?;
+            let &(left, age, site) = times.iter().min()?;
             // The plan may be waiting for the slot of a chunk that hangs, so its time bounds nothing.
             let longest = scaled(fastest * SPEED_RANGE, self.learner.estimate().costs.of(chunk));
             let may_hang = age > LONG_WAIT.max(longest);
             // A site that has it and does not list it is about to start it, is on time, or is done.
             let is_open = || self.sites_with(chunk) == times.len();
-            ((left >= plan_time || may_hang) && is_open()).then_some((left, chunk))
+            ((left >= plan_time || may_hang) && is_open()).then_some((left, chunk, site))
         });
         let mut lagging: Vec<_> = lagging.collect();
         lagging.sort_by(|a, b| b.cmp(a));

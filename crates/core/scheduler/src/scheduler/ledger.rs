@@ -137,6 +137,12 @@ impl Ledger {
         self.started.get(&site).map(|started| firsts.shared_with(started)).unwrap_or_default()
     }
 
+    /// How many of the chunks that the site has started first other sites are to compute too.
+    pub fn copied_from(&self, site: Site) -> u64 {
+        let Some(started) = self.states.get(&State::Started(site)) else { return 0 };
+        self.copies.values().map(|copies| started.shared_with(copies).count()).sum()
+    }
+
     /// Gives each of the `chunks` the state that `next` says, if it says one. Returns whether any
     /// has changed.
     fn change(&mut self, chunks: &ChunkSet, next: impl Fn(State) -> Option<State>) -> bool {
