@@ -125,10 +125,17 @@ pub enum Role {
     Gateway,
     Node,
     User,
+    /// A host that lends its disk, cores and interface to a replica of its site.
+    Store,
 }
 
 impl Role {
-    pub const ALL: [Self; 4] = [Self::Replica, Self::Gateway, Self::Node, Self::User];
+    pub const ALL: [Self; 5] = [Self::Replica, Self::Gateway, Self::Node, Self::User, Self::Store];
+
+    /// Such members are reached by name from every site, and their certificates do not expire.
+    pub fn is_on_overlay(self) -> bool {
+        matches!(self, Self::Gateway | Self::Replica | Self::Store)
+    }
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -136,6 +143,7 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Node => "node",
             Self::User => "user",
+            Self::Store => "store",
         }
     }
 }

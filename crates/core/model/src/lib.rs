@@ -29,6 +29,7 @@ mod resources;
 mod sickness;
 pub mod software;
 pub mod status;
+pub mod stores;
 pub mod tiles;
 mod tree;
 pub mod typed;

@@ -370,7 +370,8 @@ impl std::str::FromStr for MemberPattern {
         let name = |text: &str| text.parse::<Name>().map_err(|error| error.to_string());
         let role = |text: &str| {
             let known = Role::ALL.into_iter().find(|role| role.as_str() == text);
-            known.ok_or(format!("`{text}` is not a role: use gateway, replica, node or user"))
+            known
+                .ok_or(format!("`{text}` is not a role: use gateway, replica, store, node or user"))
         };
         Ok(Self {
             site: Site(name(parts.next().unwrap_or_default())?),

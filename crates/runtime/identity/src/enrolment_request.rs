@@ -70,6 +70,7 @@ pub enum Invitee {
         name: Name,
         existing: bool,
     },
+    Store(Name),
 }
 
 /// A gateway's answer to a request that it has accepted.

@@ -53,7 +53,7 @@ pub(crate) fn start(
     tokio::spawn(renew_when_due(fabric.credentials().clone()));
     if fabric.credentials().membership().is_some() {
         tokio::spawn(follower.follow_all_gateways());
-        if fabric.peer().role == Role::Replica {
+        if matches!(fabric.peer().role, Role::Replica | Role::Store) {
             tokio::spawn(seek_gateways(fabric.clone()));
         }
     }

@@ -121,6 +121,7 @@ impl InvitationTerms {
         let (role, name) = match self.invitee {
             Invitee::Gateway { name, .. } => (Role::Gateway, name),
             Invitee::Replica(name) => (Role::Replica, name),
+            Invitee::Store(name) => (Role::Store, name),
             Invitee::Nodes => (Role::Node, host),
             Invitee::User { name, .. } => (Role::User, name),
         };

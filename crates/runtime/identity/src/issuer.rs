@@ -234,7 +234,7 @@ impl Issuer {
         let known = self.known()?;
         sponsors.retain(|&gateway| gateway != self.credentials.holder().member());
         let lifetime = match member.peer.role {
-            Role::Replica => Duration::MAX,
+            Role::Replica | Role::Store => Duration::MAX,
             _ => Duration::from_secs(known.certificate_life_s),
         };
         let is_node = member.peer.role == Role::Node;

@@ -125,7 +125,7 @@ impl Root {
                     &Invitee::Replica(name) => {
                         list_replica(&mut charter, Peer { site, role: Role::Replica, name })?;
                     }
-                    Invitee::Nodes | Invitee::User { .. } => {}
+                    Invitee::Nodes | Invitee::Store(_) | Invitee::User { .. } => {}
                 }
                 // A new gateway may have nothing but the charter to tell it who has joined.
                 let is_gateway = matches!(invitee, Invitee::Gateway { .. });

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
 use gridspan_model::{
-    LinkTraffic, Network, Peer, Priority, Role, Route, SickPart, Site, Throughput, config::Config,
+    LinkTraffic, Network, Peer, Priority, Route, SickPart, Site, Throughput, config::Config,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -58,7 +58,7 @@ impl Fabric {
         let stop = CancellationToken::new();
         let (config, following) = home.follow_membership();
         tokio::spawn(stop.clone().run_until_cancelled_owned(following));
-        let overlay = matches!(credentials.peer().role, Role::Gateway | Role::Replica).then(|| {
+        let overlay = credentials.peer().role.is_on_overlay().then(|| {
             let (messages, streams) = (message_sender.clone(), stream_sender.clone());
             Overlay::start(
                 home,
@@ -136,11 +136,11 @@ impl Fabric {
     /// Opens a stream to a gateway or a replica, without a round trip. It waits out outages, and
     /// fails once the remote process is known to have died or restarted.
     pub fn open(&self, to: Peer, priority: Priority, route: Route) -> io::Result<Stream> {
-        match (&self.0.overlay, to.role) {
-            (Some(overlay), Role::Gateway | Role::Replica) => overlay.open(to, priority, route),
+        match &self.0.overlay {
+            Some(overlay) if to.role.is_on_overlay() => overlay.open(to, priority, route),
             _ => Err(io::Error::new(
                 io::ErrorKind::InvalidInput,
-                "only gateways and replicas are on the overlay",
+                "only gateways, replicas and store hosts are on the overlay",
             )),
         }
     }

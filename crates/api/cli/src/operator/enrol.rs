@@ -245,7 +245,9 @@ pub async fn renew(home: &Home) -> Result<()> {
     membership::renew(credentials, TIMEOUT).await?;
     let peer = credentials.peer();
     match peer.role {
-        Role::Gateway | Role::Replica => println!("The certificate of {peer} does not expire."),
+        Role::Gateway | Role::Replica | Role::Store => {
+            println!("The certificate of {peer} does not expire.")
+        }
         Role::Node | Role::User => {
             let until = humantime::format_rfc3339_seconds(credentials.expires());
             println!("The certificate of {peer} is now good until {until}.");

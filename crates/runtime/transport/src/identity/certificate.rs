@@ -280,5 +280,5 @@ fn fingerprint(certificates: &[Certificate]) -> String {
 }
 
 fn is_listed_by_name(peer: Peer) -> bool {
-    matches!(peer.role, Role::Gateway | Role::Replica)
+    peer.role.is_on_overlay()
 }

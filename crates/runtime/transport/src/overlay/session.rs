@@ -37,11 +37,13 @@ struct Hello {
     address: String,
 }
 
-/// Gateways connect to each other and to the replicas of their own site.
+/// Gateways connect to each other and to the replicas and store hosts of their own site.
 fn may_be_neighbours(me: Peer, other: Peer) -> bool {
     match (me.role, other.role) {
         (Role::Gateway, Role::Gateway) => me != other,
-        (Role::Gateway, Role::Replica) | (Role::Replica, Role::Gateway) => me.site == other.site,
+        (Role::Gateway, role) | (role, Role::Gateway) => {
+            role.is_on_overlay() && me.site == other.site
+        }
         _ => false,
     }
 }
