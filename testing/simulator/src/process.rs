@@ -242,6 +242,7 @@ impl World {
             Role::Gateway => self.start_gateway(incarnation),
             Role::Replica => self.start_replica(incarnation),
             Role::Node | Role::User => self.start_node(incarnation),
+            Role::Store => unreachable!("store hosts are simulated within their replica"),
         }
         self.member_changed(pid, false);
     }

@@ -9,6 +9,7 @@ use std::{
 use gridspan_model::{
     JobId, PartialId, Role,
     membership::{Member, Membership, Version},
+    stores::SPREAD_BYTES,
 };
 use gridspan_nemesis::Fault;
 use gridspan_scheduler::{
@@ -40,6 +41,8 @@ pub struct ReplicaDriver {
     pub(super) pulls: BTreeMap<(JobId, PartialId), StreamId>,
     pub(super) tiles: BTreeMap<JobId, super::tiles::Tiles>,
     pub(super) drafts: BTreeMap<JobId, Draft>,
+    /// How many streams its store hosts have been dealt.
+    dealt_streams: usize,
     /// Written and not yet synced.
     writes: VecDeque<(WriteNumber, Write)>,
 }
@@ -54,6 +57,17 @@ impl World {
 
     pub(super) fn disk(&mut self, incarnation: Incarnation) -> &mut Disk {
         self.disks.get_mut(&incarnation.pid).expect("every replica has a disk")
+    }
+
+    /// While a replica has a job that it spreads, its streams go to its store hosts in turn. It has
+    /// as many of those as its site has gateways.
+    pub fn store_for_stream(&mut self, end: Incarnation) -> Option<usize> {
+        let Program::Replica(driver) = &mut self.processes[end.pid].program else { return None };
+        let least_bytes = (SPREAD_BYTES as f64 * self.topology.host_speed) as u64;
+        let mut results = driver.jobs.values().filter_map(|job| job.work.output.sections());
+        results.find(|result| result.bytes() >= least_bytes)?;
+        driver.dealt_streams += 1;
+        Some(driver.dealt_streams % self.topology.gateways.count as usize)
     }
 
     pub fn wall_clock(&self, incarnation: Incarnation) -> Duration {
@@ -107,6 +121,7 @@ impl World {
             drafts,
             tiles,
             writes,
+            dealt_streams: 0,
         }));
         self.later(incarnation, Duration::ZERO, move |world| {
             world.tell_replica(incarnation, Event::Membership(world.membership().into()));

@@ -4,21 +4,26 @@
 //! until a link or an uplink is full; those that used it then look for a detour that beats waiting.
 //! Like the fabric this is greedy, and may fall short of the maximum flow.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{Priority, Route};
 
 use super::{INTRA_SITE_DELAY, Net};
-use crate::world::SiteIndex;
+use crate::{process::Pid, world::SiteIndex};
 
 /// Bytes a second below which a link counts as full.
 const EPSILON: f64 = 1.0;
+
+/// The network interface of a replica's log host, or of its store host of this number.
+type Interface = (Pid, Option<usize>);
 
 /// One flow that has bytes to send.
 pub struct Demand {
     pub from: SiteIndex,
     pub to: SiteIndex,
     pub rail: usize,
+    /// Of the sender and the receiver, where those are replicas.
+    pub interfaces: [Option<Interface>; 2],
     pub priority: Priority,
     pub route: Route,
     pub waiting_bytes: f64,
@@ -42,10 +47,11 @@ struct Path {
 }
 
 /// What has room: the lanes; each site's way out, its way in, and its inside; and, if they can bind,
-/// each gateway's way out and way in.
+/// each gateway's way out and way in. Last come the ways out and in of the replicas' hosts.
 struct Residual<'a> {
     net: &'a Net,
     left: Vec<f64>,
+    interfaces: BTreeMap<Interface, usize>,
 }
 
 struct Growing {
@@ -62,8 +68,15 @@ pub fn allocate(net: &Net, demands: &[Demand], step: Duration) -> Vec<Allotment>
     let sites = caps.flat_map(|cap| [cap, cap, net.cable.bytes_per_second]);
     let (count, rate) = net.gateways;
     let gateways = rate.map(|rate| vec![rate.bytes_per_second; 2 * count * net.uplinks.len()]);
-    let left = lanes.chain(sites).chain(gateways.unwrap_or_default()).collect();
-    let mut room = Residual { net, left };
+    let mut left = Vec::from_iter(lanes.chain(sites).chain(gateways.unwrap_or_default()));
+    let mut interfaces = BTreeMap::new();
+    for interface in demands.iter().flat_map(|demand| demand.interfaces).flatten() {
+        interfaces.entry(interface).or_insert_with(|| {
+            left.extend([net.cable.bytes_per_second; 2]);
+            left.len() - 2
+        });
+    }
+    let mut room = Residual { net, left, interfaces };
     let mut allotments = Vec::new();
     for class in demands.chunk_by(|a, b| a.priority == b.priority) {
         allotments.extend(room.fill(class, step));
@@ -125,7 +138,14 @@ impl Residual<'_> {
         let ends =
             [(demand.to, 0), (demand.from, 1)].into_iter().filter(|_| !path.lanes.is_empty());
         uses.extend(ends.filter_map(|(site, way)| Some(self.of_gateway(site, demand.rail)? + way)));
-        uses.extend(path.lanes.is_empty().then(|| self.of_site(demand.from) + 2));
+        let ways = demand.interfaces.iter().zip(0..);
+        uses.extend(ways.clone().filter_map(|(end, way)| Some(self.interfaces[&(*end)?] + way)));
+        if path.lanes.is_empty() {
+            // Between a gateway and a replica's host there are only their two interfaces.
+            let way = ways.filter_map(|(end, way)| end.and(Some(1 - way))).next();
+            let gateway = self.of_gateway(demand.from, demand.rail).zip(way);
+            uses.push(gateway.map_or(self.of_site(demand.from) + 2, |(place, way)| place + way));
+        }
         (path.cost_s <= worth_s && uses.iter().all(has_room)).then_some(Growing {
             demand: at,
             path,

@@ -35,6 +35,21 @@ pub struct Transfer {
     pub direct: bool,
 }
 
+/// A transfer between two hosts. An end that is a replica may be one of its store hosts, by number.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct FlowKey {
+    transfer: Transfer,
+    stores: [Option<usize>; 2],
+}
+
+impl std::ops::Deref for FlowKey {
+    type Target = Transfer;
+
+    fn deref(&self) -> &Transfer {
+        &self.transfer
+    }
+}
+
 /// Told whether all the bytes arrived.
 type Done = Box<dyn FnOnce(&mut World, bool)>;
 
@@ -42,10 +57,10 @@ type Done = Box<dyn FnOnce(&mut World, bool)>;
 #[derive(Default)]
 pub struct Streams {
     /// Those that have neither ended nor been cancelled, with their flow while they have bytes to send.
-    open: BTreeMap<StreamId, Option<Transfer>>,
+    open: BTreeMap<StreamId, Option<FlowKey>>,
     /// The open streams whose priority has been raised.
     raised: BTreeMap<StreamId, Priority>,
-    flows: BTreeMap<Transfer, Flow>,
+    flows: BTreeMap<FlowKey, Flow>,
     rates_last: u32,
     stepping: bool,
 }
@@ -133,18 +148,17 @@ impl World {
         bytes: u64,
         done: impl FnOnce(&mut Self, bool) + 'static,
     ) {
-        self.enqueue(id, transfer, (bytes as f64, Box::new(done)));
+        let stores = [transfer.from, transfer.to].map(|end| self.store_for_stream(end));
+        self.enqueue(id, FlowKey { transfer, stores }, (bytes as f64, Box::new(done)));
     }
 
-    fn enqueue(&mut self, id: StreamId, mut transfer: Transfer, (bytes, done): (f64, Done)) {
+    fn enqueue(&mut self, id: StreamId, mut key: FlowKey, (bytes, done): (f64, Done)) {
         let streams = &mut self.net.streams;
         let Some(place) = streams.open.get_mut(&id) else { return };
-        transfer.priority = streams
-            .raised
-            .get(&id)
-            .map_or(transfer.priority, |&raised| raised.min(transfer.priority));
-        *place = Some(transfer);
-        let flow = streams.flows.entry(transfer).or_insert_with(|| {
+        key.transfer.priority =
+            streams.raised.get(&id).map_or(key.priority, |&raised| raised.min(key.priority));
+        *place = Some(key);
+        let flow = streams.flows.entry(key).or_insert_with(|| {
             streams.rates_last = 0;
             Flow { moved_at: self.now, ..Flow::default() }
         });
@@ -252,15 +266,31 @@ impl World {
         };
         let moving =
             self.net.streams.flows.iter().filter(|(key, _)| runs(key.from) && runs(key.to));
-        let demand = |(&transfer, flow): (&Transfer, &Flow)| {
+        let demand = |(&transfer, flow): (&FlowKey, &Flow)| {
             let [from, to] = [transfer.from, transfer.to].map(|end| self.processes[end.pid].site);
             let route = if transfer.direct { Route::Direct } else { Route::Any };
             let waiting_bytes = flow.waiting_bytes.max(1.0);
             let (priority, rail) = (transfer.priority, self.rail_of(transfer));
-            let most_bytes_per_second = self.share_of_slow_cables(transfer);
+            let most_bytes_per_second = self.share_of_slow_cables(*transfer);
+            let interface = |end: Incarnation, store| {
+                (self.processes[end.pid].peer.role == Role::Replica).then_some((end.pid, store))
+            };
+            let interfaces = [
+                interface(transfer.from, transfer.stores[0]),
+                interface(transfer.to, transfer.stores[1]),
+            ];
             (
                 transfer,
-                Demand { from, to, rail, priority, route, waiting_bytes, most_bytes_per_second },
+                Demand {
+                    from,
+                    to,
+                    rail,
+                    interfaces,
+                    priority,
+                    route,
+                    waiting_bytes,
+                    most_bytes_per_second,
+                },
             )
         };
         let (transfers, demands): (Vec<_>, Vec<_>) = moving.map(demand).unzip();
@@ -285,14 +315,15 @@ impl World {
     }
 
     /// A stream keeps to the rail of its gateways. One between replicas may take any.
-    fn rail_of(&self, transfer: Transfer) -> usize {
+    fn rail_of(&self, transfer: FlowKey) -> usize {
         let rail = |end: Incarnation| {
             let Process { peer, site, .. } = self.processes[end.pid];
             self.net.rails[site].rail_of(peer)
         };
         let ends = [transfer.from, transfer.to].map(rail);
         // Where one gateway serves two rails, the other end tells which this is.
-        ends.into_iter().flatten().min().unwrap_or(transfer.from.pid + transfer.to.pid)
+        let of_store = transfer.stores.into_iter().flatten().last();
+        ends.into_iter().flatten().min().or(of_store).unwrap_or(transfer.from.pid + transfer.to.pid)
     }
 
     pub(super) fn break_dead_streams(&mut self) {
