@@ -59,6 +59,7 @@ pub struct Night {
     /// The partials that sites sent to replicas, and those that replicas copied from each other.
     pub uploads: Transfers,
     pub copies: Transfers,
+    pub last_upload_s: f64,
     /// The slices that owners fetched, and the tiles that reducers copied.
     pub slices: Transfers,
     pub tiles: Transfers,
@@ -255,6 +256,7 @@ impl Night {
                 .collect(),
             uploads: world.totals.uploads,
             copies: world.totals.copies,
+            last_upload_s: since_submit(world.totals.last_upload),
             slices: world.totals.slices,
             tiles: world.totals.tiles,
             lanes,
@@ -439,6 +441,7 @@ impl fmt::Display for Night {
             writeln!(f, "a site was without a leader for {seconds:.2} s at most")?;
         }
         writeln!(f, "from the last chunk to saved: {:.2} s", makespan_s - self.last_chunk_s())?;
+        writeln!(f, "since the last partial came: {:.2} s", makespan_s - self.last_upload_s)?;
         let Self { uploads, copies, slices, tiles, .. } = self;
         writeln!(
             f,

@@ -24,6 +24,7 @@ pub struct Totals {
     /// Once for each link that they crossed.
     pub wide_bytes: BTreeMap<Priority, f64>,
     pub uploads: Transfers,
+    pub last_upload: Duration,
     pub copies: Transfers,
     pub slices: Transfers,
     pub tiles: Transfers,
@@ -112,6 +113,7 @@ impl Totals {
             copies: Transfers::default(),
             slices: Transfers::default(),
             tiles: Transfers::default(),
+            last_upload: Duration::ZERO,
             longest_takeover: None,
             cpu_time: None,
             planning: None,

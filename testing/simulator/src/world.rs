@@ -56,6 +56,7 @@ pub struct World {
     /// Some jobs' chunks span two nodes.
     pub has_node_sets: bool,
     pub has_large_results: bool,
+    pub has_sliding_outputs: bool,
     pub upgrade: Upgrade,
     pub history: History,
     pub totals: Totals,
@@ -109,6 +110,7 @@ impl World {
             edited: 0..0,
             has_node_sets: false,
             has_large_results: false,
+            has_sliding_outputs: false,
             upgrade: Upgrade::default(),
             history: History::default(),
             totals: Totals::new(topology.sites.len()),

@@ -95,11 +95,20 @@ fn hung_chunks_are_backed_up_while_the_last_ones_wait_for_their_slots() {
 }
 
 #[test]
-fn so_do_seeds_whose_results_are_drafted_or_made_in_tiles() {
+fn so_do_seeds_whose_results_are_made_in_tiles() {
     for first in [0, BAD_SHOTS].map(|it| it + Verdict::WITH_LARGE_RESULTS.start) {
         let campaign = Campaign::run(first..first + 100, |failure| println!("{failure}"));
         assert!(campaign.failures.is_empty(), "{campaign}");
         assert!(campaign.saved_jobs > 50, "too tame:\n{campaign}");
         assert!(campaign.faults.noted("a result was sealed from tiles") > 50, "{campaign}");
+    }
+}
+
+#[test]
+fn so_do_seeds_whose_outputs_slide_over_the_tiles() {
+    for first in [0, BAD_SHOTS].map(|base| base + Verdict::WITH_SLIDING_OUTPUTS.start) {
+        let campaign = Campaign::run(first..first + 100, |failure| println!("{failure}"));
+        assert!(campaign.failures.is_empty(), "{campaign}");
+        assert!(campaign.faults.noted("a tile was made from slices") > 200, "{campaign}");
     }
 }

@@ -7,20 +7,24 @@ use std::{iter::Sum, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PartialId, job::Sections, planted::Bug};
+use crate::{ChunkSet, PartialId, job::Sections, planted::Bug};
 
 /// A tile is a whole number of these, which are the blocks of a saved result.
 pub const BLOCK_BYTES: u64 = 1 << 20;
 
-/// Each replica tells the others of all its tiles. With so many, one is under 1% of the save.
-const MOST_TILES: u64 = 128;
+/// With so many tiles, one is under 1% of the save.
+const USUAL_TILES: u64 = 128;
+
+/// A huge result has more, or the few places where sites are still at work would hold most of it
+/// open. But each replica tells the others of all its tiles.
+const MOST_TILES: u64 = 4096;
 
 /// A tile's number within its result.
 pub type Tile = usize;
 
 /// Some of a result's tiles.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TileSet([u64; MOST_TILES as usize / 64]);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TileSet(ChunkSet);
 
 /// How a result of cells is cut into tiles.
 #[derive(Clone, Debug)]
@@ -48,7 +52,7 @@ pub struct Slice {
 }
 
 /// A file that a tile is made from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ingredient {
     Whole(PartialVersion),
     Slice(Slice),
@@ -60,8 +64,9 @@ pub struct TileName(u64);
 
 impl ResultTiles {
     pub fn new(sections: Sections) -> Self {
-        let blocks = sections.bytes().div_ceil(BLOCK_BYTES).div_ceil(MOST_TILES).max(1);
-        Self { sections, tile_bytes: blocks * BLOCK_BYTES }
+        let blocks = sections.bytes().div_ceil(BLOCK_BYTES);
+        let tiles = (2 * blocks.isqrt()).clamp(USUAL_TILES, MOST_TILES);
+        Self { sections, tile_bytes: blocks.div_ceil(tiles).max(1) * BLOCK_BYTES }
     }
 
     pub fn result_bytes(&self) -> u64 {
@@ -98,29 +103,26 @@ impl ResultTiles {
 }
 
 impl TileSet {
-    pub const ALL: Self = Self([u64::MAX; _]);
-
     pub fn insert(&mut self, tile: Tile) {
-        self.0[tile / 64] |= 1 << (tile % 64);
+        self.0.insert(tile as u64..tile as u64 + 1);
     }
 
     pub fn remove(&mut self, tile: Tile) {
-        self.0[tile / 64] &= !(1 << (tile % 64));
+        self.0.remove(tile as u64..tile as u64 + 1);
     }
 
-    pub fn contains(self, tile: Tile) -> bool {
-        self.0.get(tile / 64).is_some_and(|word| word >> (tile % 64) & 1 == 1)
+    pub fn contains(&self, tile: Tile) -> bool {
+        self.0.contains(tile as u64)
     }
 
     /// Ascending.
-    pub fn tiles(self) -> impl Iterator<Item = Tile> {
-        (0..MOST_TILES as Tile).filter(move |&tile| self.contains(tile))
+    pub fn tiles(&self) -> impl Iterator<Item = Tile> + use<> {
+        self.runs().into_iter().flatten()
     }
 
-    /// Its unbroken stretches.
-    pub fn runs(self) -> Vec<Range<Tile>> {
-        let tiles = Vec::from_iter(self.tiles());
-        tiles.chunk_by(|one, next| one + 1 == *next).map(|run| run[0]..run[0] + run.len()).collect()
+    /// Its unbroken stretches. A peer's set may name tiles that no result has, which are left out.
+    pub fn runs(&self) -> Vec<Range<Tile>> {
+        self.0.within(0..MOST_TILES).map(|run| run.start as Tile..run.end as Tile).collect()
     }
 }
 
@@ -165,7 +167,7 @@ mod tests {
     proptest! {
         #[test]
         fn cells_touch_just_the_tiles_that_have_them(
-            cells in 1..1u64 << 30,
+            cells in prop_oneof![1..1u64 << 30, 1..1u64 << 42],
             start in 0..1u64 << 30,
             end in 0..1u64 << 31,
         ) {

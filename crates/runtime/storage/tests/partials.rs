@@ -14,8 +14,7 @@ use gridspan_model::{
 use gridspan_storage::{
     blob_store::BlobStore,
     partial::{
-        Draft, Error, Fetched, KernelOutput, MemoryBudget, Outgoing, PartialSet, Partials,
-        TiledResult,
+        Error, Fetched, KernelOutput, MemoryBudget, Outgoing, PartialSet, Partials, TiledResult,
     },
     room::Room,
 };
@@ -570,32 +569,15 @@ fn a_partial_of_release_0_2_0_is_read() {
     assert_eq!(result(&partials, &[PartialId::leaf(0)]).unwrap(), expected);
 }
 
-/// Completes and saves the draft, and checks the copy, its checksums and its digest.
-fn assert_saves(mut draft: Draft, blob_store: &BlobStore, parts: &[PartialId], expected: &[u8]) {
-    draft.complete(parts, &ChunkSet::default()).unwrap();
-    let blob = draft.save().unwrap();
-    assert_eq!((blob.digest.0, blob.bytes), (blake3::hash(expected).into(), expected.len() as u64));
-    blob_store.verify(blob).unwrap();
-}
-
-fn draft_of(folder: &TempDir, partials: &Partials) -> (BlobStore, Draft) {
-    let blob_store = BlobStore::open(&folder.path().join("saved")).unwrap();
-    let draft = Draft::new(partials, &blob_store).unwrap().unwrap();
-    (blob_store, draft)
-}
-
 #[test]
 fn a_tile_that_has_changed_on_the_disk_is_not_saved() {
-    let (folder, partials) = store(1, sums(4, true));
-    let mut file = partials.scratch().unwrap();
-    file.write_all(include_bytes!("0.2.0/partial")).unwrap();
-    let parts = [PartialId::leaf(0)];
-    partials.adopt(parts[0], file).unwrap();
-    let (_blob_store, mut draft) = draft_of(&folder, &partials);
-    draft.update(&parts).unwrap();
+    let (_folder, home) = store(1, sums(4, true));
+    leaf(&home, 0, &window(0, &[1.0])).unwrap();
+    let (folder, _, owner) = tiled(1, sums(4, true));
+    let names = make_tiles(&home, 1, &owner);
     let on_disk = std::fs::read_dir(folder.path().join("saved")).unwrap().next().unwrap().unwrap();
     std::fs::write(on_disk.path(), [7; 16]).unwrap();
-    assert!(matches!(draft.complete(&parts, &ChunkSet::default()), Err(Error::Disk(_))));
+    assert_eq!(owner.seal(&names).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
 }
 
 proptest! {
@@ -603,57 +585,34 @@ proptest! {
 
     /// Each chunk comes in any order, and first as another attempt that wrote a neighbour's cells.
     #[test]
-    fn a_result_that_was_drafted_has_the_bits_and_digest_of_one_made_at_the_end(
+    fn tiles_that_are_made_again_only_when_their_names_change_have_the_bits_of_the_reference(
         shapes in vec(vec((length(), length()), 0..4), 1..7),
         order in Just(Vec::from_iter(0..7usize)).prop_shuffle(),
     ) {
         let (cells, written, outputs) = kernel_outputs(&shapes);
         let (folder, partials) = store(shapes.len() as u64, sums(cells, true));
-        let (blob_store, mut draft) = draft_of(&folder, &partials);
-        let mut parts = Vec::new();
-        for chunk in order.into_iter().filter(|&chunk| chunk < shapes.len()) {
-            parts.push(leaf(&partials, chunk as u64, &written[(chunk + 1) % shapes.len()]).unwrap());
-            parts.sort();
-            draft.update(&parts).unwrap();
-            leaf(&partials, chunk as u64, &written[chunk]).unwrap();
+        let blob_store = BlobStore::open(&folder.path().join("saved")).unwrap();
+        let result = Arc::new(TiledResult::new(&partials, &blob_store, folder.path()).unwrap());
+        let mut names = vec![None; result.layout().count()];
+        let mut parts = std::collections::BTreeMap::new();
+        let chunks = order.into_iter().filter(|&chunk| chunk < shapes.len());
+        for (chunk, shape) in chunks.flat_map(|chunk| [(chunk, (chunk + 1) % shapes.len()), (chunk, chunk)]) {
+            let id = leaf(&partials, chunk as u64, &written[shape]).unwrap();
+            parts.insert(id, partials.check(id).unwrap());
+            for (tile, held) in names.iter_mut().enumerate() {
+                let touching = parts.iter().filter(|(_, extent)| extent.tiles.contains(tile));
+                let versions = touching.map(|(&id, extent)| PartialVersion { id, digest: extent.digest });
+                let name: TileName = versions.clone().map(|version| version.digest).sum();
+                if held.replace(name) != Some(name) {
+                    result.writer(tile).unwrap().make(&Vec::from_iter(versions.map(Ingredient::Whole))).unwrap();
+                }
+            }
         }
-        assert_saves(draft, &blob_store, &parts, &reference(outputs));
+        let blob = result.seal(&Vec::from_iter(names.into_iter().flatten())).unwrap();
+        let expected = reference(outputs);
+        assert_eq!((blob.digest.0, blob.bytes), (blake3::hash(&expected).into(), expected.len() as u64));
+        blob_store.verify(blob).unwrap();
     }
-}
-
-/// A small result at the end, such as a misfit, is touched by every chunk.
-#[test]
-fn a_late_partial_costs_only_its_own_tiles_even_where_cells_straddle_them() {
-    const TILE_CELLS: u64 = 1 << 17;
-    let result = |name: &str, cell, cells| NamedResult {
-        name: name.into(),
-        operator: Operator::Sum,
-        cell,
-        shape: vec![cells],
-    };
-    let results = vec![
-        result("odd", Cell::F32, 1),
-        result("image", Cell::F64, 9 * TILE_CELLS),
-        result("misfit", Cell::F64, 1),
-    ];
-    let (folder, partials) =
-        store(3, Output::Named { since: <_>::default(), results, windows: true });
-    let (blob_store, mut draft) = draft_of(&folder, &partials);
-    let (mut parts, mut made) = (Vec::new(), Vec::new());
-    // Cell n times `TILE_CELLS` has four bytes in tile n, and four in the tile before.
-    for (chunk, cells) in
-        [1..5 * TILE_CELLS, 7 * TILE_CELLS..7 * TILE_CELLS + 1, 0..0].into_iter().enumerate()
-    {
-        let mut output = Vec::new();
-        for cells in [cells, 9 * TILE_CELLS + 1..9 * TILE_CELLS + 2] {
-            output.extend([cells.start, cells.end - cells.start].map(u64::to_le_bytes).concat());
-            output.extend(cells.flat_map(|cell| (0.1 + cell as f64).to_le_bytes()));
-        }
-        parts.push(leaf(&partials, chunk as u64, &output).unwrap());
-        made.push(draft.update(&parts).unwrap());
-    }
-    assert_eq!(made, [6, 3, 1]);
-    assert_saves(draft, &blob_store, &parts, &self::result(&partials, &parts).unwrap());
 }
 
 /// On a host with little memory, each slot once reserved the whole result on the disk.

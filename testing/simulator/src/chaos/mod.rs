@@ -81,8 +81,11 @@ impl Verdict {
     /// The same holds from this far into the seeds with bad shots.
     pub const FIRST_WITH_SLOTS: u64 = 1_000_000_000;
 
-    /// In these seeds results are large. So they are drafted, or collected by one replica.
+    /// In these seeds results are large. So they are made in tiles.
     pub const WITH_LARGE_RESULTS: Range<u64> = 500_000_000..Self::FIRST_WITH_SLOTS;
+
+    /// In these of them, outputs are windows that slide over more tiles, some of which settle early.
+    pub const WITH_SLIDING_OUTPUTS: Range<u64> = 700_000_000..800_000_000;
 
     /// From this seed on, some chunks also span two nodes, and some nodes' allocations end.
     pub const FIRST_WITH_NODE_SETS: u64 = 2_000_000_000;
@@ -115,6 +118,8 @@ impl Verdict {
         let mut world = World::new(seed, shape, trace);
         world.has_node_sets = has_node_sets;
         world.has_large_results = Self::WITH_LARGE_RESULTS.contains(&(seed % repairs::FIRST_SEED));
+        world.has_sliding_outputs =
+            Self::WITH_SLIDING_OUTPUTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_bad_shots = seed >= repairs::FIRST_SEED;
         if has_node_sets {
             scenario::limit_some_allocations(&mut world);

@@ -124,6 +124,15 @@ pub fn unusual_job(world: &mut World, seconds: f64) -> SimulatedJob {
     job
 }
 
+/// Narrows a dense job's outputs to so many cells, each further on than the one before.
+pub fn slide(job: &mut gridspan_checkers::CheckedJob, width: usize) {
+    let steps = (job.outputs.len() - 1).max(1);
+    for (chunk, window) in job.outputs.iter_mut().enumerate() {
+        window.first = chunk * (job.cells - width) / steps;
+        window.bits.truncate(width);
+    }
+}
+
 fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob {
     let (index, sites, random) = (world.jobs.len(), &world.topology.sites, &mut world.random);
     let has_slots = sites.iter().any(|site| site.slots > 1);
@@ -149,6 +158,12 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
         true => gridspan_checkers::CheckedJob::counting(&name, chunks as usize),
         false => gridspan_checkers::CheckedJob::fragile(&name, chunks as usize, FRAGILE_CELLS),
     };
+    if world.has_sliding_outputs && job.cell == gridspan_checkers::Cell::F64 {
+        slide(
+            &mut job,
+            random.random_range(FRAGILE_CELLS.div_ceil(chunks as usize).max(2)..=FRAGILE_CELLS),
+        );
+    }
     job.may_fail = !doomed.is_empty();
     world.history.jobs.push(job.clone());
     let mut work = describe(index, holdings, chunk_bytes, model, timeout);
@@ -158,7 +173,8 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
     }
     // No two jobs' results have one size, so that no result is mistaken for a copy of another.
     let large_cell_bytes = world.has_large_results.then(|| {
-        let cell_bytes = 8 * (LARGE_BYTES.div_ceil(8 * job.cells as u64) + index as u64);
+        let result_bytes = LARGE_BYTES * if world.has_sliding_outputs { 3 } else { 1 };
+        let cell_bytes = 8 * (result_bytes.div_ceil(8 * job.cells as u64) + index as u64);
         let cells = cell_bytes / 8 * job.cells as u64;
         Arc::make_mut(&mut work).output =
             Output::Cells { operator: Operator::Sum, cell: Cell::F64, cells, windows: true };

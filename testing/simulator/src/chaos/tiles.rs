@@ -9,7 +9,10 @@ use gridspan_model::{
     workload::{Action, Compute, Victim},
 };
 
-use super::tests::{await_outcome, consortium};
+use super::{
+    scenario::slide,
+    tests::{await_outcome, consortium},
+};
 use crate::{
     job::{Outputs, SimulatedJob, describe},
     world::World,
@@ -23,10 +26,7 @@ const RESULT_BYTES: u64 = CELLS as u64 * CELL_BYTES;
 /// Each chunk writes so many cells, further on than the one before.
 fn sliding(width: usize) -> CheckedJob {
     let mut job = CheckedJob::fragile("job", CHUNKS, CELLS);
-    for (chunk, window) in job.outputs.iter_mut().enumerate() {
-        window.first = chunk * (CELLS - width) / (CHUNKS - 1);
-        window.bits.truncate(width);
-    }
+    slide(&mut job, width);
     job
 }
 

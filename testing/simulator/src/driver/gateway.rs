@@ -266,6 +266,7 @@ impl World {
                 return undelivered(world);
             }
             world.totals.uploads.add(bytes);
+            world.totals.last_upload = world.now;
             world.on_death_of(replica, stream, undelivered);
             world.use_part(replica, HostPart::Disk, bytes, move |world| {
                 world.within(replica, move |world| {

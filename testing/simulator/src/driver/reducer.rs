@@ -1,10 +1,6 @@
 //! Carries out a reducer's effects, on a replica's partials.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    ops::Range,
-    time::Duration,
-};
+use std::{collections::btree_map::Entry, time::Duration};
 
 use gridspan_model::{ChunkSet, Extent, JobId, PartialId, Peer, Priority};
 use gridspan_nemesis::Phase;
@@ -17,14 +13,6 @@ use gridspan_scheduler::{
 
 use super::{COMBINE_RATE, WRITE_RATE};
 use crate::{job::Partial, process::Incarnation, world::World};
-
-/// What a job's draft has been made from. Only the time that it saves is simulated.
-#[derive(Default)]
-pub struct Draft {
-    /// Each part's cells, by its name and the time when it was written.
-    parts: BTreeMap<(PartialId, Duration), Range<u64>>,
-    busy_until: Duration,
-}
 
 impl World {
     pub(super) fn tell_reducer(&mut self, incarnation: Incarnation, event: Event) {
@@ -46,8 +34,16 @@ impl World {
         self.disk(incarnation).partials.retain(|&(job, _), _| collection.keeps(job));
         let jobs = collection.open.iter().map(|(&id, work)| (id, self.job_of(work))).collect();
         let known = std::mem::replace(&mut self.replica(incarnation).jobs, jobs);
-        self.replica(incarnation).drafts.retain(|job, _| collection.open.contains_key(job));
         self.replica(incarnation).tiles.retain(|job, _| collection.open.contains_key(job));
+        let opened = collection.open.iter().filter(|(job, _)| !known.contains_key(job));
+        for (&job, work) in opened {
+            if self.job_of(work).is_spread(&self.topology) {
+                let count = self.topology.gateways.count as usize;
+                self.later(incarnation, Duration::ZERO, move |world| {
+                    world.tell_reducer(incarnation, Event::Hosts { job, count })
+                });
+            }
+        }
         let found =
             self.disk(incarnation).partials.keys().filter(|(job, _)| !known.contains_key(job));
         for (job, partial) in found.copied().collect::<Vec<_>>() {
@@ -149,20 +145,6 @@ impl World {
                     world.tell_reducer(incarnation, Event::Combined { job, target, outcome });
                 });
             }
-            Effect::Draft { job, parts } => {
-                let is_unreadable = |&id: &PartialId| {
-                    self.read_partial(incarnation, job, id).is_none_or(|(_, part)| !part.sound)
-                };
-                let damaged = parts.iter().copied().find(is_unreadable);
-                let outcome = match damaged {
-                    Some(id) => Err(CombineFault::Unreadable(id)),
-                    None => self.has_room(incarnation).map_err(CombineFault::Disk),
-                };
-                let time = self.update_draft(incarnation, job, &parts);
-                self.later(incarnation, time, move |world| {
-                    world.tell_reducer(incarnation, Event::Drafted { job, outcome });
-                });
-            }
             Effect::Finish { job, parts, left_out } => {
                 self.finish(incarnation, job, parts, &left_out)
             }
@@ -245,33 +227,6 @@ impl World {
         )
     }
 
-    /// How long it takes to make the cells of the parts that have come or gone since the last time.
-    fn update_draft(
-        &mut self,
-        incarnation: Incarnation,
-        id: JobId,
-        parts: &[PartialId],
-    ) -> Duration {
-        let (now, disk) = (self.now, &self.disk(incarnation).partials);
-        let found = parts.iter().filter_map(|&part| Some((part, disk.get(&(id, part))?)));
-        let present: BTreeMap<_, _> =
-            found.map(|(part, (written, it))| ((part, *written), it.cells.clone())).collect();
-        let cell_bytes = self.replica(incarnation).jobs[&id].cell_bytes();
-        let [combine_rate, write_rate] =
-            [COMBINE_RATE, WRITE_RATE].map(|rate| self.topology.host_rate(rate));
-        let draft = self.replica(incarnation).drafts.entry(id).or_default();
-        let come = present.iter().filter(|(version, _)| !draft.parts.contains_key(version));
-        let gone = draft.parts.iter().filter(|(version, _)| !present.contains_key(version));
-        let stale: ChunkSet = come.chain(gone).map(|(_, cells)| cells.clone()).collect();
-        let read = present.values().flat_map(|cells| stale.within(cells.clone()));
-        let reading =
-            combine_rate.time_for(cell_bytes * read.map(|it| it.end - it.start).sum::<u64>());
-        let writing = write_rate.time_for(cell_bytes * stale.count());
-        draft.parts = present;
-        draft.busy_until = draft.busy_until.max(now) + reading.max(writing);
-        draft.busy_until - now
-    }
-
     fn finish(
         &mut self,
         incarnation: Incarnation,
@@ -280,15 +235,15 @@ impl World {
         left_out: &ChunkSet,
     ) {
         self.reach(Phase::Finishing);
-        let time = self.update_draft(incarnation, job, &parts);
-        self.replica(incarnation).drafts.remove(&job);
-        match self.combine_here(incarnation, job, None, parts, left_out).1 {
+        let (time, made) = self.combine_here(incarnation, job, None, parts, left_out);
+        match made {
             Err(fault) => self.later(incarnation, time, move |world| {
                 world.tell_reducer(incarnation, Event::Finished { job, outcome: Err(fault) });
             }),
             Ok(result) => {
                 let blob = self.replica(incarnation).jobs[&job].blob(&result);
                 let inputs = result.inputs;
+                let time = time.max(self.topology.host_rate(WRITE_RATE).time_for(blob.bytes));
                 self.write_blob(incarnation, blob, result, time, move |world, outcome| {
                     let outcome = outcome.map(|()| (blob, inputs)).map_err(CombineFault::Disk);
                     world.tell_reducer(incarnation, Event::Finished { job, outcome });

@@ -9,7 +9,6 @@ use std::{
 use gridspan_model::{
     JobId, PartialId, Role,
     membership::{Member, Membership, Version},
-    stores::SPREAD_BYTES,
 };
 use gridspan_nemesis::Fault;
 use gridspan_scheduler::{
@@ -18,7 +17,7 @@ use gridspan_scheduler::{
 };
 use rand::Rng;
 
-use super::{Disk, SYNC_TIME, reducer::Draft};
+use super::{Disk, SYNC_TIME};
 use crate::{
     job::SimulatedJob,
     net::StreamId,
@@ -40,7 +39,6 @@ pub struct ReplicaDriver {
     pub(super) jobs: BTreeMap<JobId, Rc<SimulatedJob>>,
     pub(super) pulls: BTreeMap<(JobId, PartialId), StreamId>,
     pub(super) tiles: BTreeMap<JobId, super::tiles::Tiles>,
-    pub(super) drafts: BTreeMap<JobId, Draft>,
     /// How many streams its store hosts have been dealt.
     dealt_streams: usize,
     /// Written and not yet synced.
@@ -63,9 +61,7 @@ impl World {
     /// as many of those as its site has gateways.
     pub fn store_for_stream(&mut self, end: Incarnation) -> Option<usize> {
         let Program::Replica(driver) = &mut self.processes[end.pid].program else { return None };
-        let least_bytes = (SPREAD_BYTES as f64 * self.topology.host_speed) as u64;
-        let mut results = driver.jobs.values().filter_map(|job| job.work.output.sections());
-        results.find(|result| result.bytes() >= least_bytes)?;
+        driver.jobs.values().find(|job| job.is_spread(&self.topology))?;
         driver.dealt_streams += 1;
         Some(driver.dealt_streams % self.topology.gateways.count as usize)
     }
@@ -113,12 +109,11 @@ impl World {
             self.clock(incarnation),
             Start { me, listed, disk, trust_disk, disk_current_at: None, seed },
         );
-        let (jobs, pulls, drafts, tiles, writes) = Default::default();
+        let (jobs, pulls, tiles, writes) = Default::default();
         self.processes[incarnation.pid].program = Program::Replica(Box::new(ReplicaDriver {
             replica,
             jobs,
             pulls,
-            drafts,
             tiles,
             writes,
             dealt_streams: 0,

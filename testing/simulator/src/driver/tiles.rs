@@ -143,6 +143,9 @@ impl World {
         {
             self.count_note("a tile was made again from another attempt");
         }
+        if from.iter().any(|ingredient| matches!(ingredient, Ingredient::Slice(_))) {
+            self.count_note("a tile was made from slices");
+        }
         let name = from.iter().map(|ingredient| ingredient.partial().digest).sum();
         let mut read_bytes = 0;
         let read = |ingredient: Ingredient| {
@@ -168,7 +171,7 @@ impl World {
                 }
                 Ok(())
             });
-            world.tell_reducer(replica, Event::Made { job, outcome });
+            world.tell_reducer(replica, Event::Made { job, tile, outcome });
         });
     }
 

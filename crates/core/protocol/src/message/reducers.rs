@@ -32,8 +32,10 @@ pub struct Holding {
     pub partials: Vec<PartialId>,
     /// The same, with what tiles need to know of them. Empty unless the job [`is_tiled`].
     pub described: Vec<HeldPartial>,
-    /// `None` unless it takes part in making tiles.
+    /// `None` unless it shares the making of tiles with the others.
     pub tiles: Option<HeldTiles>,
+    /// How many slices and tiles it has written, which shows that a save is not stuck.
+    pub tile_steps: u64,
     /// The size of the smallest that it has had.
     pub least_bytes: Option<u64>,
     /// The result, once it is synced to this replica's disk.
@@ -64,6 +66,8 @@ pub struct HeldPartial {
     /// Those in which it has written a cell.
     pub tiles: TileSet,
     pub inputs: InputDigest,
+    /// It came from another replica, and so says nothing of where its neighbours will come.
+    pub is_copy: bool,
 }
 
 impl HeldPartial {
@@ -77,18 +81,8 @@ impl HeldPartial {
 pub struct HeldTiles {
     /// The capacity of the links into its site. It stays as it first was, so that owners do too.
     pub inbound_mbit: u32,
-    /// How many slices and tiles it has written, which shows that a save is not stuck.
-    pub steps: u64,
-    pub tiles: Vec<HeldTile>,
-}
-
-/// What one replica has of one tile.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct HeldTile {
-    /// `None` unless the tile has been written whole.
-    pub name: Option<TileName>,
-    /// How many slices of other replicas' partials it has for the tile, or is fetching.
-    pub slices: usize,
+    /// `None` for a tile that has not been written whole.
+    pub names: Vec<Option<TileName>>,
 }
 
 /// A smaller partial or result is made, and crosses any link, in a moment.

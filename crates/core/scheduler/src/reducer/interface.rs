@@ -5,13 +5,14 @@ use gridspan_model::{
     job::Blob,
     tiles::{Ingredient, Slice, Tile, TileName},
 };
+use serde::{Deserialize, Serialize};
 
 pub use super::tiles::Wanted;
 use crate::message::Message;
 use gridspan_protocol::message::CombineFault;
 
 /// What a replica's driver tells its reducer.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     /// Due every [`TICK`](crate::scheduler::TICK), and whenever the catalog has changed.
     Tick,
@@ -47,9 +48,15 @@ pub enum Event {
         target: PartialId,
         outcome: Result<Extent, CombineFault>,
     },
-    Drafted {
+    /// The job is spread over so many of this replica's hosts. Without this, the log host has all.
+    Hosts {
         job: JobId,
-        outcome: Result<(), CombineFault>,
+        count: usize,
+    },
+    /// These tiles and their slices have gone with their host. Its orders have been ended first.
+    TilesLost {
+        job: JobId,
+        tiles: Vec<Tile>,
     },
     /// Ends a [`TileOrder::Fetch`].
     Fetched {
@@ -60,6 +67,7 @@ pub enum Event {
     /// Ends a [`TileOrder::Make`].
     Made {
         job: JobId,
+        tile: Tile,
         outcome: Result<(), TileFault>,
     },
     /// Ends a `Finish`, a `Seal` or a `Copy`: the blob is in the blob store, synced.
@@ -77,7 +85,7 @@ pub(crate) enum Output {
 }
 
 /// What a reducer asks its driver to do.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Effect {
     /// Copy a partial from another replica. Replaces a pull of it that is under way.
     Pull {
@@ -90,12 +98,6 @@ pub enum Effect {
     Combine {
         job: JobId,
         target: PartialId,
-        parts: Vec<PartialId>,
-    },
-    /// Make and sync those tiles of the result that `parts` have changed since the last `Draft`,
-    /// so that `Finish` has less to do. The parts are ascending, and stay.
-    Draft {
-        job: JobId,
         parts: Vec<PartialId>,
     },
     /// Combine `parts` into the root, and write that to the blob store as the job's result.
@@ -124,7 +126,7 @@ pub enum Effect {
 }
 
 /// What a reducer asks its driver to do for a result that is made in tiles.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TileOrder {
     Fetch {
         wanted: Wanted,
@@ -150,7 +152,7 @@ pub enum TileOrder {
 }
 
 /// Why a slice or a tile was not written.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TileFault {
     /// The other replica is out of reach or no longer has it, or an abandoned fetch is still writing.
     Passing,

@@ -1,8 +1,9 @@
 //! A replica's part in a running job: it collects partials and makes the result.
 //!
-//! A site sends a partial to one reducer, and the reducers copy from each other whatever they lack.
-//! Each then makes the result for itself, so that saving it costs no transfer at the end. But wide
-//! partials add up to many times the result, so theirs is made in tiles.
+//! A site sends a partial to one replica. If partials overlap little, the reducers copy from each other
+//! whatever they lack, and each makes the result for itself. Wide partials add up to many times the
+//! result, so they stay where they are, and the replicas share the work. Either way a large result is
+//! made tile by tile, while the job runs.
 
 mod interface;
 mod partial_set;
@@ -76,8 +77,7 @@ impl Inventory {
 
     /// A number that changes for as long as its save advances.
     pub fn progress(&self) -> u64 {
-        let steps = self.holding.tiles.as_ref().map_or(0, |tiles| tiles.steps);
-        self.chunks.count().wrapping_add(steps)
+        self.chunks.count().wrapping_add(self.holding.tile_steps)
     }
 
     fn new(tree: Tree, mut holding: Holding) -> Self {
@@ -144,11 +144,16 @@ impl Reducer {
             Event::Combined { job, target, outcome } => {
                 with(partial_sets, job, |s| s.combined(now, target, outcome));
             }
-            Event::Drafted { job, outcome } => with(partial_sets, job, |s| s.drafted(now, outcome)),
+            Event::Hosts { job, count } => with(partial_sets, job, |set| set.note_hosts(count)),
+            Event::TilesLost { job, tiles } => {
+                with(partial_sets, job, |set| set.lose_tiles(&tiles))
+            }
             Event::Fetched { job, wanted, outcome } => {
                 with(partial_sets, job, |set| set.fetched(now, wanted, outcome))
             }
-            Event::Made { job, outcome } => with(partial_sets, job, |set| set.made(outcome)),
+            Event::Made { job, tile, outcome } => {
+                with(partial_sets, job, |set| set.made(now, tile, outcome))
+            }
             Event::Finished { job, outcome } => {
                 with(partial_sets, job, |s| s.finished(now, outcome))
             }

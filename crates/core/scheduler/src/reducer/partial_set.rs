@@ -2,7 +2,7 @@
 
 mod tiling;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::{
     Chunk, ChunkSet, Extent, InputDigest, JobId, PartialId, Peer, Time, Tree,
@@ -15,7 +15,7 @@ use self::tiling::Tiling;
 use super::{Context, Effect, Inventory, pulls::Pulls};
 use crate::tuning::{ABSENCE, DEFAULT_WAIT, FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING};
 use gridspan_protocol::{
-    message::{CombineFault, Holding, LARGE_BYTES, is_dense},
+    message::{CombineFault, Holding},
     recovery,
 };
 
@@ -34,16 +34,13 @@ pub struct PartialSet {
     pub(super) growth: Growth,
     /// By first chunk. No chunk is in two of them.
     partials: BTreeMap<Chunk, (PartialId, Extent)>,
+    /// Those of them that came from other replicas.
+    copies: BTreeSet<PartialId>,
     /// Files to remove, once nothing can be reading them.
     obsolete: Vec<PartialId>,
     pulls: Pulls,
     tiling: Tiling,
     combining: bool,
-    drafting: bool,
-    /// A partial has come since the last draft began.
-    is_draft_stale: bool,
-    /// The disk has refused a draft. Another could only take the room that partials need.
-    is_draft_refused: bool,
     finishing: bool,
     disk_paused_until: Time,
     result: Option<(Blob, Provenance)>,
@@ -91,12 +88,10 @@ impl PartialSet {
             least_bytes: None,
             growth: Growth::UNLIMITED,
             partials: BTreeMap::new(),
+            copies: BTreeSet::new(),
             obsolete: Vec::new(),
             pulls: Pulls::new(me, job, tree),
             combining: false,
-            drafting: false,
-            is_draft_stale: false,
-            is_draft_refused: false,
             finishing: false,
             disk_paused_until: Time::default(),
             result: None,
@@ -127,8 +122,9 @@ impl PartialSet {
             .unwrap_or_else(|| Provenance { left_out: ChunkSet::default(), inputs: self.inputs() });
         Holding {
             partials: self.ids(),
-            described: self.described(),
+            described: if self.tiling.is_tiled { self.described() } else { Vec::new() },
             tiles: self.tiling.held(),
+            tile_steps: self.tiling.steps,
             least_bytes: self.least_bytes,
             result,
             left_out,
@@ -193,7 +189,8 @@ impl PartialSet {
     }
 
     pub fn store(&mut self, id: PartialId, extent: Extent) {
-        self.pulls.end(id);
+        let is_copy = self.pulls.end(id);
+        self.note_news();
         self.obsolete.retain(|&other| other != id);
         if !self.tree.has(id) {
             return self.obsolete.push(id);
@@ -211,7 +208,8 @@ impl PartialSet {
                 let descendants = self.partials.extract_if(span.clone(), |_, _| true);
                 self.obsolete.extend(descendants.map(|(_, (descendant, _))| descendant));
                 self.partials.insert(span.start, (id, extent));
-                (self.changed, self.is_draft_stale) = (true, true);
+                self.copies.extend(is_copy.then_some(id));
+                self.changed = true;
                 self.shortage = None;
             }
         }
@@ -246,16 +244,11 @@ impl PartialSet {
     ) {
         self.combining = false;
         match outcome {
+            // It would give new names to tiles that are all but saved.
+            Ok(_) if self.tiling.is_saving() && !self.ids().contains(&target) => {
+                self.obsolete.push(target)
+            }
             Ok(extent) => self.store(target, extent),
-            Err(fault) => self.handle_fault(now, fault),
-        }
-    }
-
-    pub fn drafted(&mut self, now: Time, outcome: Result<(), CombineFault>) {
-        self.drafting = false;
-        match outcome {
-            Ok(()) => {}
-            Err(CombineFault::Disk(_)) => self.is_draft_refused = true,
             Err(fault) => self.handle_fault(now, fault),
         }
     }
@@ -302,27 +295,31 @@ impl PartialSet {
         }
         let held: ChunkSet = self.partials.values().map(|(id, _)| self.tree.span(*id)).collect();
         let accounted = held.clone().with(&self.skipped);
+        let has_all = accounted.count() == self.tree.chunks();
         let is_reducer = reducers.needed.contains(&self.me) || reducers.reserve == Some(self.me);
         if self.is_salvaging {
             effects.extend(
-                is_reducer.then(|| self.pulls.advance(context, accounted)).into_iter().flatten(),
+                is_reducer
+                    .then(|| self.pulls.advance(context, accounted, self.tiling.hosts))
+                    .into_iter()
+                    .flatten(),
             );
         } else if self.result.is_some() {
             effects.extend(self.adopt_first_result(inventories));
-        } else if self.tiling.is_under_way() {
-            effects.extend(self.advance_tiles(context, held));
-        } else if accounted.count() == self.tree.chunks() {
+        } else if self.tiling.is_sharing() || self.tiling.is_under_way() && has_all {
+            effects.extend(self.advance_tiles(context, &held));
+        } else if has_all {
             effects.push(self.finish());
         } else if let Some(copy) = self.copy_any_result(context) {
             effects.push(copy);
         } else if is_reducer {
-            effects.extend(self.pulls.advance(context, accounted));
+            effects.extend(self.pulls.advance(context, accounted, self.tiling.hosts));
             let copying = inventories
                 .iter()
                 .filter(|(peer, other)| reducers.needed.contains(peer) && other.has_room());
             let copying: Vec<_> = copying.map(|(_, inventory)| &inventory.chunks).collect();
-            effects.extend(self.combine(held, &copying, WORTH_COMBINING));
-            effects.extend(self.draft());
+            effects.extend(self.combine(held.clone(), &copying, WORTH_COMBINING));
+            effects.extend(self.advance_tiles(context, &held));
         }
         effects
     }
@@ -334,7 +331,7 @@ impl PartialSet {
         (is_better && context.reducers.needed.contains(&self.me)).then_some(())?;
         let mut others = context.inventories.iter().filter(|(peer, _)| *peer != self.me);
         let (from, inventory) = others.find(|(_, other)| other.holding.result.is_some())?;
-        self.tiling.give_up();
+        self.tiling.end();
         self.copy_result(*from, inventory)
     }
 
@@ -342,14 +339,14 @@ impl PartialSet {
         if self.obsolete.is_empty() {
             return Vec::new();
         }
-        let is_reading =
-            self.tiling.stop_reading() || self.combining || self.drafting || self.finishing;
+        let is_reading = self.tiling.stop_reading() || self.combining || self.finishing;
         if is_reading || Bug::PartialAddedTwice.is_planted() {
             return Vec::new();
         }
         if !Bug::StoppedPullAwaited.is_planted() {
-            self.obsolete.iter().for_each(|&partial| self.pulls.end(partial));
+            self.obsolete.iter().for_each(|&partial| _ = self.pulls.end(partial));
         }
+        self.obsolete.iter().for_each(|partial| _ = self.copies.remove(partial));
         self.obsolete.drain(..).map(|partial| Effect::Discard { job: self.job, partial }).collect()
     }
 
@@ -384,15 +381,6 @@ impl PartialSet {
         Effect::Finish { job: self.job, parts, left_out }
     }
 
-    fn draft(&mut self) -> Option<Effect> {
-        let is_large = self.result_bytes.is_some_and(|bytes| bytes >= LARGE_BYTES);
-        let is_sparse = self.least_bytes.is_some_and(|it| !is_dense(it, self.result_bytes));
-        let is_useful = is_large && is_sparse && !self.is_draft_refused;
-        (is_useful && self.is_draft_stale && !self.drafting && !self.combining).then_some(())?;
-        (self.drafting, self.is_draft_stale) = (true, false);
-        Some(Effect::Draft { job: self.job, parts: self.ids() })
-    }
-
     /// Looks for a whole subtree that is worth combining, so that the work is done bit by bit
     /// during the run, and the end finds little more than one image's worth to read.
     /// It leaves alone the partials that the `reducers` may be copying, and never adds to what one
@@ -408,7 +396,9 @@ impl PartialSet {
         }
         for theirs in reducers {
             let spans = self.partials.values().map(|(id, _)| self.tree.span(*id));
-            let in_flight = spans.filter(|span| !theirs.covers(span)).take(PULLS_PER_SOURCE);
+            let in_flight = spans
+                .filter(|span| !theirs.covers(span))
+                .take(self.tiling.hosts * PULLS_PER_SOURCE);
             in_flight.for_each(|span| held.remove(span));
         }
         let mut candidates = self.tree.subtrees(&held);

@@ -8,7 +8,7 @@ use gridspan_protocol::message::priority_of_partial;
 use super::{Context, Effect, Inventory};
 use crate::tuning::{BACKUP_DELAY, BUSY_LINKS, LONGEST_UNSAVED_S, PULLS_PER_SOURCE, RETRY_DELAY};
 
-/// Enough to keep several links busy when a new reducer catches up.
+/// Enough, for each of its hosts, to keep several links busy when a new reducer catches up.
 const MOST_PULLS: usize = 8;
 
 /// The copies of one job's partials that a reducer is fetching from other replicas.
@@ -32,8 +32,9 @@ impl Pulls {
         !self.under_way.is_empty()
     }
 
-    pub fn end(&mut self, partial: PartialId) {
-        self.under_way.remove(&partial);
+    /// Returns whether it was being pulled.
+    pub fn end(&mut self, partial: PartialId) -> bool {
+        self.under_way.remove(&partial).is_some()
     }
 
     pub fn fail(&mut self, now: Time, partial: PartialId) {
@@ -44,7 +45,12 @@ impl Pulls {
 
     /// Asks for what is not `held`. A site whose links are full, such as the survey's, sends one
     /// copy only: to the first reducer that lacks it, from which the rest then take theirs.
-    pub(super) fn advance(&mut self, context: Context, held: ChunkSet) -> Vec<Effect> {
+    pub(super) fn advance(
+        &mut self,
+        context: Context,
+        held: ChunkSet,
+        hosts: usize,
+    ) -> Vec<Effect> {
         let Context { now, network, reducers, inventories } = context;
         let priority = if reducers.needed.contains(&self.me) {
             priority_of_partial(context.least_bytes().unwrap_or(0))
@@ -66,7 +72,7 @@ impl Pulls {
                 let span = self.tree.span(partial);
                 let my_turn =
                     || !is_congested || earlier.clone().all(|(_, c)| c.chunks.covers(&span));
-                if self.has_room(from) && !expected.covers(&span) && my_turn() {
+                if !expected.covers(&span) && self.has_room(from, hosts) && my_turn() {
                     expected.insert(span);
                     self.under_way.insert(partial, (from, priority));
                     effects.push(Effect::Pull { job: self.job, partial, from, priority });
@@ -128,9 +134,9 @@ impl Pulls {
         effects
     }
 
-    fn has_room(&self, source: Peer) -> bool {
+    fn has_room(&self, source: Peer, hosts: usize) -> bool {
         let from_source = self.under_way.values().filter(|(from, _)| *from == source);
-        self.under_way.len() < MOST_PULLS && from_source.count() < PULLS_PER_SOURCE
+        self.under_way.len() < hosts * MOST_PULLS && from_source.count() < hosts * PULLS_PER_SOURCE
     }
 
     /// The other replicas: first those with the most room on their link to here, and full sites

@@ -70,7 +70,7 @@ impl TileIo {
                     result.and_then(|result| result.writer(tile).ok_or(TileFault::Passing));
                 tokio::spawn(async move {
                     let outcome = make(&context, job, writer, ingredients).await;
-                    context.tell_reducer(Event::Made { job, outcome }).await;
+                    context.tell_reducer(Event::Made { job, tile, outcome }).await;
                 });
             }
             TileOrder::Seal { names, inputs } => {

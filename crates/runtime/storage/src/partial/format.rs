@@ -3,7 +3,7 @@
 //! The data is in the form in which kernels write it, and all that describes it comes afterwards.
 //! So a kernel's output becomes a partial without being copied.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, time::SystemTime};
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 
 use gridspan_model::{Chunk, Extent, InputDigest, JobId, PartialId, codec, tiles::PartialDigest};
 use serde::{Deserialize, Serialize};
@@ -139,21 +139,11 @@ pub struct Partial {
     /// The data and the headers.
     body_bytes: u64,
     file_bytes: u64,
-    version: Version,
-}
-
-/// Tells apart the files that have had one name: two attempts of a kernel may write different bits.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Version {
-    id: PartialId,
-    written_at: SystemTime,
-    index_checksum: [u8; 4],
 }
 
 impl Partial {
     pub fn open(file: File, job: JobId, id: PartialId) -> Option<Self> {
-        let metadata = file.metadata().ok()?;
-        let file_bytes = metadata.len();
+        let file_bytes = file.metadata().ok()?.len();
         let index_end = file_bytes.checked_sub(TRAILER_BYTES)?;
         let mut trailer = [[0; 4]; 3];
         file.read_exact_at(trailer.as_flattened_mut(), index_end).ok()?;
@@ -169,9 +159,7 @@ impl Partial {
         let sound = (index.job, index.id) == (job, id)
             && index.contents.data_bytes <= body_bytes
             && index.checksums.len() as u64 == body_bytes.div_ceil(BLOCK_BYTES);
-        let version =
-            Version { id, written_at: metadata.modified().ok()?, index_checksum: checksum };
-        sound.then_some(Self { file, index, body_bytes, file_bytes, version })
+        sound.then_some(Self { file, index, body_bytes, file_bytes })
     }
 
     /// Makes it another job's, in place.
@@ -187,10 +175,6 @@ impl Partial {
 
     pub fn digest(&self) -> PartialDigest {
         self.index.digest()
-    }
-
-    pub fn version(&self) -> Version {
-        self.version
     }
 
     pub fn contents(&self) -> &Contents {

@@ -33,20 +33,19 @@ use gridspan_model::{
 };
 use tempfile::NamedTempFile;
 
+use self::{
+    format::{Contents, Partial},
+    merge::Merge,
+    nan::NanScan,
+    writer::Writer,
+};
 pub use self::{
-    draft::Draft,
     guard::Guard,
     output::{KernelOutput, Outputs},
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},
     set::{Fetched, Outgoing, PartialSet},
     tiled::{TileWriter, TiledResult},
-};
-use self::{
-    format::{Contents, Partial},
-    merge::Merge,
-    nan::NanScan,
-    writer::Writer,
 };
 use crate::room::{Claim, Room};
 

@@ -1,14 +1,17 @@
-//! Whether a replica takes part in making a job's tiles, and how often it looks at them.
+//! Whether a replica makes a job's tiles, with the others or alone, and how often it looks at them.
 //!
-//! One whose disk fails it, or whose save is stuck, gives that up for the rest of the job. It then
-//! copies whole partials, which needs nobody's help, and the others still fetch slices from it.
+//! One whose save is stuck stops sharing the work for the rest of the job. It then copies whole
+//! partials, which needs nobody's help, and the others still fetch slices from it. One whose disk
+//! fails it also drops its tiles, which could only take the room that partials need.
 
 use gridspan_model::{
     ChunkSet, Time,
     job::Growth,
-    tiles::{Ingredient, ResultTiles},
+    tiles::{Ingredient, ResultTiles, Tile},
 };
-use gridspan_protocol::message::{HeldPartial, HeldTiles, is_dense, is_tiled, priority_of_partial};
+use gridspan_protocol::message::{
+    HeldPartial, HeldTiles, LARGE_BYTES, is_dense, is_tiled, priority_of_partial,
+};
 
 use super::PartialSet;
 use crate::{
@@ -16,19 +19,28 @@ use crate::{
         Context, Effect, TileFault, TileOrder, Wanted,
         tiles::{Standing, Tiles},
     },
-    tuning::{RETRY_DELAY, TILING_PAUSE_EACH, WORTH_SLICING_AGAIN},
+    tuning::{
+        FIRST_BACKOFF, RETRY_DELAY, REVIEW_PAUSE_EACH, TILING_PAUSE_EACH, WORTH_SLICING_AGAIN,
+    },
 };
 
-/// The tiles' names take as much of a message as so many partials do.
-const PARTIALS_WORTH_OF_TILES: usize = 64;
+/// So many tiles' names take as much of a message as one partial does.
+const TILES_PER_PARTIAL: usize = 4;
 
 /// A partial set's tiles, if it has any.
 #[derive(Default)]
 pub struct Tiling {
-    /// `None` unless the result is cells, and once tiles have been given up.
+    /// `None` unless the result is cells and large, and once tiles have been given up.
     layout: Option<ResultTiles>,
-    /// Some replica makes tiles, so this one describes its partials.
+    /// Some replicas share the work, so this one describes its partials.
     pub is_tiled: bool,
+    has_stopped_sharing: bool,
+    /// How many of this replica's hosts keep the tiles.
+    pub hosts: usize,
+    /// They are store hosts, none of which may have room for the result. So only tiles will do.
+    is_spread: bool,
+    /// How many slices and tiles have been written.
+    pub steps: u64,
     tiles: Option<Tiles>,
     has_news: bool,
     reviewed_at: Time,
@@ -37,23 +49,41 @@ pub struct Tiling {
 
 impl Tiling {
     pub fn new(layout: Option<ResultTiles>) -> Self {
-        Self { layout, ..Self::default() }
+        let layout = layout.filter(|layout| layout.result_bytes() >= LARGE_BYTES);
+        Self { layout, hosts: 1, ..Self::default() }
     }
 
     pub fn is_under_way(&self) -> bool {
         self.tiles.is_some()
     }
 
-    pub fn held(&self) -> Option<HeldTiles> {
-        self.tiles.as_ref().map(|tiles| tiles.held().clone())
+    pub fn is_sharing(&self) -> bool {
+        self.is_under_way() && self.is_tiled && !self.has_stopped_sharing
     }
 
+    /// Whether all chunks were in at the last review.
+    pub fn is_saving(&self) -> bool {
+        self.tiles.as_ref().is_some_and(Tiles::is_saving)
+    }
+
+    pub fn held(&self) -> Option<HeldTiles> {
+        self.tiles.as_ref().filter(|_| self.is_sharing()).map(|tiles| tiles.held().clone())
+    }
+
+    /// The disk has failed this replica.
     pub fn give_up(&mut self) {
+        if !self.is_spread {
+            self.end();
+        }
+    }
+
+    pub fn end(&mut self) {
         self.layout = None;
     }
 
     /// Lets no more tiles be begun for now, and returns whether one is still being made.
     pub fn stop_reading(&mut self) -> bool {
+        self.has_news = true;
         self.tiles.iter_mut().for_each(Tiles::hold_back);
         self.tiles.as_ref().is_some_and(Tiles::is_reading_partials)
     }
@@ -62,18 +92,22 @@ impl Tiling {
     pub fn may_tell(&mut self, now: Time, partials: usize) -> bool {
         let may = !self.is_tiled || now >= self.next_telling;
         if may {
-            self.next_telling =
-                now + TILING_PAUSE_EACH * (partials + PARTIALS_WORTH_OF_TILES) as u32;
+            self.next_telling = now + TILING_PAUSE_EACH * self.entries(partials);
         }
         may
     }
 
+    /// The length of a list of so many partials and of the tiles, in partials.
+    fn entries(&self, partials: usize) -> u32 {
+        (partials + self.layout.as_ref().map_or(0, ResultTiles::count) / TILES_PER_PARTIAL) as u32
+    }
+
     /// Without news it is still due now and then, since replicas fall silent and retries come due.
-    fn take_review(&mut self, context: Context) -> bool {
+    fn take_review(&mut self, context: Context, partials: usize, has_all: bool) -> bool {
         let lists = context.inventories.iter().map(|(_, other)| other.holding.described.len());
-        let pause = TILING_PAUSE_EACH * lists.sum::<usize>() as u32;
+        let pause = REVIEW_PAUSE_EACH * self.entries(partials.max(lists.sum()));
         let pause = if self.has_news { pause } else { 2 * pause + RETRY_DELAY };
-        let is_due = context.now >= self.reviewed_at + pause;
+        let is_due = context.now >= self.reviewed_at + pause || has_all && !self.is_saving();
         if is_due {
             self.reviewed_at = context.now;
             self.has_news = false;
@@ -87,33 +121,56 @@ impl PartialSet {
         self.tiling.has_news = true;
     }
 
+    pub fn note_hosts(&mut self, count: usize) {
+        self.tiling.hosts = count.max(1);
+        self.tiling.is_spread = true;
+    }
+
+    pub fn lose_tiles(&mut self, lost: &[Tile]) {
+        self.tiling.tiles.iter_mut().for_each(|tiles| tiles.lose_tiles(lost));
+        self.tiling.stop_reading();
+        self.changed = true;
+    }
+
     pub(super) fn described(&self) -> Vec<HeldPartial> {
-        let partials = self.partials.values().take_while(|_| self.tiling.is_tiled);
-        Vec::from_iter(partials.map(|(id, extent)| HeldPartial {
+        Vec::from_iter(self.partials.values().map(|(id, extent)| HeldPartial {
             id: *id,
             digest: extent.digest,
-            tiles: extent.tiles,
+            tiles: extent.tiles.clone(),
             inputs: extent.inputs,
+            is_copy: self.copies.contains(id),
         }))
     }
 
     pub fn fetched(&mut self, now: Time, wanted: Wanted, outcome: Result<(), TileFault>) {
         self.tiling.tiles.iter_mut().for_each(|tiles| tiles.fetched(now, wanted, outcome.is_ok()));
-        self.note_outcome(outcome);
+        self.note_outcome(now, outcome);
     }
 
-    pub fn made(&mut self, outcome: Result<(), TileFault>) {
-        self.tiling.tiles.iter_mut().for_each(|tiles| tiles.made(outcome.is_ok()));
-        self.note_outcome(outcome);
+    pub fn made(&mut self, now: Time, tile: Tile, outcome: Result<(), TileFault>) {
+        self.tiling.tiles.iter_mut().for_each(|tiles| tiles.made(tile, outcome.is_ok()));
+        self.note_outcome(now, outcome);
     }
 
-    fn note_outcome(&mut self, outcome: Result<(), TileFault>) {
+    fn note_outcome(&mut self, now: Time, outcome: Result<(), TileFault>) {
+        self.note_news();
         match outcome {
-            Ok(()) => self.changed = true,
+            Ok(()) => {
+                self.tiling.steps += 1;
+                self.changed |= self.tiling.is_sharing();
+                self.changed |= self.tiling.is_spread && self.disk_trouble.take().is_some();
+                if self.tiling.tiles.as_ref().is_some_and(Tiles::is_ready_to_seal) {
+                    self.tiling.reviewed_at = Time::default();
+                }
+            }
             Err(TileFault::Passing) => {}
             Err(TileFault::Unreadable(Ingredient::Whole(_))) => _ = self.tiling.stop_reading(),
             Err(TileFault::Unreadable(Ingredient::Slice(slice))) => {
                 self.tiling.tiles.iter_mut().for_each(|tiles| tiles.lose(slice));
+            }
+            Err(TileFault::Disk(why)) if self.tiling.is_spread => {
+                self.disk_paused_until = now + FIRST_BACKOFF;
+                self.changed |= self.disk_trouble.replace(why).is_none();
             }
             Err(TileFault::Disk(_)) => self.tiling.give_up(),
         }
@@ -131,45 +188,57 @@ impl PartialSet {
             self.tiling.is_tiled = true;
             self.tiling.next_telling = context.now;
             self.changed = true;
-            let inbound_mbit = context.network.inbound(self.me.site).mbit() as u32;
-            let begin = |layout| Tiles::new(self.me, self.tree, layout, inbound_mbit);
-            self.tiling.tiles = self.tiling.layout.clone().map(begin);
         }
         if self.is_salvaging {
-            self.tiling.give_up();
+            self.tiling.end();
         }
-        self.tiling.tiles.take_if(|_| self.tiling.layout.is_none())?;
+        if let Some(layout) = &self.tiling.layout {
+            self.tiling.tiles.get_or_insert_with(|| {
+                let inbound_mbit = context.network.inbound(self.me.site).mbit() as u32;
+                Tiles::new(self.me, self.tree, layout.clone(), inbound_mbit)
+            });
+            return None;
+        }
+        self.tiling.tiles.take()?;
         self.changed = true;
         Some(Effect::Tiles { job: self.job, order: TileOrder::DiscardAll })
     }
 
     /// `held` has the chunks of the partials that are here.
-    pub(super) fn advance_tiles(&mut self, context: Context, held: ChunkSet) -> Vec<Effect> {
-        let is_reviewed = self.tiling.take_review(context);
-        let tiles = self.tiling.tiles.as_mut().expect("tiles are under way");
+    pub(super) fn advance_tiles(&mut self, context: Context, held: &ChunkSet) -> Vec<Effect> {
+        let is_sharing = self.tiling.is_sharing();
+        let accounted = held.clone().with(&self.skipped);
+        let has_all = accounted.count() == self.tree.chunks();
+        let is_reviewed = self.tiling.is_under_way()
+            && self.tiling.take_review(context, self.partials.len(), has_all);
+        let own = is_reviewed.then(|| self.described());
+        let Some(tiles) = &mut self.tiling.tiles else { return Vec::new() };
         let mut orders = Vec::new();
-        let standing = is_reviewed.then(|| tiles.review(context, &self.skipped, &mut orders));
+        let standing = own.map(|own| match is_sharing {
+            true => tiles.review(context, &own, &self.skipped, &mut orders),
+            false => tiles.review_alone(context.now, &own, &self.skipped, &mut orders),
+        });
         if !self.obsolete.is_empty() {
             tiles.hold_back();
         }
-        tiles.advance(priority_of_partial(context.least_bytes().unwrap_or(0)), &mut orders);
-        let mut effects = Vec::new();
-        if is_reviewed {
+        let priority = priority_of_partial(context.least_bytes().unwrap_or(0));
+        tiles.advance(self.tiling.hosts, priority, &mut orders);
+        if is_reviewed && is_sharing {
             let told = context.inventories.iter().find(|&&(peer, _)| peer == self.me);
             self.changed |=
                 told.is_some_and(|(_, own)| own.holding.tiles.as_ref() != Some(tiles.held()));
         }
+        let mut effects = Vec::new();
         match standing {
-            None | Some(Standing::Saving) => {}
-            Some(Standing::Stuck) => self.tiling.give_up(),
-            Some(Standing::Collecting) => {
+            Some(Standing::Collecting) if is_sharing => {
                 let is_dense = self.result_bytes.is_some_and(|bytes| context.is_dense(bytes));
-                effects.extend(self.pulls.back_up(
-                    context,
-                    is_dense,
-                    held.clone().with(&self.skipped),
-                ));
-                effects.extend(self.combine(held, &[], WORTH_SLICING_AGAIN));
+                effects.extend(self.pulls.back_up(context, is_dense, accounted));
+                effects.extend(self.combine(held.clone(), &[], WORTH_SLICING_AGAIN));
+            }
+            None | Some(Standing::Collecting | Standing::Saving) => {}
+            Some(Standing::Stuck) => {
+                self.tiling.has_stopped_sharing = true;
+                self.changed = true;
             }
             Some(Standing::Whole { names, inputs, left_out }) => {
                 self.finishing = true;

@@ -1,8 +1,9 @@
 //! A replica's part in making a result tile by tile.
 //!
-//! A partial stays on the replica that its site sent it to. Each tile has an owner, which fetches the
-//! slices of it from there, and combines them. The reducers copy the combined tiles. So a partial's
-//! bytes cross to one replica only, and all replicas' links share the load.
+//! Where replicas share the work, a partial stays on the one that its site sent it to. Each tile has an
+//! owner, which fetches the slices of it from there, and combines them. The reducers copy the combined
+//! tiles. So a partial's bytes cross to one replica only, and all replicas' links share the load.
+//! A replica that works alone makes every tile from the partials that it holds.
 
 mod owners;
 mod recipe;
@@ -11,10 +12,10 @@ mod transfers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gridspan_model::{
-    ChunkSet, InputDigest, Peer, Priority, Rate, Time, Tree,
+    ChunkSet, InputDigest, Network, Peer, Priority, Rate, Time, Tree,
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName, TileSet},
 };
-use gridspan_protocol::message::{HeldTile, HeldTiles};
+use gridspan_protocol::message::{HeldPartial, HeldTiles};
 
 pub use self::transfers::Wanted;
 use self::{
@@ -27,6 +28,9 @@ use crate::tuning::LONG_WAIT;
 /// A save is stuck if no tile is written anywhere in the time that one would take at this rate.
 const LEAST_MBIT: f64 = 4.0;
 
+/// About how fast a host reads and adds slices.
+const ADDING_MBIT: f64 = 12_000.0;
+
 /// The slices and tiles of one job that a replica has, and what it is doing about the others.
 pub struct Tiles {
     me: Peer,
@@ -36,9 +40,11 @@ pub struct Tiles {
     slices: BTreeMap<PartialVersion, TileSet>,
     transfers: Transfers,
     to_make: VecDeque<(Tile, TileName, Vec<Ingredient>)>,
-    /// Tiles are made one at a time, so that the first can be copied while the rest wait.
-    making: Option<(Tile, TileName)>,
-    /// Once all chunks are in: how far the replicas have got together, and since when.
+    /// A host makes one at a time, so that the first can be copied while the rest wait.
+    making: BTreeMap<Tile, TileName>,
+    /// The tiles' last names, once all chunks are in.
+    goal: Option<Vec<TileName>>,
+    /// Likewise: how far the replicas have got together, and since when.
     progress: Option<(u64, Time)>,
 }
 
@@ -61,15 +67,15 @@ pub enum Standing {
 
 impl Tiles {
     pub fn new(me: Peer, tree: Tree, layout: ResultTiles, inbound_mbit: u32) -> Self {
-        let tiles = vec![HeldTile::default(); layout.count()];
         Self {
             me,
             tree,
-            held: HeldTiles { inbound_mbit, steps: 0, tiles },
+            held: HeldTiles { inbound_mbit, names: vec![None; layout.count()] },
             slices: BTreeMap::new(),
             transfers: Transfers::new(layout.tile_bytes()),
             to_make: VecDeque::new(),
-            making: None,
+            making: BTreeMap::new(),
+            goal: None,
             progress: None,
             layout,
         }
@@ -81,25 +87,44 @@ impl Tiles {
 
     pub fn fetched(&mut self, now: Time, wanted: Wanted, has_arrived: bool) {
         if self.transfers.end(now, wanted, has_arrived) && has_arrived {
-            self.held.steps += 1;
             match wanted {
                 Wanted::Slice(slice) => {
                     self.slices.entry(slice.partial).or_default().insert(slice.tile)
                 }
-                Wanted::Tile(tile, name) => self.held.tiles[tile].name = Some(name),
+                Wanted::Tile(tile, name) => self.held.names[tile] = Some(name),
             }
         }
     }
 
-    pub fn made(&mut self, is_written: bool) {
-        if let Some((tile, name)) = self.making.take().filter(|_| is_written) {
-            self.held.steps += 1;
-            self.held.tiles[tile].name = Some(name);
+    pub fn made(&mut self, tile: Tile, is_written: bool) {
+        if let Some(name) = self.making.remove(&tile).filter(|_| is_written) {
+            self.held.names[tile] = Some(name);
         }
     }
 
     pub fn lose(&mut self, slice: Slice) {
         self.slices.entry(slice.partial).or_default().remove(slice.tile);
+    }
+
+    pub fn lose_tiles(&mut self, lost: &[Tile]) {
+        for &tile in lost {
+            self.held.names[tile] = None;
+            self.slices.values_mut().for_each(|tiles| tiles.remove(tile));
+        }
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.goal.is_some()
+    }
+
+    pub fn is_ready_to_seal(&self) -> bool {
+        self.is_whole(&self.held)
+    }
+
+    fn is_whole(&self, held: &HeldTiles) -> bool {
+        self.goal
+            .as_ref()
+            .is_some_and(|goal| goal.iter().map(Some).eq(held.names.iter().map(Option::as_ref)))
     }
 
     fn is_stuck(&self, now: Time) -> bool {
@@ -108,7 +133,7 @@ impl Tiles {
     }
 
     pub fn is_reading_partials(&self) -> bool {
-        self.making.is_some()
+        !self.making.is_empty()
     }
 
     /// Makes no more tiles until the next review, since a partial that they name may have gone.
@@ -116,68 +141,74 @@ impl Tiles {
         self.to_make.clear();
     }
 
+    /// Works out anew what to make from the `own` partials. Making costs no link anything, so it also
+    /// makes the tiles that may yet change, when it has nothing else to do.
+    pub fn review_alone(
+        &mut self,
+        now: Time,
+        own: &[HeldPartial],
+        skipped: &ChunkSet,
+        orders: &mut Vec<TileOrder>,
+    ) -> Standing {
+        let recipe = self.begin_review(now, &[(self.me, own)], skipped, orders);
+        if self.is_ready_to_seal() {
+            return whole(&recipe, skipped);
+        }
+        let mut stale = self.stale_tiles(&recipe);
+        stale.retain(|&tile| recipe.is_complete || !recipe.tiles[tile].parts.is_empty());
+        stale.sort_by_key(|&tile| recipe.tiles[tile].may_change);
+        stale.into_iter().for_each(|tile| self.make(&recipe, tile));
+        if recipe.is_complete { Standing::Saving } else { Standing::Collecting }
+    }
+
     /// Works out anew what to fetch and make. [`advance`](Self::advance) then orders it bit by bit.
     pub(super) fn review(
         &mut self,
         context: Context,
+        own: &[HeldPartial],
         skipped: &ChunkSet,
         orders: &mut Vec<TileOrder>,
     ) -> Standing {
         let Context { now, reducers, inventories, .. } = context;
-        let mut recipe = Recipe::new(self.tree, &self.layout, inventories, skipped);
+        let others = inventories.iter().filter(|&&(peer, _)| peer != self.me);
+        let lists = others.map(|&(peer, other)| (peer, &other.holding.described[..]));
+        let lists = Vec::from_iter(lists.chain([(self.me, own)]));
+        let recipe = self.begin_review(now, &lists, skipped, orders);
         let steps =
             inventories.iter().map(|(_, other)| other.progress()).fold(0, u64::wrapping_add);
         let unchanged = self.progress.filter(|&(earlier, _)| earlier == steps);
         self.progress = recipe.is_complete.then(|| unchanged.unwrap_or((steps, now)));
-        let is_live = |source| inventories.iter().any(|&(peer, _)| peer == source);
+
+        let is_unlike =
+            |held: &Option<HeldTiles>| !held.as_ref().is_some_and(|held| self.is_whole(held));
+        let mut holdings = inventories.iter().map(|(_, inventory)| &inventory.holding);
+        if reducers.needed.contains(&self.me) && self.is_ready_to_seal() {
+            whole(&recipe, skipped)
+        } else if holdings.any(|other| other.result.is_some() && is_unlike(&other.tiles)) {
+            Standing::Overtaken
+        } else if self.is_stuck(now) {
+            Standing::Stuck
+        } else {
+            self.take_share(context, &recipe);
+            if recipe.is_complete { Standing::Saving } else { Standing::Collecting }
+        }
+    }
+
+    /// Empties the queues, and lets go of all that the replicas' `lists` of partials make useless.
+    fn begin_review(
+        &mut self,
+        now: Time,
+        lists: &[(Peer, &[HeldPartial])],
+        skipped: &ChunkSet,
+        orders: &mut Vec<TileOrder>,
+    ) -> Recipe {
+        let recipe = Recipe::new(self.tree, &self.layout, lists, skipped);
+        self.goal = recipe.is_complete.then(|| recipe.names());
+        let is_live = |source| lists.iter().any(|&(peer, _)| peer == source);
         orders.extend(self.transfers.begin_anew(now, is_live).into_iter().map(TileOrder::Abandon));
         self.to_make.clear();
         self.discard_replaced(&recipe, orders);
-        self.take_stock(&mut recipe);
-        (0..self.layout.count()).for_each(|tile| self.count_slices(&recipe, tile));
-
-        let own = self.held.clone();
-        let makers = Vec::from_iter(inventories.iter().filter_map(|&(peer, inventory)| {
-            let held = if peer == self.me { &own } else { inventory.holding.tiles.as_ref()? };
-            (held.tiles.len() == own.tiles.len()).then_some((peer, held))
-        }));
-        let is_whole = |held: &HeldTiles| {
-            let names = recipe.tiles.iter().map(|tile| Some(tile.name));
-            recipe.is_complete && names.eq(held.tiles.iter().map(|tile| tile.name))
-        };
-        let is_needed = reducers.needed.contains(&self.me);
-        if is_needed && is_whole(&own) {
-            let names = recipe.tiles.iter().map(|tile| tile.name).collect();
-            let left_out = skipped.clone().without(&recipe.chunks);
-            return Standing::Whole { names, inputs: recipe.inputs(), left_out };
-        }
-        let mut holdings = inventories.iter().map(|(_, inventory)| &inventory.holding);
-        if holdings
-            .any(|other| other.result.is_some() && !other.tiles.as_ref().is_some_and(is_whole))
-        {
-            return Standing::Overtaken;
-        } else if self.is_stuck(now) {
-            return Standing::Stuck;
-        }
-
-        let is_dense = context.is_dense(self.layout.result_bytes());
-        for (tile, wanted) in recipe.tiles.iter().enumerate() {
-            if own.tiles[tile].name == Some(wanted.name) {
-                continue;
-            }
-            let having =
-                makers.iter().filter(|(_, held)| held.tiles[tile].name == Some(wanted.name));
-            let having = Vec::from_iter(having.map(|&(peer, _)| peer));
-            let is_owner = having.is_empty()
-                && owners::owner(tile, &recipe, &makers, is_dense) == Some(self.me);
-            if is_owner {
-                self.want_slices(context, &recipe, tile);
-            }
-            if (is_owner || is_needed) && !wanted.may_change {
-                self.want_tile(context, &recipe, tile, &having);
-            }
-        }
-        if recipe.is_complete { Standing::Saving } else { Standing::Collecting }
+        recipe
     }
 
     /// A slice whose partial is only out of sight stays, since its holder may come back.
@@ -191,70 +222,110 @@ impl Tiles {
         }
     }
 
-    fn take_stock(&self, recipe: &mut Recipe) {
-        let mut expected = self.slices.clone();
-        for Slice { partial, tile } in self.transfers.slices_under_way() {
-            expected.entry(partial).or_default().insert(tile);
-        }
-        for part in &mut recipe.parts {
-            let whole = part.holders.contains(&self.me).then_some(&TileSet::ALL);
-            let version = part.partial.version();
-            part.here = whole.or(self.slices.get(&version)).copied().unwrap_or_default();
-            part.expected = whole.or(expected.get(&version)).copied().unwrap_or_default();
-        }
+    /// Those that are not as the recipe has them, and are not being written.
+    fn stale_tiles(&self, recipe: &Recipe) -> Vec<Tile> {
+        let is_busy = |tile| self.transfers.is_copying(tile) || self.making.contains_key(&tile);
+        let is_stale =
+            |&tile: &Tile| self.held.names[tile] != Some(recipe.tiles[tile].name) && !is_busy(tile);
+        (0..self.layout.count()).filter(is_stale).collect()
     }
 
-    fn count_slices(&mut self, recipe: &Recipe, tile: Tile) {
-        let parts = recipe.tiles[tile].parts.iter().map(|&place| &recipe.parts[place]);
-        let is_sliced =
-            |part: &&Part| part.expected.contains(tile) && !part.holders.contains(&self.me);
-        self.held.tiles[tile].slices = parts.filter(is_sliced).count();
+    /// Queues the slices and the making of this replica's own tiles, and the copying of the others'.
+    fn take_share(&mut self, context: Context, recipe: &Recipe) {
+        let Context { network, reducers, inventories, .. } = context;
+        let own = self.held.clone();
+        let makers = Vec::from_iter(inventories.iter().filter_map(|&(peer, inventory)| {
+            let held = if peer == self.me { &own } else { inventory.holding.tiles.as_ref()? };
+            (held.names.len() == own.names.len()).then_some((peer, held))
+        }));
+        let mut able = makers.clone();
+        able.retain(|&(maker, _)| {
+            inventories.iter().any(|(peer, other)| *peer == maker && other.has_room())
+        });
+        let able = if able.is_empty() { &makers } else { &able };
+        let takers = Vec::from_iter(
+            able.iter().map(|&(peer, _)| peer).filter(|peer| reducers.needed.contains(peer)),
+        );
+        let is_needed = reducers.needed.contains(&self.me);
+        let is_dense = context.is_dense(self.layout.result_bytes());
+        let mut others_tiles = Vec::new();
+        let mut copies = Vec::new();
+        for tile in self.stale_tiles(recipe) {
+            let wanted = &recipe.tiles[tile];
+            let having = makers.iter().filter(|(_, held)| held.names[tile] == Some(wanted.name));
+            let having = Vec::from_iter(having.map(|&(peer, _)| peer));
+            let is_owner =
+                having.is_empty() && owners::owner(tile, recipe, able, is_dense) == Some(self.me);
+            let has_all = recipe.parts_of(tile).all(|part| self.has(part, tile));
+            if is_owner && !has_all {
+                self.want_slices(network, recipe, tile);
+            } else if wanted.may_change {
+                continue;
+            } else if is_owner {
+                self.make(recipe, tile);
+            } else if is_needed && has_all && self.is_quicker_to_make(wanted.parts.len()) {
+                others_tiles.push(tile);
+            } else if is_needed && !owners::has_better_way(network, self.me, &having, &takers) {
+                copies.push((Wanted::Tile(tile, wanted.name), having));
+            }
+        }
+        // Others wait for this replica's own tiles, so those come first.
+        for (wanted, having) in copies {
+            self.transfers.want(wanted, &having, network, self.me.site);
+        }
+        others_tiles.into_iter().for_each(|tile| self.make(recipe, tile));
     }
 
-    fn want_slices(&mut self, context: Context, recipe: &Recipe, tile: Tile) {
-        for &place in &recipe.tiles[tile].parts {
-            let part = &recipe.parts[place];
-            if !part.expected.contains(tile) {
-                let wanted = Wanted::Slice(slice_of(part, tile));
-                self.transfers.want(wanted, &part.holders, context.network, self.me.site);
+    /// Whether adding up so many parts takes less time than copying their sum.
+    fn is_quicker_to_make(&self, parts: usize) -> bool {
+        parts as f64 * f64::from(self.held.inbound_mbit) < ADDING_MBIT
+    }
+
+    fn has(&self, part: &Part, tile: Tile) -> bool {
+        part.holders.contains(&self.me)
+            || self.slices.get(&part.partial.version()).is_some_and(|tiles| tiles.contains(tile))
+    }
+
+    fn want_slices(&mut self, network: &Network, recipe: &Recipe, tile: Tile) {
+        for part in recipe.parts_of(tile) {
+            let wanted = Wanted::Slice(slice_of(part, tile));
+            if !self.has(part, tile) && !self.transfers.is_under_way(wanted) {
+                self.transfers.want(wanted, &part.holders, network, self.me.site);
             }
         }
     }
 
-    /// Makes it if all its slices are here, and otherwise copies it from those `having` it.
-    fn want_tile(&mut self, context: Context, recipe: &Recipe, tile: Tile, having: &[Peer]) {
-        if self.transfers.is_copying(tile) || self.making.is_some_and(|(busy, _)| busy == tile) {
-            return;
-        }
-        let name = recipe.tiles[tile].name;
-        let parts = recipe.tiles[tile].parts.iter().map(|&place| &recipe.parts[place]);
-        if parts.clone().all(|part| part.here.contains(tile)) {
-            let ingredient = |part: &Part| match part.holders.contains(&self.me) {
-                true => Ingredient::Whole(part.partial.version()),
-                false => Ingredient::Slice(slice_of(part, tile)),
-            };
-            self.to_make.push_back((tile, name, parts.map(ingredient).collect()));
-        } else {
-            self.transfers.want(Wanted::Tile(tile, name), having, context.network, self.me.site);
-        }
+    fn make(&mut self, recipe: &Recipe, tile: Tile) {
+        let ingredient = |part: &Part| match part.holders.contains(&self.me) {
+            true => Ingredient::Whole(part.partial.version()),
+            false => Ingredient::Slice(slice_of(part, tile)),
+        };
+        let ingredients = recipe.parts_of(tile).map(ingredient).collect();
+        self.to_make.push_back((tile, recipe.tiles[tile].name, ingredients));
     }
 
-    /// Begins what there is room for. A tile has no name while it is being written.
-    pub fn advance(&mut self, priority: Priority, orders: &mut Vec<TileOrder>) {
-        while let Some((wanted, from)) = self.transfers.begin_next() {
+    /// Begins what so many hosts have room for. A tile has no name while it is being written.
+    pub fn advance(&mut self, hosts: usize, priority: Priority, orders: &mut Vec<TileOrder>) {
+        while let Some((wanted, from)) = self.transfers.begin_next(hosts) {
             if let Wanted::Tile(tile, _) = wanted {
-                self.held.tiles[tile].name = None;
+                self.held.names[tile] = None;
             }
             orders.push(TileOrder::Fetch { wanted, from, priority });
         }
-        if self.making.is_none()
+        while self.making.len() < hosts
             && let Some((tile, name, ingredients)) = self.to_make.pop_front()
         {
-            self.held.tiles[tile].name = None;
-            self.making = Some((tile, name));
+            self.held.names[tile] = None;
+            let is_new = self.making.insert(tile, name).is_none();
+            assert!(is_new && !self.transfers.is_copying(tile), "tile {tile} has two writers");
             orders.push(TileOrder::Make { tile, ingredients });
         }
     }
+}
+
+fn whole(recipe: &Recipe, skipped: &ChunkSet) -> Standing {
+    let left_out = skipped.clone().without(&recipe.chunks);
+    Standing::Whole { names: recipe.names(), inputs: recipe.inputs(), left_out }
 }
 
 fn slice_of(part: &Part, tile: Tile) -> Slice {

@@ -1,46 +1,50 @@
-//! Which replica combines each tile.
+//! Which replica combines each tile, and by which way the others get it.
 //!
 //! Each replica works this out from what all have said, so they soon agree. Until then a tile may have
 //! two owners or none, which costs only bytes or time.
 
-use std::cmp::Reverse;
-
-use gridspan_model::{Peer, tiles::Tile};
+use gridspan_model::{Network, Peer, tiles::Tile};
 use gridspan_protocol::message::HeldTiles;
 
-use super::recipe::Recipe;
+use super::{recipe::Recipe, transfers::width};
 
-/// The one of the `makers` that could soonest have all the tile's slices.
-///
-/// Under that rule a dense result would all go to whoever had the first partial. So it is shared out
-/// in proportion to the makers' links, unless one has all that there will be of the tile.
+/// Its multiples are spread evenly over any stretch of tiles.
+const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+
+/// Two replicas could wait for each other only if their views of a link differed by its square.
+const PLAINLY_WIDER: f64 = 1.5;
+
+/// The one of the `makers` to which sites have sent all of the tile's parts. Tiles whose parts lie apart
+/// are dealt in proportion to the makers' links, so that a late partial leaves by all of them at once.
+/// A dense result would all go to whoever had the first partial, so it is dealt from the start.
 pub fn owner(
     tile: Tile,
     recipe: &Recipe,
     makers: &[(Peer, &HeldTiles)],
     is_dense: bool,
 ) -> Option<Peer> {
-    let parts = || recipe.tiles[tile].parts.iter().map(|&place| &recipe.parts[place]);
-    let times = makers.iter().map(|&(maker, held)| {
-        let foreign = parts().filter(|part| !part.holders.contains(&maker)).count();
-        let lacking = foreign.saturating_sub(held.tiles[tile].slices);
-        (maker, lacking as f64 / weight(held), Reverse(held.inbound_mbit))
-    });
-    let soonest = || times.min_by(|one, other| one.1.total_cmp(&other.1).then(one.2.cmp(&other.2)));
-    if (!is_dense || recipe.is_complete)
-        && let Some((soonest, time, _)) = soonest()
-        && (!is_dense || time == 0.0)
+    if (recipe.is_complete || !is_dense)
+        && let Some(home) = recipe.parts_of(tile).next().and_then(|part| part.origin)
+        && recipe.parts_of(tile).all(|part| part.origin == Some(home))
+        && makers.iter().any(|&(maker, _)| maker == home)
     {
-        return Some(soonest);
+        return Some(home);
     }
-    let total: f64 = makers.iter().map(|(_, held)| weight(held)).sum();
-    let mut ahead = total * (tile as f64 + 0.5) / recipe.tiles.len() as f64;
-    makers.iter().find_map(|&(maker, held)| {
-        ahead -= weight(held);
-        (ahead < 0.0).then_some(maker)
-    })
+    let weight = |(_, held): &(Peer, &HeldTiles)| f64::from(held.inbound_mbit.max(1));
+    let mut ahead = makers.iter().map(weight).sum::<f64>() * (tile as f64 * GOLDEN_RATIO).fract();
+    let dealt = makers.iter().find(|maker| {
+        ahead -= weight(maker);
+        ahead < 0.0
+    });
+    dealt.or(makers.last()).map(|&(maker, _)| maker)
 }
 
-fn weight(held: &HeldTiles) -> f64 {
-    f64::from(held.inbound_mbit.max(1))
+/// Whether one of the `takers` can get a tile from those `having` it, and pass it to `me`, over links
+/// that are plainly wider than those from there to here. The tile then crosses a thin link only once.
+pub fn has_better_way(network: &Network, me: Peer, having: &[Peer], takers: &[Peer]) -> bool {
+    let widest =
+        |to: Peer| having.iter().map(|from| width(network, from.site, to.site)).fold(0.0, f64::max);
+    let through = |relay: Peer| widest(relay).min(width(network, relay.site, me.site));
+    let mut relays = takers.iter().filter(|&taker| *taker != me && !having.contains(taker));
+    relays.any(|&relay| through(relay) / PLAINLY_WIDER > widest(me))
 }

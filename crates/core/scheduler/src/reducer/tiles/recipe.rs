@@ -4,11 +4,9 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use gridspan_model::{
     ChunkSet, InputDigest, PartialId, Peer, Tree,
-    tiles::{ResultTiles, TileName, TileSet},
+    tiles::{ResultTiles, Tile, TileName},
 };
 use gridspan_protocol::message::HeldPartial;
-
-use crate::reducer::Inventory;
 
 /// One choice among all replicas' partials, in which no chunk appears twice. Replicas that have heard
 /// the same make the same choice. All of a result's tiles are checked against one recipe, so they
@@ -27,9 +25,8 @@ pub struct Recipe {
 pub struct Part {
     pub partial: HeldPartial,
     pub holders: Vec<Peer>,
-    /// The tiles for which this replica has it, and those too for which it is on its way.
-    pub here: TileSet,
-    pub expected: TileSet,
+    /// The first of them that had it from a site.
+    pub origin: Option<Peer>,
 }
 
 /// What one tile is to be made from.
@@ -46,10 +43,10 @@ impl Recipe {
     pub fn new(
         tree: Tree,
         layout: &ResultTiles,
-        inventories: &[(Peer, &Inventory)],
+        lists: &[(Peer, &[HeldPartial])],
         skipped: &ChunkSet,
     ) -> Self {
-        let parts = choose_parts(tree, inventories, skipped);
+        let parts = choose_parts(tree, lists, skipped);
         let count = layout.count();
         let mut tiles = vec![TileRecipe::default(); count];
         for (place, part) in parts.iter().enumerate() {
@@ -65,6 +62,15 @@ impl Recipe {
         let mut recipe = Self { parts, tiles, chunks, is_complete: gaps.is_empty() };
         recipe.guess_changes(gaps.into_iter().map(|gap| gap.start));
         recipe
+    }
+
+    /// The parts that have written in the tile, ascending.
+    pub fn parts_of(&self, tile: Tile) -> impl Iterator<Item = &Part> + Clone {
+        self.tiles[tile].parts.iter().map(|&place| &self.parts[place])
+    }
+
+    pub fn names(&self) -> Vec<TileName> {
+        self.tiles.iter().map(|tile| tile.name).collect()
     }
 
     pub fn inputs(&self) -> InputDigest {
@@ -96,19 +102,16 @@ impl Recipe {
 }
 
 /// A parent is preferred to its descendants, and of two attempts the one with the lower digest.
-fn choose_parts(tree: Tree, inventories: &[(Peer, &Inventory)], skipped: &ChunkSet) -> Vec<Part> {
+fn choose_parts(tree: Tree, lists: &[(Peer, &[HeldPartial])], skipped: &ChunkSet) -> Vec<Part> {
     let mut offered = BTreeMap::new();
-    for (holder, inventory) in inventories {
-        for partial in &inventory.holding.described {
+    for &(holder, list) in lists {
+        for partial in list {
             let PartialId { level, .. } = partial.id;
             let key = (partial.id.first_chunk(), Reverse(level), partial.digest);
-            let new = || Part {
-                partial: partial.clone(),
-                holders: Vec::new(),
-                here: TileSet::default(),
-                expected: TileSet::default(),
-            };
-            offered.entry(key).or_insert_with(new).holders.push(*holder);
+            let new = || Part { partial: partial.clone(), holders: Vec::new(), origin: None };
+            let part = offered.entry(key).or_insert_with(new);
+            part.holders.push(holder);
+            part.origin = part.origin.into_iter().chain((!partial.is_copy).then_some(holder)).min();
         }
     }
     let mut next_chunk = 0;

@@ -6,6 +6,7 @@ use gridspan_model::{
     Network, Peer, Site, Time,
     tiles::{Slice, Tile, TileName},
 };
+use serde::{Deserialize, Serialize};
 
 use crate::tuning::{PULLS_PER_SOURCE, RETRY_DELAY};
 
@@ -16,7 +17,7 @@ const WINDOW_BYTES: u64 = 64 << 20;
 const MOST_PER_SOURCE: usize = 16;
 
 /// What one transfer brings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Wanted {
     Slice(Slice),
     Tile(Tile, TileName),
@@ -41,11 +42,8 @@ impl Transfers {
         }
     }
 
-    pub fn slices_under_way(&self) -> impl Iterator<Item = Slice> {
-        self.under_way.keys().filter_map(|wanted| match *wanted {
-            Wanted::Slice(slice) => Some(slice),
-            Wanted::Tile(..) => None,
-        })
+    pub fn is_under_way(&self, wanted: Wanted) -> bool {
+        self.under_way.contains_key(&wanted)
     }
 
     pub fn is_copying(&self, tile: Tile) -> bool {
@@ -64,10 +62,8 @@ impl Transfers {
     /// Queues it at the source whose link to `here` would deliver it soonest.
     pub fn want(&mut self, wanted: Wanted, sources: &[Peer], network: &Network, here: Site) {
         let time = |source: &Peer| {
-            let link = network.link(source.site, here).map(|link| link.capacity.bytes_per_second);
-            let rate = if source.site == here { f64::MAX } else { link.unwrap_or(0.0).max(1.0) };
             let ahead = self.waiting.get(source).map_or(0, VecDeque::len) + self.asked_of(*source);
-            (ahead + 1) as f64 / rate
+            (ahead + 1) as f64 / width(network, source.site, here)
         };
         let usable = sources.iter().filter(|source| !self.avoided_until.contains_key(source));
         if let Some(&source) = usable.min_by(|one, other| time(one).total_cmp(&time(other))) {
@@ -80,9 +76,9 @@ impl Transfers {
     }
 
     /// The next transfer that there is room for. It is then under way.
-    pub fn begin_next(&mut self) -> Option<(Wanted, Peer)> {
+    pub fn begin_next(&mut self, hosts: usize) -> Option<(Wanted, Peer)> {
         let has_room = |&(&source, queue): &(&Peer, &VecDeque<_>)| {
-            !queue.is_empty() && self.asked_of(source) < self.most_per_source
+            !queue.is_empty() && self.asked_of(source) < hosts * self.most_per_source
         };
         let (&source, _) = self.waiting.iter().find(has_room)?;
         let wanted = self.waiting.get_mut(&source)?.pop_front()?;
@@ -98,5 +94,13 @@ impl Transfers {
             self.waiting.remove(&source);
         }
         true
+    }
+}
+
+/// The bytes a second of the direct link, or next to nothing if there is none.
+pub fn width(network: &Network, from: Site, to: Site) -> f64 {
+    match network.link(from, to) {
+        _ if from == to => f64::MAX,
+        link => link.map_or(0.0, |link| link.capacity.bytes_per_second).max(1.0),
     }
 }

@@ -8,7 +8,7 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -21,10 +21,7 @@ use gridspan_scheduler::{
     reducer::{Effect, Event},
     replica::{Collection, Restock},
 };
-use gridspan_storage::{
-    blob_store::BlobStore,
-    partial::{self, Draft, Partials},
-};
+use gridspan_storage::partial::Partials;
 use tokio::{sync::mpsc, task::AbortHandle};
 
 use super::{
@@ -34,12 +31,9 @@ use super::{
 };
 use crate::{
     health,
-    tasks::{BackgroundDrop, blocking, ticks},
+    tasks::{blocking, ticks},
     transfer::combine_fault,
 };
-
-/// A job's result so far, if any of it has been made. It is locked while tiles are being made.
-type SharedDraft = Arc<Mutex<Option<Draft>>>;
 
 /// With less room than this, a replica drops the partials that it keeps only for a series.
 const ROOM_BEFORE_REUSE_BYTES: u64 = 1 << 30;
@@ -60,8 +54,8 @@ pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<ReducerCommand> {
     let folder = context.data.join("partials");
     let mut finishing = context.finishing.subscribe();
     let mut reducer_io = {
-        let (pulls, drafts, tiles, restock, unopened, sweep_all_but) = Default::default();
-        ReducerIo { context, folder, pulls, drafts, tiles, restock, unopened, sweep_all_but }
+        let (pulls, tiles, restock, unopened, sweep_all_but) = Default::default();
+        ReducerIo { context, folder, pulls, tiles, restock, unopened, sweep_all_but }
     };
     tokio::spawn(async move {
         let mut retries = ticks(REOPEN_EVERY);
@@ -86,7 +80,6 @@ struct ReducerIo {
     context: Arc<Context>,
     folder: PathBuf,
     pulls: BTreeMap<(JobId, PartialId), AbortHandle>,
-    drafts: BTreeMap<JobId, SharedDraft>,
     tiles: TileIo,
     restock: Option<(JobId, AbortHandle)>,
     /// The latest collection, if the disk has refused one of its folders.
@@ -103,8 +96,6 @@ impl ReducerIo {
         self.pulls
             .extract_if(.., |(job, _), _| !jobs.contains_key(job))
             .for_each(|(_, p)| p.abort());
-        let ended = self.drafts.extract_if(.., |job, _| !jobs.contains_key(job));
-        drop(BackgroundDrop::new(Vec::from_iter(ended)));
         self.tiles.retain(&self.context, |job| jobs.contains_key(&job));
         let is_stopped = |job: &_| collection.stopped.as_ref().is_some_and(|it| it.contains(job));
         self.restock.take_if(|(job, _)| !is_stopped(job)).inspect(|(_, task)| task.abort());
@@ -203,14 +194,9 @@ impl ReducerIo {
             Effect::Combine { job, target, parts } => {
                 tokio::spawn(combine(context, job, target, parts));
             }
-            Effect::Draft { job, parts } => {
-                let draft = self.drafts.entry(job).or_default().clone();
-                tokio::spawn(update_draft(context, job, draft, parts));
-            }
             Effect::Finish { job, parts, left_out } => {
                 context.finishing.send_modify(|results| *results += 1);
-                let draft = self.drafts.entry(job).or_default().clone();
-                tokio::spawn(finish(context, job, draft, parts, left_out));
+                tokio::spawn(finish(context, job, parts, left_out));
             }
             Effect::Copy { job, result, inputs, from } => {
                 drop(tokio::spawn(copy(context, job, result, inputs, from)))
@@ -257,56 +243,12 @@ async fn combine(context: Arc<Context>, job: JobId, target: PartialId, parts: Ve
     }
 }
 
-async fn update_draft(
-    context: Arc<Context>,
-    job: JobId,
-    draft: SharedDraft,
-    parts: Vec<PartialId>,
-) {
-    let (partials, blob_store) = (partials_of(&context, job), context.blob_store.clone());
-    let outcome = blocking(move || {
-        let mut draft = draft.lock().unwrap();
-        work_on(&mut draft, &partials?, &blob_store, |draft| draft.update(&parts))
-    });
-    let outcome = outcome.await.map_err(combine_fault);
-    tracing::debug!(%job, tiles = ?outcome, "updated the draft of the result");
-    context.tell_reducer(Event::Drafted { job, outcome: outcome.map(drop) }).await;
-}
-
-/// Begins a draft if there is none, and drops one that the disk may have spoilt. Returns `None` if
-/// the job's result is not cells.
-fn work_on<T>(
-    draft: &mut Option<Draft>,
-    partials: &Partials,
-    blob_store: &BlobStore,
-    work: impl FnOnce(&mut Draft) -> Result<T, partial::Error>,
-) -> Result<Option<T>, partial::Error> {
-    if draft.is_none() {
-        *draft = Draft::new(partials, blob_store)?;
-    }
-    let outcome = draft.as_mut().map(work).transpose();
-    draft.take_if(|_| matches!(outcome, Err(partial::Error::Disk(_))));
-    outcome
-}
-
 /// Carries on if the job ends meanwhile: every replica is to have the result.
-async fn finish(
-    context: Arc<Context>,
-    job: JobId,
-    draft: SharedDraft,
-    parts: Vec<PartialId>,
-    left_out: ChunkSet,
-) {
+async fn finish(context: Arc<Context>, job: JobId, parts: Vec<PartialId>, left_out: ChunkSet) {
     let (partials, blob_store) = (partials_of(&context, job), context.blob_store.clone());
     let started = Instant::now();
     let outcome = blocking(move || {
         let partials = partials?;
-        let mut draft = draft.lock().unwrap();
-        let inputs =
-            work_on(&mut draft, &partials, &blob_store, |it| it.complete(&parts, &left_out))?;
-        if let Some((draft, inputs)) = draft.take().zip(inputs) {
-            return Ok((draft.save()?, inputs));
-        }
         let mut writer = blob_store.writer()?;
         let (_, inputs) = partials.finish_without(&parts, &left_out, &mut writer)?;
         Ok((writer.finish(None)?, inputs))
