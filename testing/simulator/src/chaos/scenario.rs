@@ -164,6 +164,8 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
             random.random_range(FRAGILE_CELLS.div_ceil(chunks as usize).max(2)..=FRAGILE_CELLS),
         );
     }
+    job.is_repeatable =
+        !world.has_sliding_outputs || world.has_bad_shots || random.random_bool(0.5);
     job.may_fail = !doomed.is_empty();
     world.history.jobs.push(job.clone());
     let mut work = describe(index, holdings, chunk_bytes, model, timeout);

@@ -35,7 +35,10 @@ impl World {
             TileOrder::Abandon(wanted) => {
                 self.tiles(replica, job).fetches.remove(&wanted).map(|old| self.close_stream(old));
             }
-            TileOrder::Discard(slice) => drop(self.tiles(replica, job).slices.remove(&slice)),
+            TileOrder::Discard(slice) => {
+                self.count_note("a slice gave way to another partial's");
+                self.tiles(replica, job).slices.remove(&slice);
+            }
             TileOrder::Make { tile, ingredients } => {
                 self.make_tile(replica, job, tile, ingredients)
             }
