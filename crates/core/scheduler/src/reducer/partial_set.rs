@@ -19,7 +19,7 @@ use gridspan_protocol::{
     recovery,
 };
 
-/// So many partials are combined whatever that saves, since a combine has all of its parts open at once.
+/// So many small partials are combined whatever that saves, since a tile has all its parts open at once.
 const MOST_PARTS: usize = 64;
 
 /// The partials of one job that a replica holds, and the result that it makes from them.
@@ -336,18 +336,20 @@ impl PartialSet {
     }
 
     fn discard_obsolete(&mut self) -> Vec<Effect> {
-        if self.obsolete.is_empty() {
+        let is_reading = self.combining || self.finishing;
+        if self.obsolete.is_empty() || is_reading || Bug::PartialAddedTwice.is_planted() {
             return Vec::new();
         }
-        let is_reading = self.tiling.stop_reading() || self.combining || self.finishing;
-        if is_reading || Bug::PartialAddedTwice.is_planted() {
-            return Vec::new();
-        }
-        if !Bug::StoppedPullAwaited.is_planted() {
-            self.obsolete.iter().for_each(|&partial| _ = self.pulls.end(partial));
-        }
-        self.obsolete.iter().for_each(|partial| _ = self.copies.remove(partial));
-        self.obsolete.drain(..).map(|partial| Effect::Discard { job: self.job, partial }).collect()
+        self.tiling.hold_back();
+        let unread = self.obsolete.extract_if(.., |partial| !self.tiling.is_reading(*partial));
+        let discard = |partial| {
+            if !Bug::StoppedPullAwaited.is_planted() {
+                self.pulls.end(partial);
+            }
+            self.copies.remove(&partial);
+            Effect::Discard { job: self.job, partial }
+        };
+        unread.map(discard).collect()
     }
 
     /// Results differ only if the kernel is not repeatable, if two attempts at a chunk read different
@@ -437,7 +439,8 @@ impl PartialSet {
             let lacking = parts.iter().filter(|(id, _)| !theirs.covers(&self.tree.span(*id)));
             lacking.map(|part| cells(part)).reduce(|a, b| a + b).is_none_or(|it| together <= it)
         };
-        (parts.len() >= MOST_PARTS || together <= worth * apart)
-            && reducers.iter().all(copies_no_more)
+        let bytes = parts.iter().map(|(_, extent)| extent.bytes).fold(0, u64::saturating_add);
+        let are_too_many = parts.len() >= MOST_PARTS && self.tiling.are_small(parts.len(), bytes);
+        (are_too_many || together <= worth * apart) && reducers.iter().all(copies_no_more)
     }
 }

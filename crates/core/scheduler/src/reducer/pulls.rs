@@ -3,13 +3,19 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{ChunkSet, JobId, Network, PartialId, Peer, Priority, Time, Tree};
-use gridspan_protocol::message::priority_of_partial;
+use gridspan_protocol::message::{LARGE_BYTES, priority_of_partial};
 
 use super::{Context, Effect, Inventory};
 use crate::tuning::{BACKUP_DELAY, BUSY_LINKS, LONGEST_UNSAVED_S, PULLS_PER_SOURCE, RETRY_DELAY};
 
 /// Enough, for each of its hosts, to keep several links busy when a new reducer catches up.
 const MOST_PULLS: usize = 8;
+
+/// A site is seldom lost, so second copies begin once a job has run for so many times what one takes…
+const RUN_PER_COPY: u32 = 1000;
+
+/// …or for this long.
+const LONGEST_GRACE: Duration = Duration::from_secs(60);
 
 /// The copies of one job's partials that a reducer is fetching from other replicas.
 pub struct Pulls {
@@ -18,7 +24,7 @@ pub struct Pulls {
     tree: Tree,
     under_way: BTreeMap<PartialId, (Peer, Priority)>,
     avoided_until: BTreeMap<Peer, Time>,
-    /// The chunks that the replicas had at the last checkpoint, and when that was.
+    /// The chunks that the replicas had at the last checkpoint, and when the next is due.
     checkpoint: Option<(ChunkSet, Time)>,
 }
 
@@ -90,6 +96,7 @@ impl Pulls {
         context: Context,
         is_dense: bool,
         held: ChunkSet,
+        hosts: usize,
     ) -> Vec<Effect> {
         let Context { now, reducers, inventories, .. } = context;
         let Some(keeper) = reducers.keeper else { return Vec::new() };
@@ -107,9 +114,10 @@ impl Pulls {
         if anywhere.count() == self.tree.chunks() {
             return Vec::new();
         }
-        let (due, at) = self.checkpoint.get_or_insert((ChunkSet::default(), now));
-        if now - *at > interval {
-            (*due, *at) = (anywhere, now);
+        let first = || (ChunkSet::default(), now + interval.max(grace(context, keeper)));
+        let (due, next) = self.checkpoint.get_or_insert_with(first);
+        if now > *next {
+            (*due, *next) = (anywhere, now + interval);
         }
         let mut lacking = due.clone().without(&held);
         if self.me != keeper {
@@ -121,7 +129,7 @@ impl Pulls {
         let mut effects = Vec::new();
         for (from, inventory) in self.offers(context) {
             for &partial in &inventory.holding.partials {
-                if lacking.is_empty() || self.under_way.values().any(|(asked, _)| *asked == from) {
+                if lacking.is_empty() || self.asked_of(from) >= hosts {
                     break;
                 } else if lacking.touches(&self.tree.span(partial)) {
                     lacking.remove(self.tree.span(partial));
@@ -135,8 +143,12 @@ impl Pulls {
     }
 
     fn has_room(&self, source: Peer, hosts: usize) -> bool {
-        let from_source = self.under_way.values().filter(|(from, _)| *from == source);
-        self.under_way.len() < hosts * MOST_PULLS && from_source.count() < hosts * PULLS_PER_SOURCE
+        self.under_way.len() < hosts * MOST_PULLS
+            && self.asked_of(source) < hosts * PULLS_PER_SOURCE
+    }
+
+    fn asked_of(&self, source: Peer) -> usize {
+        self.under_way.values().filter(|(from, _)| *from == source).count()
     }
 
     /// The other replicas: first those with the most room on their link to here, and full sites
@@ -161,4 +173,12 @@ impl Pulls {
         peer.site != self.me.site
             && used > BUSY_LINKS * network.outbound(peer.site).bytes_per_second
     }
+}
+
+/// For how long a job's partials get no second copies. A short job loses little with a site, and the
+/// copies of large partials would double its bytes.
+fn grace(context: Context, keeper: Peer) -> Duration {
+    let bytes = context.least_bytes().filter(|&bytes| bytes >= LARGE_BYTES);
+    let copying = bytes.map(|bytes| context.network.inbound(keeper.site).time_for(bytes));
+    copying.unwrap_or_default().saturating_mul(RUN_PER_COPY).min(LONGEST_GRACE)
 }

@@ -5,7 +5,7 @@
 //! fails it also drops its tiles, which could only take the room that partials need.
 
 use gridspan_model::{
-    ChunkSet, Time,
+    ChunkSet, PartialId, Time,
     job::Growth,
     tiles::{Ingredient, ResultTiles, Tile},
 };
@@ -27,6 +27,13 @@ use crate::{
 /// So many tiles' names take as much of a message as one partial does.
 const TILES_PER_PARTIAL: usize = 4;
 
+/// A result is heavy if it is larger than this part of its survey.
+const PARTS_OF_SURVEY: u64 = 16;
+
+/// Its partials count as so many times as wide. Still narrower ones add up to little more than the
+/// result, and copying them whole also gives them their second copies.
+const HEAVY_WIDTH: u64 = 4;
+
 /// A partial set's tiles, if it has any.
 #[derive(Default)]
 pub struct Tiling {
@@ -35,6 +42,8 @@ pub struct Tiling {
     /// Some replicas share the work, so this one describes its partials.
     pub is_tiled: bool,
     has_stopped_sharing: bool,
+    /// The result is so much of the job's traffic that smaller overlaps matter too.
+    is_heavy: bool,
     /// How many of this replica's hosts keep the tiles.
     pub hosts: usize,
     /// They are store hosts, none of which may have room for the result. So only tiles will do.
@@ -55,6 +64,11 @@ impl Tiling {
 
     pub fn is_under_way(&self) -> bool {
         self.tiles.is_some()
+    }
+
+    /// Whether so many parts of these bytes in all would crowd a tile, if there are tiles.
+    pub fn are_small(&self, parts: usize, bytes: u64) -> bool {
+        self.layout.as_ref().is_none_or(|layout| bytes / (parts as u64) < layout.tile_bytes() / 2)
     }
 
     pub fn is_sharing(&self) -> bool {
@@ -81,11 +95,14 @@ impl Tiling {
         self.layout = None;
     }
 
-    /// Lets no more tiles be begun for now, and returns whether one is still being made.
-    pub fn stop_reading(&mut self) -> bool {
+    /// Lets no more tiles be begun until the next review.
+    pub fn hold_back(&mut self) {
         self.has_news = true;
         self.tiles.iter_mut().for_each(Tiles::hold_back);
-        self.tiles.as_ref().is_some_and(Tiles::is_reading_partials)
+    }
+
+    pub fn is_reading(&self, partial: PartialId) -> bool {
+        self.tiles.as_ref().is_some_and(|tiles| tiles.is_reading(partial))
     }
 
     /// Whether the other replicas may be told of a change now. If so, they are taken to have been.
@@ -117,6 +134,26 @@ impl Tiling {
 }
 
 impl PartialSet {
+    pub fn of_survey(mut self, survey_bytes: u64) -> Self {
+        self.tiling.is_heavy = self
+            .tiling
+            .layout
+            .as_ref()
+            .is_some_and(|layout| layout.result_bytes() > survey_bytes / PARTS_OF_SURVEY);
+        self
+    }
+
+    /// Sharing costs round trips at the end, and second copies come later. The partials of a series
+    /// are for later jobs, so all reducers keep them unless they are dense.
+    fn is_worth_sharing(&self, partial_bytes: u64) -> bool {
+        if self.growth != Growth::UNLIMITED {
+            return is_dense(partial_bytes, self.result_bytes);
+        }
+        let weight =
+            if self.tiling.is_heavy && partial_bytes >= LARGE_BYTES { HEAVY_WIDTH } else { 1 };
+        is_tiled(partial_bytes.saturating_mul(weight), self.result_bytes)
+    }
+
     pub fn note_news(&mut self) {
         self.tiling.has_news = true;
     }
@@ -128,7 +165,7 @@ impl PartialSet {
 
     pub fn lose_tiles(&mut self, lost: &[Tile]) {
         self.tiling.tiles.iter_mut().for_each(|tiles| tiles.lose_tiles(lost));
-        self.tiling.stop_reading();
+        self.tiling.hold_back();
         self.changed = true;
     }
 
@@ -164,7 +201,7 @@ impl PartialSet {
                 }
             }
             Err(TileFault::Passing) => {}
-            Err(TileFault::Unreadable(Ingredient::Whole(_))) => _ = self.tiling.stop_reading(),
+            Err(TileFault::Unreadable(Ingredient::Whole(_))) => self.tiling.hold_back(),
             Err(TileFault::Unreadable(Ingredient::Slice(slice))) => {
                 self.tiling.tiles.iter_mut().for_each(|tiles| tiles.lose(slice));
             }
@@ -176,13 +213,11 @@ impl PartialSet {
         }
     }
 
-    /// Begins or ends this replica's tiles. A job that has once been tiled stays so. The partials of a
-    /// series are for later jobs, so all reducers keep them unless they are dense.
+    /// Begins or ends this replica's tiles. A job that has once been tiled stays so.
     pub(super) fn choose_tiling(&mut self, context: Context) -> Option<Effect> {
-        let suits = if self.growth == Growth::UNLIMITED { is_tiled } else { is_dense };
         let mut holdings = context.inventories.iter().map(|(_, inventory)| &inventory.holding);
         if !self.tiling.is_tiled
-            && (context.least_bytes().is_some_and(|bytes| suits(bytes, self.result_bytes))
+            && (context.least_bytes().is_some_and(|bytes| self.is_worth_sharing(bytes))
                 || holdings.any(|holding| holding.tiles.is_some()))
         {
             self.tiling.is_tiled = true;
@@ -218,9 +253,6 @@ impl PartialSet {
             true => tiles.review(context, &own, &self.skipped, &mut orders),
             false => tiles.review_alone(context.now, &own, &self.skipped, &mut orders),
         });
-        if !self.obsolete.is_empty() {
-            tiles.hold_back();
-        }
         let priority = priority_of_partial(context.least_bytes().unwrap_or(0));
         tiles.advance(self.tiling.hosts, priority, &mut orders);
         if is_reviewed && is_sharing {
@@ -232,7 +264,7 @@ impl PartialSet {
         match standing {
             Some(Standing::Collecting) if is_sharing => {
                 let is_dense = self.result_bytes.is_some_and(|bytes| context.is_dense(bytes));
-                effects.extend(self.pulls.back_up(context, is_dense, accounted));
+                effects.extend(self.pulls.back_up(context, is_dense, accounted, self.tiling.hosts));
                 effects.extend(self.combine(held.clone(), &[], WORTH_SLICING_AGAIN));
             }
             None | Some(Standing::Collecting | Standing::Saving) => {}

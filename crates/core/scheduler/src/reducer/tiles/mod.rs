@@ -12,7 +12,7 @@ mod transfers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gridspan_model::{
-    ChunkSet, InputDigest, Network, Peer, Priority, Rate, Time, Tree,
+    ChunkSet, InputDigest, Network, PartialId, Peer, Priority, Rate, Time, Tree,
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName, TileSet},
 };
 use gridspan_protocol::message::{HeldPartial, HeldTiles};
@@ -41,7 +41,7 @@ pub struct Tiles {
     transfers: Transfers,
     to_make: VecDeque<(Tile, TileName, Vec<Ingredient>)>,
     /// A host makes one at a time, so that the first can be copied while the rest wait.
-    making: BTreeMap<Tile, TileName>,
+    making: BTreeMap<Tile, (TileName, Vec<Ingredient>)>,
     /// The tiles' last names, once all chunks are in.
     goal: Option<Vec<TileName>>,
     /// Likewise: how far the replicas have got together, and since when.
@@ -97,7 +97,7 @@ impl Tiles {
     }
 
     pub fn made(&mut self, tile: Tile, is_written: bool) {
-        if let Some(name) = self.making.remove(&tile).filter(|_| is_written) {
+        if let Some((name, _)) = self.making.remove(&tile).filter(|_| is_written) {
             self.held.names[tile] = Some(name);
         }
     }
@@ -132,8 +132,9 @@ impl Tiles {
         self.progress.is_some_and(|(_, since)| now - since > patience.saturating_add(LONG_WAIT))
     }
 
-    pub fn is_reading_partials(&self) -> bool {
-        !self.making.is_empty()
+    pub fn is_reading(&self, partial: PartialId) -> bool {
+        let mut ingredients = self.making.values().flat_map(|(_, ingredients)| ingredients);
+        ingredients.any(|ingredient| ingredient.partial().id == partial)
     }
 
     /// Makes no more tiles until the next review, since a partial that they name may have gone.
@@ -316,7 +317,7 @@ impl Tiles {
             && let Some((tile, name, ingredients)) = self.to_make.pop_front()
         {
             self.held.names[tile] = None;
-            let is_new = self.making.insert(tile, name).is_none();
+            let is_new = self.making.insert(tile, (name, ingredients.clone())).is_none();
             assert!(is_new && !self.transfers.is_copying(tile), "tile {tile} has two writers");
             orders.push(TileOrder::Make { tile, ingredients });
         }
