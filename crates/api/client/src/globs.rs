@@ -37,9 +37,13 @@ impl Matched {
         Glob::new(self.site, &self.pattern, paths.iter().map(PathBuf::as_path), globs)
     }
 
+    fn recorded(&self, home: &Path) -> Option<Listing> {
+        fs::read(self.path(home)).ok().and_then(|bytes| codec::decode(&bytes).ok())
+    }
+
     /// Fails if the record of this glob in `home` has files that are gone.
     pub fn require_no_loss(&self, home: &Path) -> Result<(), Error> {
-        let earlier = fs::read(self.path(home)).ok().and_then(|bytes| codec::decode(&bytes).ok());
+        let earlier = self.recorded(home);
         let now = paths(&self.listing);
         let lost = Vec::from_iter(earlier.iter().flat_map(paths).filter(|it| !now.contains(it)));
         if lost.is_empty() {
@@ -81,12 +85,24 @@ impl Client {
                 other => return Err(unexpected(other)),
             };
             let now = paths(&glob.listing);
-            let count = move || earlier.lost_among(now.iter().map(PathBuf::as_path));
+            let recorded = self.home.as_ref().and_then(|home| glob.recorded(home));
+            let count = move || match recorded.as_ref().map(paths) {
+                Some(then) if earlier.is_of(then.iter().map(PathBuf::as_path)) => {
+                    Some(then.difference(&now).count() as u64)
+                }
+                _ => earlier.lost_among(now.iter().map(PathBuf::as_path)),
+            };
             let lost = tokio::task::spawn_blocking(count).await.expect("counting does not panic");
-            if lost > 0 {
-                let files = format!("at least {lost}");
-                return Err(Error::Invalid(Glob::refusal(&glob.name(), &files)));
-            }
+            return Err(Error::Invalid(match lost {
+                Some(0) => continue,
+                Some(lost) => Glob::refusal(&glob.name(), &format!("at least {lost}")),
+                None => format!(
+                    "{} has gained so many files since your last job on it, which came from another \
+                     machine, that it may have lost others unseen. {}",
+                    glob.name(),
+                    Glob::ADVICE
+                ),
+            }));
         }
         Ok(())
     }

@@ -26,6 +26,11 @@ pub enum Error {
          little-endian SEG-Y is read: convert it to either"
     )]
     SwappedPairs,
+    #[error(
+        "it reads equally well as big-endian and as little-endian SU. Give its traces numbers, as \
+         with `sushw key=tracl a=1 b=1`"
+    )]
+    EitherOrder,
     #[error("it can be read in two ways: as {0}, or as {1}. Correct its binary header")]
     TwoReadings(String, String),
     #[error(

@@ -38,6 +38,9 @@ pub(crate) fn shape(
 ) -> Result<(Shape, bool), Error> {
     let big = weigh(file, file_bytes, ByteOrder::Big)?;
     let little = weigh(file, file_bytes, ByteOrder::Little)?;
+    if big == little && big.agreements > 0 {
+        return Err(Error::EitherOrder);
+    }
     let shape = Shape {
         order: if big > little { ByteOrder::Big } else { ByteOrder::Little },
         sample_format: IEEE_FLOAT,

@@ -33,6 +33,14 @@ fn su_is_read_in_either_order_even_when_its_length_reads_well_in_both() {
 }
 
 #[test]
+fn an_su_file_in_which_nothing_shows_the_order_is_refused() {
+    let mut file = File::su(true).header().set(115, 2, 257);
+    file.bytes.extend([0x40, 0x11, 0x22, 0x40].repeat(257));
+    let why = separate(Cursor::new(&file.bytes), Format::Su, &mut Vec::new()).err().unwrap();
+    assert!(why.to_string().contains("big-endian and as little-endian"), "{why}");
+}
+
+#[test]
 fn an_su_image_of_257_samples_is_read_in_its_own_order_whatever_its_interval() {
     // Its later traces' numbers, its samples, or only its round interval show the order.
     for (cdps, samples, interval) in [(1, 0, 0x2711), (0, 257, 0x2711), (0, 0, 10_000)] {

@@ -46,6 +46,17 @@ fn a_job_that_lacks_an_allowance_names_it_and_resumes_with_it() {
 }
 
 #[test]
+fn a_process_that_linux_kills_behind_a_wrapper_is_judged_alike_on_nodes_and_locally() {
+    let workstation = Workstation::new();
+    let [on_nodes, locally] = ["--sites north", "--local"].map(|place| {
+        let killed = job(place, r#"sh -c "kill -KILL \$\$" | cat"#);
+        workstation.run(&format!("gridspan run --output out {killed} 2>&1 | grep -c SIGKILL; true"))
+    });
+    // Before Linux 6.15 neither sees it.
+    assert_eq!(on_nodes.trim() == "0", locally.trim() == "0", "{on_nodes} and {locally}");
+}
+
+#[test]
 fn a_check_is_sent_and_sees_each_output_beside_its_chunks_files() {
     let workstation = Workstation::new();
     workstation

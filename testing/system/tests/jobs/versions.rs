@@ -205,6 +205,27 @@ fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
 }
 
 #[test]
+fn the_tables_and_libraries_of_installations_under_different_prefixes_are_compared() {
+    let sites = Sites::new();
+    let files = ["share/solver/table", "lib/solver/libwave.so.1"];
+    for (site, prefix, version) in [("north", "a", "new\n"), ("east", "b", "old\n")] {
+        let paths = files.map(|file| format!("{prefix}/{file}"));
+        sites.at(site, "apps", &paths.each_ref().map(|path| (&**path, version)));
+    }
+    let [first, second] = ["apps/a/bin", "apps/b/bin"].map(|name| sites.path(name));
+    let (first, second) = (first.display(), second.display());
+    let options = format!("--sites north,east -x PATH={first}:{second}:/usr/bin:/bin");
+    for (id, file) in ["table", "library"].into_iter().zip(files) {
+        let script =
+            format!("[ $GRIDSPAN_SITE = north ] && own=a || own=b; cat $apps/apps/$own/{file}");
+        let job = sites.submit(id, &options, &script);
+        job.compute_at(&["north"]);
+        job.leave_out("east", &format!("prefix/{file}"));
+        job.expect("new");
+    }
+}
+
+#[test]
 fn dates_a_links_text_a_module_under_another_prefix_and_another_commands_cache_entry_are_compared()
 {
     let sites = Sites::new();

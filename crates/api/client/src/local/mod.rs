@@ -4,6 +4,7 @@
 //! space grows with the cores and the tree's height, and never with the survey.
 
 mod protection;
+mod runners;
 
 use std::{
     borrow::Borrow,
@@ -23,7 +24,7 @@ use std::{
 
 use futures::future::try_join_all;
 use gridspan_executor::{
-    Runner, Setup, Slots, Task,
+    Setup, Slots, Task,
     host::Hardware,
     sandbox::{Limits, Policy},
 };
@@ -46,6 +47,7 @@ use gridspan_storage::{
 use tempfile::TempDir;
 
 use self::protection::Protection;
+use self::runners::Runners;
 use crate::{Client, Error, Location, OutputFile, ValidJob};
 
 /// As many as the nodes on which a cluster tries a chunk.
@@ -258,9 +260,9 @@ impl LocalJob {
         sink: &mut impl Write,
     ) -> Result<Blob, Error> {
         let (slots, demand, at_once) = self.slots(at_once)?;
-        let runner = self.runner(slots, demand);
+        let runners = Runners::new(|| self.setup(slots.clone(), demand));
         let workers = 0..self.chunks().min(at_once.into());
-        try_join_all(workers.map(|_| self.run_worker(&runner))).await?;
+        try_join_all(workers.map(|_| self.run_worker(&runners))).await?;
         // Opening fails for a file that has changed since the job began.
         for (_, file) in &self.files {
             self.file_source.open(file).map_err(Error::Failed)?;
@@ -305,10 +307,10 @@ impl LocalJob {
         Ok((Slots::new(hardware), demand, at_once))
     }
 
-    fn runner(&self, slots: Arc<Slots>, demand: Capacity) -> Runner {
+    fn setup(&self, slots: Arc<Slots>, demand: Capacity) -> Setup {
         let memory_bytes = Some(demand.memory_bytes).filter(|&bytes| bytes > 0);
         let limits = Limits { memory_bytes, ..Limits::default() };
-        Runner::new(Setup {
+        Setup {
             kernel: self.work.kernel.clone(),
             acceptance: self.work.acceptance.clone(),
             files: self.contents.files.clone(),
@@ -324,14 +326,14 @@ impl LocalJob {
             slots,
             demand,
             environment_file: None,
-        })
+        }
     }
 
-    async fn run_worker(self: &Arc<Self>, runner: &Runner) -> Result<(), Error> {
+    async fn run_worker(self: &Arc<Self>, runners: &Runners) -> Result<(), Error> {
         let chunks = self.chunks();
         while let Some(chunk) = Some(self.next.fetch_add(1, Relaxed)).filter(|&next| next < chunks)
         {
-            if let Err(why) = self.compute(runner, chunk).await? {
+            if let Err(why) = self.compute(runners, chunk).await? {
                 self.skip(chunk, why)?;
                 continue;
             }
@@ -358,13 +360,14 @@ impl LocalJob {
     /// The inner error is the chunk's own.
     async fn compute(
         self: &Arc<Self>,
-        runner: &Runner,
+        runners: &Runners,
         chunk: Chunk,
     ) -> Result<Result<(), String>, Error> {
         let (mut fault, mut failures, mut label) = (String::new(), 0, Label::default());
         let number = self.work.survey.number_of(chunk);
         let mut first_digest = None;
         while failures < ATTEMPTS {
+            let runner = runners.current();
             let (input, output) = self.blocking(move |job| job.load(chunk)).await?;
             let mut task = self.blocking(move |job| job.task(number)).await?;
             label = Label::read(&self.work, &self.locate(chunk).file.path, &input);
@@ -398,6 +401,9 @@ impl LocalJob {
                 is_whole &= self.outputs.measure(output).map_err(scratch_failed)?.is_some();
             }
             drop(others);
+            if runners.was_disturbed(&task) {
+                continue;
+            }
             let stderr = match ran {
                 // A write may have failed for want of room, which the next attempt is given.
                 Ok(_) if !is_whole => continue,

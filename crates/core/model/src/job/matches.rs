@@ -89,9 +89,16 @@ impl Glob {
         self.shift.max(earlier.shift) > 0 && files(self) > files(earlier)
     }
 
+    /// Whether it is the summary of just these.
+    pub fn is_of<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> bool {
+        self.buckets == merge(paths.map(hashed), self.shift)
+    }
+
     /// How many of its own files are certainly not among these. A bucket has lost none only if some
-    /// choice of the paths that now fall into it gives its old count and sum.
-    pub fn lost_among<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> u64 {
+    /// choice of the paths that now fall into it gives its old count and sum. `None` if none is
+    /// certainly lost, and a bucket has too many choices to tell.
+    pub fn lost_among<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> Option<u64> {
+        let mut is_sure = true;
         let mut now = BTreeMap::<u32, Vec<u32>>::new();
         for (key, file) in paths.map(hashed) {
             now.entry(key.checked_shr(self.shift.into()).unwrap_or(0)).or_default().push(file.sum);
@@ -105,9 +112,10 @@ impl Glob {
                 Some(choices * (sums.len() as u64 - chosen) / (chosen + 1))
                     .filter(|&it| it <= MOST_CHOICES)
             });
+            is_sure &= choices.is_some();
             u64::from(choices.is_some() && !has_choice(sums, count, sum))
         });
-        lost.sum()
+        Some(lost.sum()).filter(|&lost| is_sure || lost > 0)
     }
 
     /// Roughly what it takes in a snapshot.
@@ -174,8 +182,10 @@ mod tests {
         for (before, after) in [(2000, 50_000), (3000, 9000), (50_000, 51_000)] {
             let (earlier, now) = (glob(0..before), Vec::from_iter((0..after).map(path)));
             assert!(glob(1..after).may_hide_a_loss(&earlier));
-            assert_eq!(earlier.lost_among(now.iter().map(PathBuf::as_path)), 0);
-            assert_eq!(earlier.lost_among(now[3..].iter().map(PathBuf::as_path)), 3);
+            assert_eq!(earlier.lost_among(now.iter().map(PathBuf::as_path)), Some(0));
+            assert_eq!(earlier.lost_among(now[3..].iter().map(PathBuf::as_path)), Some(3));
         }
+        let doubled = Vec::from_iter((1..200_000).map(path));
+        assert_eq!(glob(0..100_000).lost_among(doubled.iter().map(PathBuf::as_path)), None);
     }
 }

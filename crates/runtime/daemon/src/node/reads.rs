@@ -161,8 +161,9 @@ impl Watcher {
         context: &Arc<Context>,
         mut sightings: Sightings,
     ) -> Result<(), Misread> {
-        let own = self.clone();
+        let (own, shared) = (self.clone(), context.clone());
         let sift = move || {
+            sightings.is_complete &= states::of_site_variables(&shared) == own.site_variables;
             let doubtful = own.doubtful(std::mem::take(&mut sightings.paths));
             (!sightings.are_outdated()).then_some((doubtful, sightings))
         };

@@ -89,6 +89,9 @@ const MODULE_PATHS: [&str; 4] = ["PYTHONPATH", "PERL5LIB", "R_LIBS", "JULIA_LOAD
 const MODULES: &str = "modules";
 const INSTALLERS_RECORDS: [&str; 4] = [".dist-info", ".egg-info", ".egg-link", ".pth"];
 
+/// What comes before the name of a table or a library that a program finds under its own prefix.
+const PREFIX: &str = "prefix";
+
 /// Bounds the search for an untraced kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;
 
@@ -104,6 +107,8 @@ pub struct Scope {
     library_folders: Vec<PathBuf>,
     /// Where interpreters look for modules, in order, apart from the system's folders.
     module_folders: Vec<PathBuf>,
+    /// The installations whose programs are on the search path, in order, apart from the system.
+    prefixes: Vec<PathBuf>,
     /// What the operator has listed, and where that leads.
     per_site: Vec<PathBuf>,
     allows_site_builds: bool,
@@ -136,6 +141,7 @@ impl Scope {
             view: context.policy(user, context.scratch.clone(), <_>::default()).view(),
             named: texts_of(kernel).flat_map(paths_in).collect(),
             module_folders: module_folders.filter(|folder| !is_systems(folder)).collect(),
+            prefixes: prefixes_of(&program_folders),
             program_folders,
             library_folders: folders(variable("LD_LIBRARY_PATH")),
             per_site: listed.iter().flat_map(fs::canonicalize).chain(listed.clone()).collect(),
@@ -153,13 +159,14 @@ impl Scope {
         Sighted { path: path.into(), sight, reach }
     }
 
-    /// The program or library that the search paths give for a bare name, or the module. It blocks.
+    /// The program or library that the search paths give for a bare name, the module, or the
+    /// installation's file. It blocks.
     pub fn locate(&self, name: &Path) -> Option<PathBuf> {
-        if let Some(module) =
-            name.strip_prefix(MODULES).ok().filter(|rest| rest.file_name().is_some())
-        {
-            let mut places = self.module_folders.iter().map(|folder| folder.join(module));
-            return places.find(|path| self.view.open(path).is_ok());
+        for (kind, folders) in [(MODULES, &self.module_folders), (PREFIX, &self.prefixes)] {
+            if let Some(rest) = name.strip_prefix(kind).ok().filter(|it| it.file_name().is_some()) {
+                let mut places = folders.iter().map(|folder| folder.join(rest));
+                return places.find(|path| self.view.open(path).is_ok());
+            }
         }
         let mut places = self.folders_for(name).iter().map(|folder| folder.join(name));
         places
@@ -169,16 +176,28 @@ impl Scope {
     /// The name for which [`Self::locate`] gives this path, if any. It blocks.
     pub fn name_of(&self, path: &Path) -> Option<PathBuf> {
         let searched = self.search_for(path).filter(|(_, place)| place == path);
-        searched.map(|(name, _)| name.into()).or_else(|| {
-            let module =
-                self.module_folders.iter().find_map(|folder| path.strip_prefix(folder).ok())?;
-            // An installer's own records hold the prefix.
-            let first = module.iter().next()?.to_string_lossy();
-            let is_record = first.starts_with("__editable__")
-                || INSTALLERS_RECORDS.iter().any(|end| first.ends_with(end));
-            Some(Path::new(MODULES).join(module))
-                .filter(|name| !is_record && self.locate(name).is_some_and(|place| place == path))
-        })
+        let leads_here = |name: &PathBuf| self.locate(name).is_some_and(|place| place == path);
+        (searched.map(|(name, _)| name.into()))
+            .or_else(|| self.name_as_module(path).filter(leads_here))
+            .or_else(|| self.name_under_prefix(path).filter(leads_here))
+    }
+
+    fn name_as_module(&self, path: &Path) -> Option<PathBuf> {
+        let module =
+            self.module_folders.iter().find_map(|folder| path.strip_prefix(folder).ok())?;
+        // An installer's own records hold the prefix.
+        let first = module.iter().next()?.to_string_lossy();
+        let is_record = first.starts_with("__editable__")
+            || INSTALLERS_RECORDS.iter().any(|end| first.ends_with(end));
+        (!is_record).then(|| Path::new(MODULES).join(module))
+    }
+
+    /// An installation's settings and scripts hold its prefix, and its folders list other packages.
+    fn name_under_prefix(&self, path: &Path) -> Option<PathBuf> {
+        let is_matched = |rest: &&Path| rest.starts_with("share") || is_library(rest);
+        let mut rests = self.prefixes.iter().flat_map(|prefix| path.strip_prefix(prefix));
+        let rest = rests.find(is_matched).filter(|_| path.is_file())?;
+        Some(Path::new(PREFIX).join(rest))
     }
 
     fn folders_for(&self, name: &Path) -> &[PathBuf] {
@@ -300,6 +319,12 @@ impl Scope {
     }
 }
 
+fn prefixes_of(program_folders: &[PathBuf]) -> Vec<PathBuf> {
+    let own =
+        program_folders.iter().filter(|folder| folder.ends_with("bin") && !is_systems(folder));
+    own.filter_map(|folder| Some(folder.parent()?.into())).collect()
+}
+
 /// The folders of packages of a Python environment that has this folder of programs.
 fn packages_beside(programs: &Path) -> BTreeSet<PathBuf> {
     let versions = programs.with_file_name("lib").read_dir().into_iter().flatten().flatten();
@@ -363,6 +388,7 @@ mod tests {
             program_folders: vec![folder.join("first"), folder.join("app/bin"), "/usr/bin".into()],
             library_folders: vec![folder.join("app/lib")],
             module_folders: Vec::new(),
+            prefixes: vec![folder.join("app")],
             per_site: vec![folder.join("licences")],
             allows_site_builds,
         }

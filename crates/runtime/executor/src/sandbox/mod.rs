@@ -176,11 +176,12 @@ impl Policy {
             && seccomp::is_available(self.isolation)
     }
 
-    /// Whether the owner will learn which files its programs use.
+    /// Whether the owner will learn which files its programs use. Without isolation it could not tell
+    /// their inputs from their own files, unless all count as their own.
     pub fn is_traced(&self) -> bool {
-        self.traced_outside.is_some()
-            && self.isolation != Isolation::None
-            && seccomp::is_available(self.isolation)
+        let can_tell =
+            |own: &Vec<PathBuf>| self.isolation != Isolation::None || own == &[Path::new("/")];
+        self.traced_outside.as_ref().is_some_and(can_tell) && seccomp::is_available(self.isolation)
     }
 
     fn filter(&self) -> Option<seccomp::Filter> {
