@@ -11,7 +11,9 @@ use std::{
 use gridspan_executor::{
     CompiledCode, Error, IdleKernels, Runner, Setup, Slots,
     host::Hardware,
-    sandbox::{Cgroups, Isolation, Limits, Pinned, Policy, Sight, Sightings, TEMPORARY_FOLDERS},
+    sandbox::{
+        Cgroups, Isolation, Limits, Pinned, Policy, Sight, Sightings, TEMPORARY_FOLDERS, huge_files,
+    },
 };
 use gridspan_model::{
     Capacity,
@@ -115,6 +117,24 @@ async fn a_kernel_gets_its_chunk_its_files_and_a_clean_environment() {
     let script = "cat - {model}; echo ${GRIDSPAN_CHUNK} $GRIDSPAN_CHUNKS $GRIDSPAN_SITE {x}; \
                   ls -A; env | grep -c CARGO; ulimit -c; echo kept > file; mv ~/file $TMPDIR; cat $TMPDIR/file";
     assert_eq!(run(script).await.unwrap(), "tracesvelocities4 9 north {x}\n0\n0\nkept\n");
+}
+
+#[tokio::test]
+async fn an_output_of_huge_pages_can_be_opened_again_and_leads_to_no_other() {
+    if isolations()[0] != Isolation::Namespaces {
+        return;
+    }
+    huge_files::prepare().unwrap();
+    let (folder, input) = (folder(), tempfile::tempfile().unwrap());
+    let script = "echo old; echo first >/dev/stdout; echo second >>/dev/stdout
+                  for n in 3 4 5 6; do [ ! -d /proc/self/fd/$n ] || echo folder >>/dev/stdout; done";
+    for isolation in isolations() {
+        let mut output = huge_files::create().unwrap();
+        let runner = runner(folder.path(), script, |policy| policy.isolation = isolation);
+        runner.run(&0.into(), &input, &output).await.unwrap();
+        output.rewind().unwrap();
+        assert_eq!(std::io::read_to_string(output).unwrap(), "first\nsecond\n", "{isolation:?}");
+    }
 }
 
 /// Under every isolation, traced or not: the fault of a script that then exits with 0.

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex, atomic::AtomicBool},
 };
 
-use gridspan_executor::{Runner, ScratchFolder};
+use gridspan_executor::{Runner, ScratchFolder, sandbox::huge_files};
 use gridspan_model::{JobId, Needs, PartialId, Resources, Tree, User, job::Divisible};
 use gridspan_storage::partial::{MemoryBudget, PartialSet, Partials};
 use tokio::sync::watch;
@@ -80,7 +80,9 @@ impl NodeJob {
             adopts_first: AtomicBool::default(),
             id,
             owner,
-            partials: BackgroundDrop::new(PartialSet::new(partials, memory)),
+            partials: BackgroundDrop::new(
+                PartialSet::new(partials, memory).with_huge_files(huge_files::create),
+            ),
             inputs: Inputs::new(folder.path(), memory_for_inputs),
             files: JobFiles::new(work.clone(), context.host.join(id)?),
             tiles: Tiles::default(),

@@ -40,7 +40,7 @@ use anyhow::Context as _;
 use gridspan_executor::{
     CompiledCode, Slots,
     host::Hardware,
-    sandbox::{Cgroups, Isolation},
+    sandbox::{Cgroups, Isolation, huge_files},
 };
 use gridspan_gang::rank_launcher::Readers;
 use gridspan_launcher::Interconnect;
@@ -66,10 +66,10 @@ use crate::{
     cache::Cache, calls, get::Connections, health, scratch, tasks::ControlThread, vitals::Vitals,
 };
 
-/// At least two, so that a small combine need not wait for a large one. One core keeps up with the
-/// outputs of about eight.
+/// At least two, so that a small combine need not wait for a large one. A kernel that only writes takes
+/// twice as long over an output as a combine does.
 fn concurrent_combines(cores: u32) -> usize {
-    2 + cores as usize / 8
+    2 + cores as usize / 2
 }
 
 /// How many threads a node needs for work that blocks: its combines, beside them kernels'
@@ -183,6 +183,9 @@ pub async fn run(
     tracing::info!(?resources, ?isolation, ?cgroups, "offers");
     let hello = Hello { node: NodeId(rand::random()), host: host.id, address, resources };
     tracing::info!(node = %hello.node, host = %hello.host, %address, "started");
+    if let Err(error) = huge_files::prepare() {
+        tracing::info!(%error, "large outputs are slower without huge pages");
+    }
     let combines = Semaphore::new(concurrent_combines(slots.capacity().cores));
     let file_lister = FileLister::new(&home, &fabric);
     *started_lister = Some(file_lister.clone());

@@ -26,7 +26,7 @@ impl Helper {
         if let Some(child) = Pid::from_raw(child) {
             return Ok((Self(child), ours));
         }
-        if let Ok(socket) = detach_from_owner(theirs, c"gridspan-helper") {
+        if let Ok((socket, _)) = detach_from_owner(theirs, None, c"gridspan-helper") {
             let _ = fs::write("/proc/self/oom_score_adj", "500");
             // Its memory is a copy of the owner's, keys and all.
             let _ = process::set_dumpable_behavior(DumpableBehavior::NotDumpable);

@@ -39,17 +39,20 @@ pub(super) fn can_seal() -> bool {
 
 /// Lets the calling process and all that it starts open only what lies beneath its present root, and
 /// mount nothing. Mounts hide only names, so a folder's descriptor from outside would lead past them.
-pub(super) fn seal(streams: Option<fs::File>) -> Result<()> {
+pub(super) fn seal(streams: impl Iterator<Item = fs::File>) -> Result<()> {
     let all = AccessFs::from_all(FILE_RIGHTS);
     let mut ruleset = Ruleset::default().handle_access(all)?.create()?;
     (&mut ruleset).add_rule(PathBeneath::new(fs::File::open("/")?, all))?;
-    // To open `/dev/stdin` is to open the owner's file by the owner's way to it.
-    for outside in streams.into_iter().chain(fs::File::open("/dev/null")) {
-        let rights = AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate;
-        (&mut ruleset).add_rule(PathBeneath::new(outside, rights))?;
+    for outside in streams.chain(fs::File::open("/dev/null")) {
+        (&mut ruleset).add_rule(rule_for_streams(&outside))?;
     }
     ruleset.restrict_self()?;
     Ok(())
+}
+
+/// To open `/dev/stdin` is to open the owner's file by the owner's way to it.
+fn rule_for_streams(place: &fs::File) -> PathBeneath<&fs::File> {
+    PathBeneath::new(place, AccessFs::ReadFile | AccessFs::WriteFile | AccessFs::Truncate)
 }
 
 /// Keeps the calling process and all that it starts from sending to an abstract Unix socket that
@@ -72,6 +75,7 @@ pub(super) fn ruleset(
     policy: &Policy,
     view: &View,
     anchors: &BTreeSet<PathBuf>,
+    huge_files: Option<&fs::File>,
 ) -> Result<OwnedFd> {
     let mut scopes = BitFlags::from(Scope::Signal);
     // Each rank has a domain of its own, and those on one node wake each other with datagrams.
@@ -80,6 +84,9 @@ pub(super) fn ruleset(
     }
     let all = AccessFs::from_all(FILE_RIGHTS);
     let mut ruleset = Ruleset::default().handle_access(all)?.scope(scopes)?.create()?;
+    if let Some(root) = huge_files {
+        (&mut ruleset).add_rule(rule_for_streams(root))?;
+    }
     let with = |wanted| view.rules.iter().filter(move |it| it.1 == wanted).map(|it| it.0.as_path());
     let hidden = Vec::from_iter(with(Access::Hidden));
     let anchors = Vec::from_iter(anchors.iter().map(PathBuf::as_path));

@@ -13,6 +13,7 @@ mod firewall;
 mod folder_locks;
 mod forbidden;
 mod helper;
+pub mod huge_files;
 mod imports;
 mod isolation;
 mod landlock;

@@ -11,7 +11,7 @@ use std::{
     io::{self, Read, Write},
     mem,
     os::{
-        fd::{AsFd, AsRawFd, FromRawFd, OwnedFd},
+        fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, OwnedFd},
         unix::net::UnixStream,
     },
     ptr,
@@ -128,8 +128,9 @@ fn serve(
     control: UnixStream,
     identity: account::Identity,
 ) {
-    let Ok(control) = detach_from_owner(control, c"gridspan-reaper") else { return };
-    match Subreaper::new(policy, folder, view, &control, identity) {
+    let detached = detach_from_owner(control, super::huge_files::root(), c"gridspan-reaper");
+    let Ok((control, huge_files)) = detached else { return };
+    match Subreaper::new(policy, folder, view, &control, identity, huge_files) {
         Ok(mut subreaper) => {
             protocol::report(&control, &Ok::<(), String>(()));
             let terminals = policy.has_terminals().then(|| fs::File::open("/dev/pts"));
@@ -145,12 +146,20 @@ fn serve(
     }
 }
 
-/// Drops the owner's descriptors, signal handlers and process group.
-pub(super) fn detach_from_owner(control: UnixStream, name: &CStr) -> io::Result<UnixStream> {
+/// Drops the owner's signal handlers and process group, and all its descriptors but these.
+pub(super) fn detach_from_owner(
+    control: UnixStream,
+    kept: Option<BorrowedFd>,
+    name: &CStr,
+) -> io::Result<(UnixStream, Option<fs::File>)> {
     const CONTROL: i32 = 3;
+    const KEPT: i32 = 4;
+    let kept = kept.map(|kept| rustix::io::fcntl_dupfd_cloexec(kept, KEPT + 1)).transpose()?;
+    let kept = kept.map(IntoRawFd::into_raw_fd);
+    let first_closed = if kept.is_some() { KEPT + 1 } else { CONTROL + 1 };
     // SAFETY: this process has one thread, and never returns to the code that owns the descriptors
     // which are closed here. The pointers are to a local set and to C strings. After `forget`,
-    // nothing else owns `CONTROL`.
+    // nothing else owns `CONTROL` or `KEPT`.
     unsafe {
         let mut all: libc::sigset_t = mem::zeroed();
         libc::sigfillset(&mut all);
@@ -163,9 +172,12 @@ pub(super) fn detach_from_owner(control: UnixStream, name: &CStr) -> io::Result<
         libc::dup2(control.as_raw_fd(), CONTROL);
         mem::forget(control);
         libc::fcntl(CONTROL, libc::F_SETFD, libc::FD_CLOEXEC);
+        if kept.is_some_and(|kept| libc::dup3(kept, KEPT, libc::O_CLOEXEC) < 0) {
+            return Err(io::Error::last_os_error());
+        }
         // Linux has had `close_range` only since 5.9.
-        if libc::syscall(libc::SYS_close_range, CONTROL + 1, u32::MAX, 0) != 0 {
-            for descriptor in CONTROL + 1..libc::sysconf(libc::_SC_OPEN_MAX) as i32 {
+        if libc::syscall(libc::SYS_close_range, first_closed, u32::MAX, 0) != 0 {
+            for descriptor in first_closed..libc::sysconf(libc::_SC_OPEN_MAX) as i32 {
                 libc::close(descriptor);
             }
         }
@@ -173,7 +185,7 @@ pub(super) fn detach_from_owner(control: UnixStream, name: &CStr) -> io::Result<
         if (0..CONTROL).any(|standard| libc::dup2(null, standard) < 0) {
             return Err(io::Error::last_os_error());
         }
-        Ok(UnixStream::from_raw_fd(CONTROL))
+        Ok((UnixStream::from_raw_fd(CONTROL), kept.map(|_| fs::File::from_raw_fd(KEPT))))
     }
 }
 
@@ -184,6 +196,7 @@ impl Subreaper {
         view: &View,
         control: &UnixStream,
         identity: account::Identity,
+        huge_files: Option<fs::File>,
     ) -> Result<Self> {
         let mut launcher = Launcher::new().context("/proc")?;
         let anchors = view.anchors(policy);
@@ -199,7 +212,8 @@ impl Subreaper {
                 mounts::set_read_only("/".as_ref(), true)?;
             }
             Isolation::Landlock => {
-                launcher.ruleset = Some(landlock::ruleset(policy, view, &anchors)?)
+                launcher.ruleset =
+                    Some(landlock::ruleset(policy, view, &anchors, huge_files.as_ref())?)
             }
             Isolation::None if policy.is_shielded => {
                 super::shield::arrange(policy, folder, view, identity)?
@@ -215,7 +229,7 @@ impl Subreaper {
             forbidden::install(keeps_root).context("cannot install a seccomp filter")?;
         }
         if policy.is_sealed() {
-            landlock::seal(streams).context("cannot use Landlock")?;
+            landlock::seal(streams.into_iter().chain(huge_files)).context("cannot use Landlock")?;
         }
         let has_firewall = policy.has_firewall();
         if has_firewall {

@@ -33,6 +33,9 @@ const MARGIN_BYTES: u64 = 1 << 20;
 const GROWTH: u64 = 8;
 const PARTS_OF_DISK: u64 = 32;
 
+/// From this size on, the unused part of an output's last huge page hardly counts.
+const HUGE_BYTES: u64 = 4 << 20;
+
 /// The unit of [`MetadataExt::blocks`].
 const BLOCK_BYTES: u64 = 512;
 
@@ -49,6 +52,8 @@ pub struct Outputs {
     has_changed: AtomicBool,
     /// The disk was full during the last one. If it is again, the kernel may be what fills it.
     was_disk_full: AtomicBool,
+    /// Makes a file in memory that is quicker to fill and to read, if it is large.
+    pub(super) new_huge_file: Option<fn() -> Option<File>>,
 }
 
 /// An empty file for a kernel to write to.
@@ -68,10 +73,10 @@ impl Outputs {
     /// Makes an output file. It is in memory, safe from disk faults too, if there is room for one
     /// as large as any so far.
     pub fn create(&self, files: &Partials, memory: &MemoryBudget) -> io::Result<KernelOutput> {
-        let expected = match (self.largest_bytes.load(Relaxed), files.result_bytes()) {
-            (0, Some(whole)) if !files.output.has_windows() => whole,
-            (0, whole) => FIRST_OUTPUT_BYTES.min(whole.unwrap_or(u64::MAX)),
-            (largest, _) => largest,
+        let (expected, is_guess) = match (self.largest_bytes.load(Relaxed), files.result_bytes()) {
+            (0, Some(whole)) if !files.output.has_windows() => (whole, false),
+            (0, whole) => (FIRST_OUTPUT_BYTES.min(whole.unwrap_or(u64::MAX)), true),
+            (largest, _) => (largest, false),
         };
         let reservation = memory.reserve(expected);
         if reservation.is_none() && !self.avoids_disk.load(Relaxed) {
@@ -81,6 +86,10 @@ impl Outputs {
                 let may_outgrow = files.output.has_windows() || files.result_bytes().is_none();
                 return Ok(KernelOutput::OnDisk { file, room_bytes, may_outgrow, guard });
             }
+        }
+        let is_huge = expected >= HUGE_BYTES && !is_guess;
+        if let Some(file) = self.new_huge_file.filter(|_| is_huge).and_then(|create| create()) {
+            return Ok(KernelOutput::InMemory(file, reservation));
         }
         let file = memfd_create("output", MFdFlags::MFD_CLOEXEC | MFdFlags::MFD_ALLOW_SEALING)?;
         Ok(KernelOutput::InMemory(file.into(), reservation))
@@ -158,7 +167,8 @@ impl KernelOutput {
     }
 
     /// Makes sure that a kernel which lives on cannot change it. False if that cannot be done: it is
-    /// on the disk, or the kernel still has it mapped. False too if no memory is reserved for it.
+    /// on the disk or of huge pages, or the kernel still has it mapped.
+    /// False too if no memory is reserved for it.
     pub(super) fn seal(&self) -> bool {
         let seals = SealFlag::F_SEAL_WRITE | SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SHRINK;
         matches!(self, Self::InMemory(file, Some(_)) if fcntl(file, FcntlArg::F_ADD_SEALS(seals)).is_ok())

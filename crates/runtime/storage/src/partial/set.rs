@@ -58,6 +58,12 @@ impl PartialSet {
         Self { files, memory, resident: Mutex::default(), outputs: Outputs::default() }
     }
 
+    /// Has large outputs in memory written to the files that this makes, if it can.
+    pub fn with_huge_files(mut self, create: fn() -> Option<File>) -> Self {
+        self.outputs.new_huge_file = Some(create);
+        self
+    }
+
     /// See [`Outputs::create`].
     pub fn kernel_output(&self) -> io::Result<KernelOutput> {
         self.outputs.create(&self.files, &self.memory)
