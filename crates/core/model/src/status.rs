@@ -92,6 +92,15 @@ pub fn list_chunks(chunks: &ChunkSet) -> String {
 }
 
 impl Progress {
+    /// `None` if the forecast has been overtaken, or the job waits for something that it leaves out.
+    pub fn left_s(&self) -> Option<f64> {
+        const LEAST_SHOWN_S: f64 = 0.1;
+        let is_stuck =
+            self.waiting_for.is_some() || self.stall.as_ref().is_some_and(|stall| stall.is_alarm);
+        Some(self.forecast_s? - self.elapsed_s)
+            .filter(|&left_s| left_s >= LEAST_SHOWN_S && !is_stuck)
+    }
+
     /// What a user should be told even though the job succeeds.
     pub fn warning(&self) -> Option<String> {
         let nan = self
@@ -232,4 +241,19 @@ pub enum NoteKind {
     Fault,
     /// Where work went: chunks from one site's share to another's, or ranks to several sites.
     Move,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_time_is_said_to_be_left_of_a_job_that_is_stuck() {
+        let well = Progress { elapsed_s: 8.0, forecast_s: Some(10.0), ..Progress::default() };
+        let stall = Some(Stall { for_s: 60.0, why: "it hangs".into(), is_alarm: true });
+        assert_eq!(well.left_s(), Some(2.0));
+        assert_eq!(Progress { elapsed_s: 10.0, ..well.clone() }.left_s(), None);
+        assert_eq!(Progress { stall, ..well.clone() }.left_s(), None);
+        assert_eq!(Progress { waiting_for: Some("a site".into()), ..well }.left_s(), None);
+    }
 }

@@ -14,6 +14,7 @@ pub mod reducer;
 pub mod replica;
 pub mod scheduler;
 pub mod shares;
+mod stopwatch;
 pub mod tuning;
 mod view;
 pub mod worker;

@@ -192,7 +192,7 @@ fn an_only_chunk_that_fails_at_two_sites_may_take_long_at_the_third() {
 
 #[test]
 fn sites_that_are_mended_get_a_chunk_back_from_the_one_where_it_hangs() {
-    for chunks in [1, 2] {
+    for chunks in [1, 2, 12, 200] {
         let mut world = consortium(&[2, 2, 2], 1);
         (0..2).for_each(|site| drop(world.alter(site, misconfigure)));
         world.alter(2, |machine| machine.slowness = Some(1e6));

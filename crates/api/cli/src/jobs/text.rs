@@ -122,8 +122,7 @@ pub fn stall(stall: &Stall) -> String {
 
 pub fn finishing(progress: &Progress) -> String {
     let elapsed = time(progress.elapsed_s);
-    let Some(forecast_s) = progress.forecast_s else { return format!("{elapsed} so far") };
-    let left_s = (forecast_s - progress.elapsed_s).max(0.0);
+    let Some(left_s) = progress.left_s() else { return format!("{elapsed} so far") };
     let end = jiff::SignedDuration::try_from_secs_f64(left_s).ok();
     match end.and_then(|left| jiff::Zoned::now().checked_add(left).ok()) {
         Some(end) => format!("{} left, done at {}", time(left_s), end.strftime("%H:%M:%S")),

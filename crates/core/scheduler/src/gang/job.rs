@@ -14,6 +14,7 @@ use super::{
     incarnation::{LiveIncarnation, Verdict},
     placement,
 };
+use crate::stopwatch::Stopwatch;
 use crate::tuning::SLOW_ROUND;
 use crate::{
     View,
@@ -45,6 +46,7 @@ pub struct GangJob {
     /// The incarnation that this scheduler has proposed to start.
     placed: Option<Incarnation>,
     waiting_since: Time,
+    stopwatch: Stopwatch,
     /// When there was last a slot in reach for every rank, and whether there ever has been.
     fitted: Time,
     has_fitted: bool,
@@ -79,6 +81,7 @@ impl GangJob {
             run,
             placed,
             waiting_since: now,
+            stopwatch: Stopwatch::default(),
             fitted: now,
             has_fitted: false,
             is_inherited,
@@ -152,7 +155,8 @@ impl GangJob {
             });
             self.waiting_since = now;
         }
-        let at_s = wall_clock.saturating_sub(self.spec.submitted_at).as_secs_f64();
+        self.stopwatch.follow(now, wall_clock);
+        let at_s = self.stopwatch.elapsed_s(self.spec.submitted_at, wall_clock);
         let halts = record.incarnations.iter().filter_map(|it| it.halted.as_ref());
         let note = |text| Note { at_s, site: None, kind: NoteKind::Fault, text };
         let new = halts.skip(self.job_record.notes.len()).map(|why| note(format!("halted: {why}")));

@@ -123,9 +123,13 @@ impl ScheduledJob {
                 ChunkVerdict::TryAtOne(untried) => {
                     let chosen = self.sites_for_trial(chunk, &sites, untried, place == 0);
                     self.pass_on(chunk, &chosen);
-                    // With no timing, a late attempt has no deadline. It may succeed, so it is not
-                    // stopped, but the job must not depend on it alone.
-                    let is_late = |site: &Site| sites[site].trial == Trial::Late;
+                    // With no timing, a late attempt has no deadline, nor have those whose slots it
+                    // awaits. They may succeed, but the job must not depend on them alone.
+                    let is_late = |site: &Site| {
+                        sites[site].trial == Trial::Late
+                            || sites[site].may_try()
+                                && self.shares[site].report.running_for > LONG_WAIT
+                    };
                     if place == 0 && sites.keys().any(is_late) && self.longest_time(chunk).is_none()
                     {
                         self.leave_where_it_failed(chunk);

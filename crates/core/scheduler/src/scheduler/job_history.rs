@@ -12,7 +12,7 @@ use gridspan_model::{
 };
 
 use super::{job::ScheduledJob, share::Share};
-use crate::View;
+use crate::{View, stopwatch::Stopwatch};
 use gridspan_protocol::{gang::Availability, message::JobReport};
 
 /// A job record goes into the log when its job ends, so it stays within about 100 kB.
@@ -26,6 +26,7 @@ const MOVE_WINDOW_S: f64 = 2.0;
 /// Builds a job's record: its progress, its notes and its samples over time.
 pub struct JobHistory {
     job_record: JobRecord,
+    stopwatch: Stopwatch,
     sample_interval_s: f64,
     absent: BTreeSet<Site>,
     /// When each site started its first chunk, and finished its latest.
@@ -47,6 +48,7 @@ impl JobHistory {
                 ..JobRecord::default()
             },
             sample_interval_s: FIRST_SAMPLE_INTERVAL_S,
+            stopwatch: Stopwatch::default(),
             absent: BTreeSet::new(),
             spans_s: BTreeMap::new(),
             memory: BTreeMap::new(),
@@ -153,7 +155,7 @@ fn sample(view: View, progress: &Progress, memory: &BTreeMap<Site, MemoryUse>) -
 
 impl ScheduledJob {
     pub(super) fn elapsed_s(&self, view: View) -> f64 {
-        view.wall_clock.saturating_sub(self.spec.submitted_at).as_secs_f64()
+        self.job_history.stopwatch.elapsed_s(self.spec.submitted_at, view.wall_clock)
     }
 
     pub(super) fn note_fault(&mut self, view: View, site: Option<Site>, text: String) {
@@ -190,6 +192,7 @@ impl ScheduledJob {
     }
 
     pub(super) fn update_history(&mut self, now: Time, view: View) {
+        self.job_history.stopwatch.follow(now, view.wall_clock);
         let elapsed_s = self.elapsed_s(view);
         let timed = self.shares.values().any(|share| share.report.pace.is_some());
         let planned = timed && self.plan.stranded.is_empty() && !self.plan.flows.is_empty();
