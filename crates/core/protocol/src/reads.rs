@@ -25,6 +25,11 @@ pub const MOST_USES_A_SITE: usize = 50_000;
 /// such reports take turns, and shorter ones do not wait.
 pub const FEW_USES: usize = 8;
 
+/// Follows the name of a program that the tracing has disturbed.
+pub const UNTRACEABLE: &str = "cannot be traced, so what it reads cannot be compared between sites: \
+    it is a 32-bit program, or a signal has interrupted its call. Give its handlers SA_RESTART, or \
+    choose one site with --sites. If all sites have the same programs and data, give --site-builds";
+
 /// A site has about one version of its system for each kind of node.
 const MOST_STATES: usize = 8;
 

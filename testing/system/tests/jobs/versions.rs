@@ -205,6 +205,24 @@ fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
 }
 
 #[test]
+fn a_kernel_that_cannot_be_traced_runs_only_at_one_site_or_on_the_users_word() {
+    let workstation = Sites::new().workstation;
+    // A call in the 32-bit manner is all that marks a 32-bit program.
+    let source = r#"#include <stdio.h>
+        int main(void) { long id = 20; __asm__ volatile("int $0x80" : "+a"(id)); puts("ran"); }"#;
+    workstation.write("old.c", source);
+    if workstation.run("cc -o old old.c 2>/dev/null && ./old; true").trim() != "ran" {
+        return;
+    }
+    let run = |options| format!("gridspan run --tasks 2 --reduce concat -o out {options} -- ./old");
+    workstation.fails(&run("--sites north,east"), 1, &["cannot be traced", "--site-builds"]);
+    for options in ["--sites east", "--sites north,east --site-builds", "--local"] {
+        workstation.run(&format!("rm -f out; {}", run(options)));
+        assert_eq!(workstation.read("out"), b"ran\nran\n", "{options}");
+    }
+}
+
+#[test]
 fn the_tables_and_libraries_of_installations_under_different_prefixes_are_compared() {
     let sites = Sites::new();
     let files = ["share/solver/table", "lib/solver/libwave.so.1"];

@@ -45,7 +45,7 @@ pub trait Services: Send + Sync {
     fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy;
 
     /// For [`Policy::traced_outside`].
-    fn traced_outside(&self, job: JobId) -> Option<Vec<PathBuf>>;
+    fn traced_outside(&self, job: JobId, may_go_untraced: bool) -> Option<Vec<PathBuf>>;
 
     /// For ranks that are about to start with the words and the variables of `command`.
     fn register(

@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use futures::future::BoxFuture;
 use gridspan_executor::sandbox::{Found, Sandbox, Sighted, Sightings, Trace};
 use gridspan_model::job::Kernel;
+use gridspan_protocol::reads::UNTRACEABLE;
 use tokio::{sync::Mutex, time::sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -18,9 +19,6 @@ use crate::protocol::FromRankLauncher;
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
-const DISTURBED: &str =
-    "a signal may have made a traced call of a rank fail. Give its handler SA_RESTART";
-
 /// A node's way to one job's register of reads.
 pub trait Register: Send + Sync {
     /// What stands for the reads of ranks that are about to start, and are not traced.
@@ -28,7 +26,7 @@ pub trait Register: Send + Sync {
 
     fn admit(&self, sightings: Sightings) -> BoxFuture<'_, Result<(), Misread>>;
 
-    /// The job's later ranks on this node are not to be traced.
+    /// The job's later ranks on this node are not to be traced, if it may run without.
     fn stop_tracing(&self);
 }
 
@@ -99,7 +97,7 @@ pub async fn require_admitted(launcher: &RankLauncher) {
         None => Sightings::untraced(reads.named.clone()),
     };
     let verdict = match sightings.is_disturbed {
-        true => Err(Misread::Unsteady(DISTURBED.into())),
+        true => Err(Misread::Unsteady(format!("a rank {UNTRACEABLE}"))),
         false => reads.register.admit(sightings).await,
     };
     match verdict {
@@ -122,7 +120,7 @@ pub async fn finish(launcher: &RankLauncher, sandbox: &Sandbox) {
 /// For a rank that has failed: why that may be the tracing's fault, if so.
 pub fn excuse(launcher: &RankLauncher) -> Option<String> {
     let trace = launcher.reads.get()?.trace.as_ref()?;
-    trace.sightings().is_disturbed.then(|| format!("at {}, {DISTURBED}", launcher.site()))
+    trace.sightings().is_disturbed.then(|| format!("at {}, a rank {UNTRACEABLE}", launcher.site()))
 }
 
 /// For when the ranks have been stopped. Each node that could be disturbed remembers it, so that one

@@ -60,7 +60,9 @@ impl Workspace {
             launcher.scratch.private().into(),
             demand,
         );
-        policy.traced_outside = launcher.node.services.traced_outside(launcher.gang.job);
+        let may_go_untraced = launcher.spec.work.site_builds || launcher.spec.parts.len() == 1;
+        policy.traced_outside =
+            launcher.node.services.traced_outside(launcher.gang.job, may_go_untraced);
         launcher.snapshots.limit_to(policy.limits.scratch_bytes);
         let software = unpack_software(launcher).await?;
         policy.readable.extend(software.iter().map(|it| it.path.clone()));

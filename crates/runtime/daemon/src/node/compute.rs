@@ -208,6 +208,12 @@ async fn judge(
             false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
         });
     }
+    let may_go_untraced =
+        job.work.acceptance.allowed.site_builds || job.work.needs.sites.len() == 1;
+    if seen.is_disturbed && !may_go_untraced {
+        runner.stop_idle_kernels();
+        return Err(job.reads.disturb());
+    }
     if seen.is_disturbed {
         tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
         if !job.reads.is_untraced.swap(true, Relaxed) {

@@ -42,8 +42,8 @@ impl Services for Context {
         self.policy_for_ranks(user, scratch, demand)
     }
 
-    fn traced_outside(&self, job: JobId) -> Option<Vec<PathBuf>> {
-        (!self.disturbed.contains(job)).then(|| self.jobs_folders())
+    fn traced_outside(&self, job: JobId, may_go_untraced: bool) -> Option<Vec<PathBuf>> {
+        (!(may_go_untraced && self.disturbed.contains(job))).then(|| self.jobs_folders())
     }
 
     fn register(

@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -18,7 +18,7 @@ use gridspan_model::{JobId, Peer, User, folder::RawPath, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
-    reads::{Depth, FEW_USES, Present, Report, Rule, State, Use, Verdict},
+    reads::{Depth, FEW_USES, Present, Report, Rule, State, UNTRACEABLE, Use, Verdict},
 };
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
@@ -50,6 +50,8 @@ pub struct Watcher {
     site_variables: State,
     /// Tracing has disturbed a kernel, so the others run without.
     pub is_untraced: AtomicBool,
+    /// How many attempts in a row it has disturbed, in a job that may not run without.
+    disturbances: AtomicUsize,
     scope: OnceCell<Arc<Scope>>,
     /// What stands for the reads of an untraced kernel.
     named: OnceCell<Arc<[Sighted]>>,
@@ -100,6 +102,7 @@ impl Watcher {
             reader,
             site_variables: states::of_site_variables(context),
             is_untraced: AtomicBool::default(),
+            disturbances: AtomicUsize::default(),
             scope: OnceCell::new(),
             named: OnceCell::new(),
             admitted: Mutex::default(),
@@ -111,6 +114,14 @@ impl Watcher {
 
     pub fn is_traced(&self) -> bool {
         !self.is_untraced.load(Relaxed)
+    }
+
+    /// The fault of an attempt that the tracing has disturbed, if the next must be traced too.
+    pub fn disturb(&self) -> ChunkFault {
+        if self.disturbances.fetch_add(1, Relaxed) < MOST_UPSETS {
+            return ChunkFault::Input;
+        }
+        ChunkFault::Kernel(format!("the kernel {UNTRACEABLE}"))
     }
 
     /// Fails if the node still has what it was left out for. One that has been mended takes part again.
@@ -185,6 +196,7 @@ impl Watcher {
             self.report(context, findings).await?;
         }
         self.upsets.lock().unwrap().clear();
+        self.disturbances.store(0, Relaxed);
         sightings.settle();
         Ok(())
     }
