@@ -17,6 +17,7 @@ nav:
   - Start:
       - What Gridspan is: README.md
       - Ten-minute tutorial: docs/tutorial.md
+      - Promises: docs/promises.md
       - Known issues: docs/known-issues.md
       - Changelog: CHANGELOG.md
   - Guides:
