@@ -132,6 +132,11 @@ impl Durable {
         self.end() == (1, 1)
     }
 
+    /// The replica whose disk this is, once the log has named it.
+    pub fn owner(&self) -> Option<Peer> {
+        self.memberships().iter().rev().find_map(|members| members.peer_of(self.identity))
+    }
+
     /// The term and index of the log's last entry.
     pub fn end(&self) -> (u64, Index) {
         (self.log.end().term, self.log.end().index)

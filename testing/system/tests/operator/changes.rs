@@ -307,3 +307,21 @@ fn a_cap_holds_by_the_emulators_count() {
         assert!(mbit < CAP_MBIT * 1.1, "{mbit} Mb/s on a link of 100 or more");
     }
 }
+
+#[test]
+fn a_replica_refuses_anothers_log_and_joins_without_it() {
+    let (mut world, replica) = (World::whole(""), "b/replica/r0");
+    world.run(USER, "gridspan run --id night --tasks 1 --reduce concat -o out -- echo image");
+    ["a/replica/r0", replica].into_iter().for_each(|who| world.kill(who));
+    let other = world.home("a/replica/r0");
+    let copy =
+        format!("rm -r $GRIDSPAN_HOME.data; cp -a {}.data $GRIDSPAN_HOME.data", other.display());
+    world.run(replica, &copy);
+    world.start("a/replica/r0");
+    let start = "timeout 60 gridspan replica --data $GRIDSPAN_HOME.data";
+    world.fails(replica, start, "holds the log of a/replica/r0");
+    world.run(replica, "rm $GRIDSPAN_HOME.data/log");
+    world.start(replica);
+    wait_for_voters(&world, json!(["a", "b", "c"]));
+    assert_eq!(world.run(USER, "gridspan fetch night -o again >&2; cat again"), "image\n");
+}

@@ -85,6 +85,19 @@ pub fn open(data: &Path) -> anyhow::Result<(LogFile, Option<Durable>)> {
     Ok((log, None))
 }
 
+/// With another's log a replica would speak as that one, which would then distrust its own disk.
+pub fn require_own(home: &Home, data: &Path, durable: Option<&Durable>) -> anyhow::Result<()> {
+    let me = home.credentials.peer();
+    match durable.and_then(Durable::owner).filter(|&owner| owner != me) {
+        None => Ok(()),
+        Some(owner) => bail!(
+            "{} holds the log of {owner}, and this is {me}. Give it its own folder, or remove the \
+             file `log` there: it then keeps the results, and joins as a new replica",
+            data.display()
+        ),
+    }
+}
+
 /// A host that was cut off as it joined may have founded a log under the name of a replica that had
 /// one already. It would then vote as that one, with none of its entries. To drop a log is always safe.
 pub fn is_second_founding(home: &Home, durable: &Durable) -> bool {

@@ -111,6 +111,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     // A result with chunks left out is made from many partials, all open at once.
     crate::scratch::allow_many_files()?;
     let (log, disk) = disk::open(&data)?;
+    disk::require_own(&home, &data, disk.as_ref())?;
     let disk = disk.filter(|durable| !disk::is_second_founding(&home, durable));
     let blob_store =
         BlobStore::open(&data.join("blob_store")).with_context(|| data.display().to_string())?;
