@@ -28,4 +28,4 @@ only large differences count.
   nor hashes counts that nobody compares.
 
 **What is left.** From 0.5 to 32 KiB on one node MPICH 5's shared-memory collectives are 1.3 to 3.5 times as fast. A call of under a microsecond
-still carries about 0.15 µs of ours. [The figures](../docs/design/collectives.md#within-one-site).
+still carries about 0.15 µs of ours. [The figures](measurements-of-the-collectives.md#within-one-site).

@@ -56,4 +56,4 @@ scheduler's, in nearly 400 packets a second. For 200 MB that is nothing; for 8 M
 Heartbeats now go only on quiet connections (92b7d68). And the benchmark counts over the call itself, which is what
 the bound is about (ccd0e9b). It still prints the wider count beside it, so that the change hides nothing.
 At e4a3691 the call brings 1.035 to 1.050. The wider count is 1.041 to 1.079, so the saving in heartbeats does not show.
-[The present figures](../docs/design/collectives.md#three-thousand-ranks).
+[The present figures](measurements-of-the-collectives.md#three-thousand-ranks).
