@@ -206,19 +206,26 @@ fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
 
 #[test]
 fn a_kernel_that_cannot_be_traced_runs_only_at_one_site_or_on_the_users_word() {
-    let workstation = Sites::new().workstation;
-    // A call in the 32-bit manner is all that marks a 32-bit program.
-    let source = r#"#include <stdio.h>
-        int main(void) { long id = 20; __asm__ volatile("int $0x80" : "+a"(id)); puts("ran"); }"#;
-    workstation.write("old.c", source);
-    if workstation.run("cc -o old old.c 2>/dev/null && ./old; true").trim() != "ran" {
-        return;
-    }
-    let run = |options| format!("gridspan run --tasks 2 --reduce concat -o out {options} -- ./old");
-    workstation.fails(&run("--sites north,east"), 1, &["cannot be traced", "--site-builds"]);
+    let sites = Sites::new();
+    let workstation = &sites.workstation;
+    let script = "import os, signal, sys
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+is_sound = all(os.access('/usr', os.F_OK) for _ in range(int(sys.argv[1])))
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(is_sound)";
+    workstation.write("timed.py", script);
+    let run = |options, calls: u64| {
+        format!(
+            "gridspan run --tasks 1 --reduce concat -o out -b script=timed.py {options} -- \
+             /usr/bin/python3 -BS {{script}} {calls}"
+        )
+    };
+    let endless = run("--sites north,east", 1 << 60);
+    workstation.fails(&endless, 1, &["cannot be traced", "--site-builds"]);
     for options in ["--sites east", "--sites north,east --site-builds", "--local"] {
-        workstation.run(&format!("rm -f out; {}", run(options)));
-        assert_eq!(workstation.read("out"), b"ran\nran\n", "{options}");
+        workstation.run(&format!("rm -f out; {}", run(options, 100_000)));
+        assert_eq!(workstation.read("out"), b"True\n", "{options}");
     }
 }
 

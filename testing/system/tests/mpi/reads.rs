@@ -148,7 +148,7 @@ print(os.environ['GRIDSPAN_RESTARTS'], is_sound, file=open('result', 'w'), flush
     let endless = script.replace("os.environ['GRIDSPAN_RESTARTS'] == '0' and ", "");
     fs::write(user.path("endless.py"), endless.replace("'result'", "os.devnull")).unwrap();
     let said = user.run(
-        "timeout 240 gridspan mpirun -n 4 --sites north,east --max-restarts 1 /usr/bin/python3 \
+        "timeout 240 gridspan mpirun -n 2 --sites north,east --max-restarts 1 /usr/bin/python3 \
          endless.py 2>&1; echo exit $?",
     );
     assert!(said.contains("--site-builds") && said.trim().ends_with("exit 1"), "{said}");
