@@ -25,3 +25,5 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `a_program_whose_rank_is_killed…` | once | [A fix went too far](bugs/series-overlooks-an-empty-file-in-a-writable-folder.md). | Fixed. |
 | `programs_leave_the_same_files…` | always, once ranks were traced | A timer no longer interrupted a lock on a folder. | Fixed. |
 | the known bug `busy-machine-hides…` gave no verdict | once | Its 32 labs took over three minutes to start, with syncs of 2 to 4 s, and the runner stopped it at 300 s, in the midst of their own wait of 120 s. The first guess, a hung lab, was wrong: in the three logs read, the result had been made. | The runner allows that script 900 s. The test's own limit is unchanged. |
+| `printed_output_outlives…`, and two of `a_node_whose_disk_is_full…` | once each | A profiler on the same machine gave the C library a hard link. That moved its stamp, so the ranks restarted. | A file of the system's whose size, inode and date are unchanged is only hashed again. |
+| `nodes_come_with_an_allocation…` | once, at a load of 300 | Its 1,500 chunks went on steadily, and needed more than 120 s. | Unchanged. |

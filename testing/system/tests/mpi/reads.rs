@@ -107,6 +107,26 @@ fn a_file_that_is_touched_under_a_rank_costs_a_restart_and_one_that_is_changed_f
     assert!(said.contains("model has changed at north"), "{said}");
 }
 
+#[test]
+fn a_further_name_for_one_of_the_systems_files_costs_no_restart() {
+    let Installed { user, folder } = &Installed::new();
+    let table = folder.path().join("common/table");
+    fs::write(&table, "rows").unwrap();
+    user.lab.mount_on_nodes("north", table.parent().unwrap(), "/usr/share/doc".as_ref());
+    let script = format!(
+        "cat /usr/share/doc/tab* >/dev/null; {}; echo saved
+         until [ -e {} ]; do sleep .05; done; echo $GRIDSPAN_RESTARTS $(cat /usr/share/doc/tab*) >seen",
+        user.lab.checkpoint(),
+        user.gate()
+    );
+    let mut job = user.start("linked", &format!("-n 1 --sites north sh -c '{script}'"));
+    job.wait_for_lines(1);
+    fs::hard_link(&table, folder.path().join("profile")).unwrap();
+    user.open_gate();
+    job.expect_exit(0);
+    assert_eq!(user.read("seen"), "0 rows\n");
+}
+
 /// Linux fails a call that is being traced if a signal comes whose handler lacks `SA_RESTART`.
 #[test]
 fn no_result_comes_from_a_call_that_the_tracing_has_made_fail() {

@@ -12,7 +12,7 @@ use std::{
     },
 };
 
-use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings, View};
+use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings, View, is_systems};
 use gridspan_gang::rank_launcher::Misread;
 use gridspan_model::{JobId, Peer, User, folder::RawPath, job::Kernel};
 use gridspan_protocol::{
@@ -232,11 +232,17 @@ impl Watcher {
                     sighted.path.display()
                 )));
             }
+            let earlier = self.admitted.lock().unwrap().paths.get(&sighted).map(|known| known.1);
+            // Profilers and backups give the system's libraries further names, which moves their
+            // stamps. Their bytes are then held against the register.
+            let is_only_linked = |now: &Found| {
+                earlier.is_some() && is_systems(&sighted.path) && now.is_unwritten_since(then)
+            };
+            let then = Some(sighted.find()).filter(is_only_linked).unwrap_or(then);
             // That it is found to be as it was does not say that it was so all the while.
             let is_steady = || sighted.find() == then && !sighted.is_unvouched(then);
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
             let state = state.filter(|_| is_steady());
-            let earlier = self.admitted.lock().unwrap().paths.get(&sighted).map(|known| known.1);
             let is_only_a_mark = || {
                 rule == Rule::Mark
                     && ![then, sighted.find()].iter().any(|&found| sighted.is_unvouched(found))

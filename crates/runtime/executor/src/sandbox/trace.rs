@@ -152,6 +152,17 @@ pub enum Found {
     },
 }
 
+impl Found {
+    /// Whether both are one file that has not been written since, by its own date.
+    pub fn is_unwritten_since(self, earlier: Self) -> bool {
+        let writing = |found| match found {
+            Self::File { bytes, stamp } => Some((bytes, stamp.inode, stamp.written_at)),
+            _ => None,
+        };
+        writing(self).is_some() && writing(self) == writing(earlier)
+    }
+}
+
 /// Moves whenever a file is written or replaced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Stamp {
