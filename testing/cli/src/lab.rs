@@ -132,6 +132,9 @@ pub struct HostOptions {
     /// Every site's cache quota [default: a tenth of the disk's room for each gateway]
     #[arg(long, value_name = "N")]
     cache_mib: Option<u64>,
+    /// How many store hosts each replica has [default: as many as its site has gateways]
+    #[arg(long, value_name = "N")]
+    stores: Option<u32>,
     /// Put the caches on the nodes' hosts instead of the gateways
     #[arg(long)]
     cache_on_nodes: bool,
@@ -157,6 +160,7 @@ impl HostOptions {
                 .iter()
                 .filter_map(|it| Some((it.name, self.cache_mib?)))
                 .collect(),
+            stores: self.stores,
             cache_on_nodes: self.cache_on_nodes,
             sick_disks: self.sick_disks,
             readable: self.readable.iter().map(std::path::absolute).collect::<Result<_, _>>()?,

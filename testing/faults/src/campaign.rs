@@ -41,7 +41,7 @@ pub(crate) fn five_sites(binary: &Path) -> Options {
     }));
     let text = format!("site = [{}]\nlink = [{}]", sites.map(site).join(","), links.join(","));
     let topology = Topology::parse("five sites", &text).expect("it is well formed");
-    Options { hosts: 2, ..Options::new(binary, topology) }
+    Options { hosts: 2, stores: Some(0), ..Options::new(binary, topology) }
 }
 
 pub(crate) fn trial(options: Options, script: impl FnOnce(&Trial) -> Result<()>) -> Outcome {

@@ -23,7 +23,7 @@ const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub(crate) fn install(folder: &Folder, options: &Options) -> Result<()> {
     let authority = Authority::create()?;
-    let charter = authority.sign(charter(&consortium(options))?)?;
+    let charter = authority.sign(charter(options)?)?;
     authority.save(&folder.authority())?;
     Authority::save_membership(&folder.authority(), &charter)?;
     let mut gateways = BTreeMap::new();
@@ -112,12 +112,15 @@ fn issue(folder: &Folder, peer: Peer, config: Config, home: &Path) -> Result<()>
     Ok(Home { config, credentials }.save(home)?)
 }
 
-/// As if all the gateways and replicas had joined.
-fn charter(config: &Config) -> Result<Membership> {
+/// As if all the gateways, replicas and store hosts had joined.
+fn charter(options: &Options) -> Result<Membership> {
+    let config = consortium(options);
     let gateways: Vec<_> = config.gateways().map(|(peer, _)| peer).collect();
     let authority = *gateways.first().context("the topology has no site")?;
     let first = first_charter(authority, config.sites.clone(), CERTIFICATE_LIFETIME);
-    let members = gateways.into_iter().chain(config.replicas());
+    let stores = options.all_hosts().filter(|host| host.role == Role::Store);
+    let members =
+        gateways.into_iter().chain(config.replicas()).chain(stores.map(|host| host.peer()));
     Ok(Membership {
         members: members.map(|peer| Member { peer, joined: first.version }).collect(),
         ..first

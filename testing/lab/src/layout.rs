@@ -27,6 +27,9 @@ pub struct Options {
     pub topology: Topology,
     /// How many hosts a site's nodes are spread over.
     pub hosts: u32,
+    /// How many store hosts each replica has. By default, as many as its site has gateways.
+    #[serde(default)]
+    pub stores: Option<u32>,
     pub mtu: u16,
     /// The congestion control that every TCP connection must use, whatever its program asks for.
     pub tcp: Option<String>,
@@ -114,6 +117,7 @@ impl Options {
             binary: binary.into(),
             topology,
             hosts: Self::HOSTS,
+            stores: None,
             mtu: Self::MTU,
             tcp: None,
             block_udp: false,
@@ -139,9 +143,23 @@ impl Options {
         self.topology.validate()?;
         ensure!(self.topology.sites.len() <= MOST_SITES, "a lab has at most {MOST_SITES} sites");
         let replicas = self.topology.sites.iter().map(|site| site.replicas).max().unwrap_or(0);
-        let hosts = self.hosts.saturating_add(replicas) as usize;
+        let of_replicas = replicas.saturating_mul(self.stores_each().saturating_add(1));
+        let hosts = self.hosts.saturating_add(of_replicas) as usize;
         ensure!(self.hosts > 0 && hosts <= MOST_HOSTS, "--hosts is from 1 to {MOST_HOSTS}");
         Ok(())
+    }
+
+    fn stores_each(&self) -> u32 {
+        self.stores.unwrap_or(self.topology.gateways.count)
+    }
+
+    /// The replica that a store host serves.
+    pub(crate) fn replica_of(&self, store: &Host) -> Name {
+        let stores = self.hosts_at(store.site).into_iter().filter(|host| host.role == Role::Store);
+        numbered(
+            "replica",
+            stores.take_while(|host| host != store).count() as u32 / self.stores_each(),
+        )
     }
 
     pub fn sites(&self) -> impl Iterator<Item = Site> {
@@ -158,11 +176,13 @@ impl Options {
 
     pub fn hosts_at(&self, site: Site) -> Vec<Host> {
         let Some(index) = self.topology.index_of(site) else { return Vec::new() };
+        let replicas = self.topology.sites[index].replicas;
         let many = |stem, role, count| (0..count).map(move |n| (numbered(stem, n), role));
         many("gateway", Role::Gateway, self.topology.gateways.count)
             .chain([("login".parse().expect("a plain word"), Role::User)])
-            .chain(many("replica", Role::Replica, self.topology.sites[index].replicas))
+            .chain(many("replica", Role::Replica, replicas))
             .chain(many("host", Role::Node, self.hosts))
+            .chain(many("store", Role::Store, replicas * self.stores_each()))
             .zip(ROUTER + 1..)
             .map(|((name, role), number)| Host {
                 site,
@@ -198,7 +218,7 @@ impl Options {
     /// In the order in which they start: nodes last, so that they find their gateways listening.
     pub(crate) fn members(&self) -> Vec<Member> {
         let with = |role| self.all_hosts().filter(move |host| host.role == role);
-        let servers = with(Role::Gateway).chain(with(Role::Replica));
+        let servers = with(Role::Gateway).chain(with(Role::Replica)).chain(with(Role::Store));
         let nodes =
             self.topology.sites.iter().flat_map(|site| self.nodes(site.name, 0..site.nodes));
         servers.map(|host| Member { peer: host.peer(), host }).chain(nodes).collect()

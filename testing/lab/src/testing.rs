@@ -53,7 +53,7 @@ impl TestLab {
 
     pub fn up_with(binary: &str, topology: &str, adjust: impl FnOnce(&mut Options)) -> Self {
         let topology = Topology::parse("the test's topology", topology).unwrap();
-        let mut options = Options { hosts: 2, ..Options::new(binary, topology) };
+        let mut options = Options { hosts: 2, stores: Some(0), ..Options::new(binary, topology) };
         // Every site has the MPIs that `scripts/install-mpis` installs.
         options.readable.push(std::path::Path::new(binary).with_file_name("../mpis"));
         adjust(&mut options);

@@ -1,4 +1,4 @@
-//! The commands that run a replica, a gateway or a node.
+//! The commands that run a replica, a store host, a gateway or a node.
 
 use std::{
     io::{self, IsTerminal},
@@ -7,7 +7,10 @@ use std::{
     time::Duration,
 };
 
-use gridspan_daemon::{gateway, node, private, replica};
+use gridspan_daemon::{
+    gateway, node, private,
+    replica::{self, stores},
+};
 use gridspan_model::{Name, Role, config::NodeConfig, membership::majority_site};
 use gridspan_transport::{Credentials, Home};
 use tokio::{
@@ -27,6 +30,8 @@ const KEY_POLL: Duration = Duration::from_secs(2);
 pub enum Command {
     /// Run a replica of the scheduler, which also keeps the results
     Replica(ReplicaArguments),
+    /// Run a store host, which keeps part of the large results of its site's replica
+    Store(StoreArguments),
     /// Run a gateway, which joins its site to the others
     Gateway(Folders),
     /// Run a compute node
@@ -58,6 +63,16 @@ pub struct ReplicaArguments {
     /// Make this stopped replica the only voter, and exit. For a majority that is lost for good
     #[arg(long, group = "mode")]
     refound: bool,
+}
+
+/// The arguments of `gridspan store`.
+#[derive(clap::Args)]
+pub struct StoreArguments {
+    #[command(flatten)]
+    folders: Folders,
+    /// The replica that it serves. Needed once, and only if its site has several
+    #[arg(long, env = "GRIDSPAN_REPLICA", value_name = "NAME")]
+    replica: Option<Name>,
 }
 
 /// The arguments of `gridspan node`.
@@ -129,6 +144,14 @@ impl Command {
         start_logging();
         match self {
             Self::Replica(arguments) => arguments.run(),
+            Self::Store(StoreArguments { folders, replica }) => {
+                let home = folders.load(Role::Store)?;
+                let options = stores::Options { data: folders.data, replica };
+                until_stopped(
+                    many_threads(),
+                    until_replaced(home.credentials.clone(), stores::run(home, options)),
+                )
+            }
             Self::Gateway(folders) => {
                 let home = folders.load(Role::Gateway)?;
                 folders.require_unshown(&home, None)?;

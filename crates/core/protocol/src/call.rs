@@ -73,7 +73,8 @@ pub enum Call {
     Caches { clear: Option<Filter> },
     /// Asks a site's leader what it could stage of a survey, and then tells it which chunks to.
     Stage { access: Access, survey: Survey },
-    /// Asks a node or a replica for a partial.
+    /// Asks a node or a replica for a partial. A replica answers this and the next two first with an
+    /// `Option<Peer>`: the store host to ask instead.
     Partial { job: JobId, partial: PartialId },
     /// Asks a replica for what one of its partials has written in one tile.
     Slice { job: JobId, slice: gridspan_model::tiles::Slice },
@@ -135,6 +136,14 @@ pub enum Call {
     /// Asks a node for what is [`Present`](crate::reads::Present) for this user's kernel, or a
     /// gateway for the set of its nodes' answers.
     Present(Peer, gridspan_model::job::Kernel, Vec<crate::reads::Use>),
+    /// Asks a replica which of its hosts is to be handed a partial of so many bytes.
+    PlacePartial { job: JobId, bytes: u64 },
+    /// A store host asks its replica where that listens inside the site.
+    Address,
+    /// A store host's session with its replica's log host.
+    StoreSession,
+    /// Requests from one of a replica's hosts to another.
+    StoreRequests,
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -309,27 +318,34 @@ impl Call {
             }
             (Self::Partial { .. }, Gateway | Node, Node) => is_same_site,
             (Self::NodeSet { .. } | Self::FolderBlocks(..), Node, Node) => is_same_site,
-            (Self::Partial { .. } | Self::ListPartials(_), Replica, Replica) => true,
-            (Self::Slice { .. } | Self::Tile { .. }, Replica, Replica) => true,
+            (Self::ListPartials(_), Replica, Replica) => true,
+            (
+                Self::Partial { .. } | Self::Slice { .. } | Self::Tile { .. },
+                Replica | Store,
+                Replica | Store,
+            ) => true,
+            (Self::Address | Self::StoreSession, Store, Replica) => is_same_site,
+            (Self::StoreRequests, Replica | Store, Store)
+            | (Self::StoreRequests, Store, Replica) => is_same_site,
+            (Self::PlacePartial { .. }, Gateway, Replica) => true,
             (Self::ListPartials(_) | Self::Preview(_) | Self::Thumbnail(..), Gateway, Replica) => {
                 true
             }
-            (Self::Store { .. }, Gateway, Replica) => true,
+            (Self::Store { .. }, Gateway, Replica | Store) => true,
             (Self::Save { .. }, Gateway | Replica, Replica) => true,
             (Self::LargeMessage { .. }, Gateway | Replica, Replica) => true,
             (Self::Request { .. }, Gateway | Replica, Replica) => true,
             (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),
-            (Self::Membership, Gateway | Replica, Gateway) => true,
+            (Self::Membership, Gateway | Replica | Store, Gateway) => true,
             (Self::Enrolment | Self::SiteHealth | Self::GreatestBudget, Gateway, Gateway) => true,
             (
                 Self::Membership | Self::Enrolment | Self::Overview | Self::ClusterHealth,
                 _,
                 Gateway,
             ) => is_same_site,
-            (Self::Health, Gateway, Gateway | Replica) => true,
-            (Self::Health, Gateway, Node) | (Self::Examine, Gateway, Gateway | Replica | Node) => {
-                is_same_site
-            }
+            (Self::Health, Gateway, Gateway | Replica | Store) => true,
+            (Self::Health, Gateway, Node)
+            | (Self::Examine, Gateway, Gateway | Replica | Store | Node) => is_same_site,
             _ => false,
         }
     }

@@ -33,7 +33,7 @@ pub enum BlobName {
     File { job: JobId, file: FileId, from: Option<Peer> },
     /// An object in a host's cache. It is checked as a whole, so the range must be all of it.
     Cached(Digest),
-    /// A result or an upload, which the replicas have synced.
+    /// A result or an upload, which the replicas have synced, or a store host's share of one.
     Saved(Blob),
 }
 
@@ -72,7 +72,7 @@ impl BlobName {
             (Self::File { from: None, .. }, Gateway | Node, Gateway | Node) => is_same_site,
             (Self::File { .. }, Gateway, Gateway) => is_same_site,
             (Self::Chunk(_), Node, Gateway) => is_same_site,
-            (Self::Saved(_), Gateway | Replica, Replica) => true,
+            (Self::Saved(_), Gateway | Replica | Store, Replica | Store) => true,
             _ => false,
         }
     }

@@ -15,6 +15,7 @@ pub mod replica;
 pub mod scheduler;
 pub mod shares;
 mod stopwatch;
+pub mod stores;
 pub mod tuning;
 mod view;
 pub mod worker;

@@ -4,7 +4,7 @@ use std::{fs::File, io, ops::Range, path::Path, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridspan_model::{Peer, Priority, Rate, job::Blob};
+use gridspan_model::{Peer, Priority, Rate, job::Blob, stores::Place};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
@@ -19,7 +19,7 @@ use tokio_util::io::StreamReader;
 
 use crate::{
     calls,
-    get::Answer,
+    get::{Answer, Refusal},
     tasks::in_place,
     transfer::{INTER_SITE_STALL, send_range, within},
 };
@@ -122,7 +122,17 @@ pub fn load_range(
     priority: Priority,
 ) -> impl AsyncRead + Send + Unpin + use<> {
     let (fabric, sources) = (fabric.clone(), nearest_first(fabric, replicas));
-    let load = Load { fabric, sources, blob, left, priority, answer: None, turn: 0, failures: 0 };
+    let load = Load {
+        fabric,
+        sources,
+        blob,
+        left,
+        priority,
+        places: Vec::new(),
+        answer: None,
+        turn: 0,
+        failures: 0,
+    };
     StreamReader::new(Box::pin(futures::stream::try_unfold(load, |mut load| async {
         io::Result::Ok(load.next().await?.map(|bytes| (bytes, load)))
     })))
@@ -134,6 +144,8 @@ struct Load {
     blob: Blob,
     left: Range<u64>,
     priority: Priority,
+    /// Where the present source has said that its store hosts have the next bytes.
+    places: Vec<Place>,
     answer: Option<Answer>,
     turn: usize,
     /// Failed attempts since the last byte arrived.
@@ -156,24 +168,58 @@ impl Load {
                 }
                 Err(error) => (trouble, self.answer) = (error, None),
             }
+            self.places.clear();
             (self.turn, self.failures) = (self.turn + 1, self.failures + 1);
         }
         Ok(None)
     }
 
     async fn read(&mut self) -> io::Result<Bytes> {
-        let answer = match &mut self.answer {
-            Some(answer) => answer,
-            None => {
-                let source = self.sources[self.turn % self.sources.len()];
-                let (here, bytes) = (self.fabric.peer().site, self.left.end - self.left.start);
-                let route = calls::route_for(&self.fabric, source.site, here, bytes);
-                let stream = self.fabric.open(source, self.priority, route);
-                let get = Get::new(BlobName::Saved(self.blob), self.left.clone());
-                self.answer.insert(Answer::ask(stream, get).await?)
-            }
+        if let Some(answer) = &mut self.answer
+            && let Some(bytes) = answer.next().await?
+        {
+            return Ok(bytes);
+        }
+        let answer = self.ask().await?;
+        self.answer.insert(answer).next().await?.ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    /// Asks for the rest, or for as much of it as lies in one piece.
+    async fn ask(&mut self) -> io::Result<Answer> {
+        let source = self.sources[self.turn % self.sources.len()];
+        let Range { start, end } = self.left;
+        let name = BlobName::Saved(self.blob);
+        let is_next = |place: &Place| {
+            place.bytes.contains(&start)
+                && place.origin <= start
+                && calls::may_serve(place.host, source)
         };
-        answer.next().await?.ok_or(io::ErrorKind::UnexpectedEof.into())
+        if !self.places.iter().any(is_next) {
+            match self.get(source, self.blob, start..end).await? {
+                Err(Refusal::Elsewhere(places)) => self.places = places,
+                answer => return Ok(answer.map_err(|refusal| refusal.into_fault(&name))?),
+            }
+        }
+        let place =
+            self.places.iter().find(|place| is_next(place)).ok_or(io::ErrorKind::NotFound)?;
+        let within_file = start - place.origin..end.min(place.bytes.end) - place.origin;
+        let answer = self.get(place.host, place.file, within_file).await?;
+        Ok(answer.map_err(|refusal| refusal.into_fault(&name))?)
+    }
+
+    async fn get(
+        &self,
+        host: Peer,
+        file: Blob,
+        range: Range<u64>,
+    ) -> io::Result<Result<Answer, Refusal>> {
+        let bytes = range.end - range.start;
+        let route = calls::route_for(&self.fabric, host.site, self.fabric.peer().site, bytes);
+        let stream = self.fabric.open(host, self.priority, route)?;
+        match Answer::inquire(stream, Get::new(BlobName::Saved(file), range)).await? {
+            Ok(answer) if answer.bytes() != bytes => Err(io::ErrorKind::InvalidData.into()),
+            answer => Ok(answer),
+        }
     }
 }
 

@@ -41,6 +41,29 @@ pub async fn call_member(
     Ok(stream)
 }
 
+/// Asks a replica for a partial, a slice or a tile, and then the store host that it names, if any.
+pub async fn call_replica(
+    fabric: &Fabric,
+    replica: Peer,
+    priority: Priority,
+    call: &Call,
+) -> io::Result<Stream> {
+    let mut callee = replica;
+    loop {
+        let mut stream = call_member(fabric, callee, priority, call).await?;
+        match within(INTER_SITE_STALL, wire::read(&mut stream)).await? {
+            None => return Ok(stream),
+            Some(host) if callee == replica && may_serve(host, replica) => callee = host,
+            Some(_) => return Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+}
+
+/// Whether the host could be one of the replica's store hosts.
+pub fn may_serve(host: Peer, replica: Peer) -> bool {
+    (host.site, host.role) == (replica.site, Role::Store)
+}
+
 /// The route for so many bytes of a partial or a result. Relays would double the traffic, which is
 /// not worth it if the direct link is about the widest there is and takes under a second.
 pub fn route_for(fabric: &Fabric, from: Site, to: Site, bytes: u64) -> Route {

@@ -32,6 +32,9 @@ pub const REPLICA: &[Entry] = &[
     ("partials", |folder| holds_only(folder, |_| folder.with_file_name("blob_store").is_dir())),
 ];
 
+pub const STORE: &[Entry] =
+    &[("shares", is_empty), ("labels", is_empty), ("partials", is_empty), ("slices", is_empty)];
+
 /// Fails, and changes nothing, if one of these entries of the folder is not a daemon's. A folder that
 /// is missing gets no claims.
 pub fn claim(folder: &Path, entries: &[Entry]) -> io::Result<()> {
@@ -50,6 +53,10 @@ pub fn claim(folder: &Path, entries: &[Entry]) -> io::Result<()> {
     }
     entries.iter().for_each(|&(name, _)| drop(File::create_new(claim_of(name))));
     Ok(())
+}
+
+fn is_empty(folder: &Path) -> bool {
+    holds_only(folder, |_| false)
 }
 
 fn holds_only(folder: &Path, is_own: impl Fn(&str) -> bool) -> bool {

@@ -97,6 +97,9 @@ impl Daemon {
             command.env("GRIDSPAN_HOST_MEMORY", folder.host_memory());
             command.arg("--kernel-env").arg(folder.kernel_environment(&self.member));
         }
+        if peer.role == Role::Store {
+            command.arg("--replica").arg(options.replica_of(host).as_str());
+        }
         command.env_remove(Folder::VARIABLE).env("PATH", search_path(&program)?);
         // Thousands of ranks that each explore the one real machine start eight times slower.
         command.env("HWLOC_SYNTHETIC", "pu:32");

@@ -32,7 +32,7 @@ use super::enrol::{self, Settings};
 const SETTINGS_OF_THE_SECRET: &str = "settings-of-the-secret";
 
 /// In the order in which they join, since the others join through a gateway.
-const ROLES: [Role; 3] = [Role::Gateway, Role::Replica, Role::Node];
+const ROLES: [Role; 4] = [Role::Gateway, Role::Replica, Role::Store, Role::Node];
 
 /// A daemon that cannot bind its port or open its folder has ended by now.
 const START_TIME: Duration = Duration::from_secs(1);
@@ -292,7 +292,7 @@ impl Up {
             Some(secret) => secret.reconfigure(daemon.role, &home.config, &earlier)?,
             None => home.config.clone(),
         };
-        if daemon.role != Role::Replica {
+        if !matches!(daemon.role, Role::Replica | Role::Store) {
             config = self.settings.apply_to(config)?;
         }
         if daemon.role == Role::Node {

@@ -171,9 +171,12 @@ impl Invite {
         let invitee = match (whom.role, whom.name, addresses) {
             (Some(Role::Gateway), Some(name), addresses) => Invitee::Gateway { name, addresses },
             (Some(Role::Replica), Some(name), None) => Invitee::Replica(name),
+            (Some(Role::Store), Some(name), None) => Invitee::Store(name),
             (Some(Role::Node), None, None) => Invitee::Nodes,
             (Some(Role::User), Some(name), None) => Invitee::User { name, existing: self.existing },
-            _ => bail!("write SITE/gateway/NAME, SITE/replica/NAME, SITE/node or SITE/user/NAME"),
+            _ => bail!(
+                "write SITE/gateway/NAME, SITE/replica/NAME, SITE/store/NAME, SITE/node or SITE/user/NAME"
+            ),
         };
         let order = Amendment::Invite { site: whom.site, invitee, valid_for: self.expires };
         let invitation = self.at.order(order).await?;
@@ -251,6 +254,9 @@ async fn says_that_it_is_idle(home: &Home, site: Site) -> bool {
 impl Dismiss {
     pub async fn run(self) -> Result<()> {
         let home = self.at.load()?;
+        if let Some(store) = self.whom.peer().filter(|peer| peer.role == Role::Store) {
+            return retire::dismiss_store(&self.at, &home, store, self.abandon_results).await;
+        }
         if let Some(replica) = self.whom.peer().filter(|peer| peer.role == Role::Replica) {
             retire::retire(&self.at, &home, replica).await?;
             if !self.abandon_results {

@@ -49,6 +49,42 @@ pub async fn wait_for_copies(home: &Home, replica: Peer) -> Result<()> {
     .await
 }
 
+/// A store host leaves once the other sites' replicas can do without its own, which then copies what
+/// the host had.
+pub async fn dismiss_store(
+    operator: &Operator,
+    home: &Home,
+    store: Peer,
+    abandons: bool,
+) -> Result<()> {
+    let known = home.credentials.membership();
+    ensure!(
+        known.is_none_or(|known| known.joinings(store).next().is_some()),
+        "there is no {store}"
+    );
+    let is_whole = |replica: &ReplicaStatus| {
+        replica.voting && replica.has_results && replica.lacking_bytes == 0
+    };
+    let mut explain_at = Some(Instant::now() + EXPLAIN_AFTER);
+    let can_be_spared = |replicas: &[ReplicaStatus]| {
+        if explain_at.take_if(|at| Instant::now() > *at).is_some() {
+            eprintln!(
+                "Leave {store} running until a majority of replicas elsewhere has every result."
+            );
+        }
+        let others =
+            replicas.iter().filter(|other| other.peer.site != store.site && is_whole(other));
+        let all = Vec::from_iter(replicas.iter().map(|replica| replica.peer));
+        is_saved(others.map(|other| other.peer), &all)
+    };
+    if !abandons {
+        wait_until(home, can_be_spared).await?;
+    }
+    operator.order(Amendment::Revoke(store.into())).await?;
+    println!("Dismissed {store}. `gridspan status` shows what its replica has yet to copy.");
+    Ok(())
+}
+
 /// Returns once each replica of the site has heard of another of its gateways. A replica hears all
 /// through those, so it would be stranded when this one stops.
 pub async fn wait_for_replicas(home: &Home, gateway: Peer) -> Result<()> {

@@ -86,7 +86,7 @@ pub enum Effect {
 }
 
 /// The jobs whose partials a replica holds.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Collection {
     /// Those whose partials come and go.
     pub open: BTreeMap<JobId, Arc<Divisible>>,
@@ -111,7 +111,7 @@ impl Collection {
         Self { stopped: Some(catalog.stopped_jobs().collect()), ..collection }
     }
 
-    pub(super) fn has_the_jobs_of(&self, other: &Self) -> bool {
+    pub(crate) fn has_the_jobs_of(&self, other: &Self) -> bool {
         self.open.keys().eq(other.open.keys())
             && (&self.stopped, &self.reusable) == (&other.stopped, &other.reusable)
     }

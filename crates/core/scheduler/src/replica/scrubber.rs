@@ -35,10 +35,13 @@ const REPAIRS_AT_ONCE: usize = 4;
 /// here is the leader's.
 const DROP_AFTER: Duration = Duration::from_secs(5);
 
-/// The scrub's average rate, which rereads 20 GB in three hours and a small blob store in
+/// The scrub's least average rate, which rereads 20 GB in three hours and a small blob store in
 /// `SCRUB_AGE`. What was found at the start is read without a rest.
 const SCRUB_MBIT: f64 = 16.0;
-const SCRUB_AGE: Duration = Duration::from_secs(30);
+pub const SCRUB_AGE: Duration = Duration::from_secs(30);
+
+/// A host rereads all that it has in this time, however much that is.
+const SCRUB_ROUND: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Nothing here is urgent, and a pass looks at every blob.
 const PASS_EVERY: Duration = Duration::from_millis(250);
@@ -309,10 +312,16 @@ impl Scrubber {
         let due = held.checked_at.is_none_or(|at| now >= self.next_scrub.max(at + SCRUB_AGE));
         if due && !self.scrubbing {
             self.scrubbing = true;
-            self.next_scrub = now + Rate::from_mbit(SCRUB_MBIT).time_for(blob.bytes);
+            let held_bytes = self.held.keys().map(|blob| blob.bytes).fold(0, u64::saturating_add);
+            self.next_scrub = now + scrub_rate(held_bytes).time_for(blob.bytes);
             self.effects.push_back(Effect::Scrub(blob));
         }
     }
+}
+
+pub fn scrub_rate(held_bytes: u64) -> Rate {
+    let least = Rate::from_mbit(SCRUB_MBIT).bytes_per_second;
+    Rate { bytes_per_second: least.max(held_bytes as f64 / SCRUB_ROUND.as_secs_f64()) }
 }
 
 fn lacks(held: &BTreeMap<Blob, Held>, blob: &Blob) -> bool {

@@ -2,10 +2,10 @@
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-use gridspan_model::{JobId, PartialId, Peer, Priority};
+use gridspan_model::{JobId, PartialId, Peer, Priority, stores::LEAST_SPREAD_BYTES};
 use gridspan_protocol::{call::Call, message::priority_of_partial};
 use gridspan_scheduler::gateway::UploadFault;
-use gridspan_transport::{Stream, wire};
+use gridspan_transport::{Fabric, Stream, wire};
 use tokio::io::AsyncReadExt;
 
 use super::Context;
@@ -13,6 +13,9 @@ use crate::{
     calls,
     transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, within},
 };
+
+/// A partial of this size takes long enough to send that a round trip to another site is cheap.
+const WORTH_A_ROUND_TRIP_BYTES: u64 = 32 << 20;
 
 /// A partial, the node that has it, and the replica that is to get it.
 #[derive(Clone, Copy)]
@@ -57,6 +60,20 @@ async fn upload_here(context: &Context, upload: Upload) -> Result<(), UploadFaul
     })
 }
 
+/// The replica itself, or the store host that it names.
+async fn host_for(fabric: &Fabric, replica: Peer, job: JobId, bytes: u64) -> io::Result<Peer> {
+    let is_near = replica.site == fabric.peer().site;
+    if bytes < if is_near { LEAST_SPREAD_BYTES } else { WORTH_A_ROUND_TRIP_BYTES }
+        || !fabric.network().reachable.iter().any(|&host| calls::may_serve(host, replica))
+    {
+        return Ok(replica);
+    }
+    let call = Call::PlacePartial { job, bytes };
+    let mut stream = calls::call_member(fabric, replica, Priority::Interactive, &call).await?;
+    let host = wire::read(&mut stream).await?;
+    Ok(if calls::may_serve(host, replica) { host } else { replica })
+}
+
 /// Returns the replica's answer.
 async fn carry(
     context: &Context,
@@ -69,6 +86,7 @@ async fn carry(
         .await
         .map_err(TransferError::Source)?;
     let begin = async {
+        let to = host_for(&context.fabric, to, job, bytes).await?;
         let route = calls::route_for(&context.fabric, context.fabric.peer().site, to.site, bytes);
         let mut replica = context.fabric.open(to, priority_of_partial(bytes), route)?;
         wire::write(&mut replica, &Call::Store { job, partial }).await?;

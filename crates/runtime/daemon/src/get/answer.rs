@@ -53,6 +53,11 @@ impl Answer {
         response.map_err(|refusal| refusal.into_fault(&name))
     }
 
+    /// The same for a caller that may ask another machine next.
+    pub async fn inquire(stream: Stream, get: Get) -> io::Result<Result<Self, Refusal>> {
+        Self::try_ask(stream, get, None).await
+    }
+
     /// The `keeper` gets the stream back once the answer is over.
     pub(super) async fn try_ask(
         mut stream: Stream,

@@ -42,6 +42,8 @@ pub enum Refusal {
     /// The machine has looked, and has no such blob. Another of its site may.
     Missing,
     Fault(SourceFault),
+    /// From a replica: its store hosts have the first of the bytes, at these places.
+    Elsewhere(Vec<gridspan_model::stores::Place>),
 }
 
 /// How long a transfer on the overlay may stand still. It may queue behind a model for minutes. A
@@ -62,7 +64,9 @@ impl Refusal {
     /// The fault to report when no other machine can be asked.
     pub fn into_fault(self, name: &BlobName) -> SourceFault {
         match self {
-            Self::Missing => out_of_reach(name, "no machine that sees it can be reached"),
+            Self::Missing | Self::Elsewhere(_) => {
+                out_of_reach(name, "no machine that sees it can be reached")
+            }
             Self::Fault(fault) => fault,
         }
     }

@@ -1,6 +1,11 @@
 //! The blob store's traffic: blobs in and out, and the scrubber's repairs.
 
-use std::{io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    io::{self, Write},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use gridspan_model::{Peer, Priority, Role, job::Blob};
@@ -9,11 +14,14 @@ use gridspan_scheduler::replica::{
     self,
     scrubber::{Effect, Event, UPLOAD_LEASE},
 };
-use gridspan_storage::blob_store::REMOVAL_GRACE;
+use gridspan_storage::blob_store::{BlobWriter, REMOVAL_GRACE};
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncRead;
 
-use super::Context;
+use super::{
+    Context,
+    stores::{SpreadWriter, spread},
+};
 use crate::partial_files::receive_into;
 use crate::{
     blob_store,
@@ -22,8 +30,54 @@ use crate::{
     transfer::{INTER_SITE_STALL, within},
 };
 
+/// Enough that asking for more costs little, in some tens of kilobytes.
+const MOST_PLACES: usize = 256;
+
+/// Writes a blob from its start to its end, here or on the store hosts. Everything in it blocks.
+pub enum Writer {
+    Whole(BlobWriter),
+    Spread(SpreadWriter),
+}
+
+impl Writer {
+    /// For a blob of about so many bytes.
+    pub fn new(context: &Arc<Context>, bytes: u64) -> io::Result<Self> {
+        match context.stores.placement(|placement| placement.spreads(bytes)) {
+            true => Ok(Self::Spread(SpreadWriter::new(context.clone(), bytes))),
+            false => context.blob_store.writer().map(Self::Whole),
+        }
+    }
+
+    fn reserve(self, bytes: u64) -> io::Result<Self> {
+        match self {
+            Self::Whole(writer) => writer.reserve(bytes).map(Self::Whole),
+            spread => Ok(spread),
+        }
+    }
+
+    pub fn finish(self, expected: Option<Blob>) -> io::Result<Blob> {
+        match self {
+            Self::Whole(writer) => writer.finish(expected),
+            Self::Spread(writer) => writer.finish(expected),
+        }
+    }
+}
+
+impl Write for Writer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Self::Whole(writer) => writer.write(bytes),
+            Self::Spread(writer) => writer.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub async fn take(
-    context: &Context,
+    context: &Arc<Context>,
     blob: Blob,
     lease: Duration,
     stream: &mut Stream,
@@ -50,6 +104,10 @@ pub async fn give(
     if let Some(bytes) = carried(context, blob).filter(|_| !range.is_empty()) {
         get::accept(stream, range.end - range.start, None).await?;
         return get::send_step(stream, &bytes[range.start as usize..range.end as usize]).await;
+    }
+    if is_spread(context, blob).await {
+        let places = context.stores.shares(|shares| shares.places(blob, range, MOST_PLACES));
+        return get::refuse(stream, Refusal::Elsewhere(places)).await;
     }
     let blob_store = context.blob_store.clone();
     let reader = checked(context, blob, move || blob_store.reader(blob)).await.map(Arc::new);
@@ -109,20 +167,31 @@ pub async fn carry_out(context: Arc<Context>, effect: Effect) {
             }
             context.tell_scrubber(Event::Repaired { blob, sound: outcome.is_ok() }).await;
         }
+        // The store hosts reread their own pieces. Here they only vouch for those that they found.
+        Effect::Scrub(blob) if is_spread(&context, blob).await => {
+            if spread::secure(&context, blob).await.is_err() {
+                context.tell_scrubber(Event::Lost(blob)).await;
+            }
+            context.tell_scrubber(Event::Scrubbed(blob)).await;
+        }
         Effect::Scrub(blob) => {
             // `checked` has done all that a failure calls for.
-            let _ = checked(&context, blob, move || blob_store.verify(blob)).await;
+            if checked(&context, blob, move || blob_store.verify(blob)).await.is_ok() {
+                context.stores.remove(blob);
+            }
             context.tell_scrubber(Event::Scrubbed(blob)).await;
         }
         Effect::Drop(blob) => {
-            if !blocking(move || blob_store.remove(blob)).await {
+            let shared = context.clone();
+            if !blocking(move || blob_store.remove_with(blob, || shared.stores.remove(blob))).await
+            {
                 context.tell_scrubber(Event::Leased(blob, REMOVAL_GRACE)).await;
             }
         }
     }
 }
 
-async fn repair(context: &Context, blob: Blob, priority: Priority) -> io::Result<()> {
+async fn repair(context: &Arc<Context>, blob: Blob, priority: Priority) -> io::Result<()> {
     // The missing blob may be a result that this replica is still making, so waiting can save the
     // transfer.
     let _ = context.finishing.subscribe().wait_for(|&results| results == 0).await;
@@ -139,28 +208,52 @@ async fn repair(context: &Context, blob: Blob, priority: Priority) -> io::Result
 }
 
 pub async fn copy(
-    context: &Context,
+    context: &Arc<Context>,
     blob: Blob,
     sources: &[Peer],
     priority: Priority,
 ) -> io::Result<()> {
+    if spread::is_for_stores(context, blob) && !has_whole(context, blob).await {
+        return spread::copy(context, blob, sources, priority).await;
+    }
     write(context, blob, &mut blob_store::load(&context.fabric, sources, blob, 0, priority)).await
 }
 
 async fn write(
-    context: &Context,
+    context: &Arc<Context>,
     blob: Blob,
     source: &mut (impl AsyncRead + Unpin),
 ) -> io::Result<()> {
-    let blob_store = context.blob_store.clone();
-    let writer = blocking(move || blob_store.writer()?.reserve(blob.bytes));
+    let shared = context.clone();
+    let writer = blocking(move || match shared.blob_store.has(blob) {
+        true => Writer::Whole(shared.blob_store.writer()?).reserve(blob.bytes),
+        false => Writer::new(&shared, blob.bytes)?.reserve(blob.bytes),
+    });
     let writer = receive_into(source, writer.await?, blob.bytes, INTER_SITE_STALL).await?;
     blocking(move || writer.finish(Some(blob))).await.map(drop)
 }
 
 async fn is_secure(context: &Context, blob: Blob) -> bool {
     let blob_store = context.blob_store.clone();
-    blocking(move || blob_store.verify_and_sync(blob)).await.is_ok()
+    match is_spread(context, blob).await {
+        true => spread::secure(context, blob).await.is_ok(),
+        false => blocking(move || blob_store.verify_and_sync(blob)).await.is_ok(),
+    }
+}
+
+/// Whether this replica's copy is the pieces on its store hosts. A whole one here goes before them.
+pub async fn is_spread(context: &Context, blob: Blob) -> bool {
+    context.stores.shares(|shares| shares.has(blob)) && !has_whole(context, blob).await
+}
+
+/// Whether the blob was spread, and some of its pieces are gone or in doubt.
+pub async fn is_broken(context: &Context, blob: Blob) -> bool {
+    context.stores.shares(|shares| shares.is_broken(blob)) && !has_whole(context, blob).await
+}
+
+async fn has_whole(context: &Context, blob: Blob) -> bool {
+    let blob_store = context.blob_store.clone();
+    blocking(move || blob_store.has(blob)).await
 }
 
 /// Reads from the blob store. A copy that turns out missing or damaged is reported, and so

@@ -106,7 +106,9 @@ impl Driver {
         self.settle();
         self.leader_status.log(&self.replica);
         self.context.waiting.send_replace(self.replica.why_waiting());
-        self.context.metrics.observe(self.context.fabric.peer(), &self.replica);
+        if let Some(metrics) = &self.context.metrics {
+            metrics.observe(self.context.fabric.peer(), &self.replica);
+        }
     }
 
     pub fn handle(&mut self, event: Event) {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use gridspan_model::{ChunkSet, InputDigest, PartialId, Peer, Priority};
+use gridspan_model::{ChunkSet, InputDigest, PartialId, Peer, Priority, Tree};
 use gridspan_protocol::call::{Call, UnfinishedJob};
 use gridspan_scheduler::{
     copies::is_saved,
@@ -23,7 +23,7 @@ use gridspan_storage::{
 use gridspan_transport::heartbeat;
 use tokio::{task::JoinSet, time::timeout};
 
-use super::{Context, partials};
+use super::{Context, partials, stores::spread};
 use crate::{calls, health, tasks::blocking, transfer::within};
 
 /// A replica whose disk hangs sends heartbeats in place of its list, for ever.
@@ -49,8 +49,21 @@ struct Attempt<'a> {
 pub async fn restock(context: Arc<Context>, order: Restock) {
     let (job, folder) = (order.job, partials::folder_of(&context, order.job));
     let attempt = async {
-        let (place, given) = (folder.clone(), order.clone());
-        let (partials, held) = blocking(move || open(&place, given)).await?;
+        let work = &order.work;
+        let unfinished = UnfinishedJob { job, chunks: work.chunks(), output: work.output.clone() };
+        let opening = {
+            let (folder, job, held) = (folder.clone(), unfinished.clone(), order.held.clone());
+            move || {
+                io::Result::Ok((
+                    open(&folder, job.clone())?,
+                    held.map_or_else(|| secure(&folder, job), Ok)?,
+                ))
+            }
+        };
+        let (partials, mut held) = blocking(opening).await?;
+        if order.held.is_none() {
+            held = held.with(&spread::kept_chunks(&context, unfinished).await);
+        }
         let mut attempt = Attempt { context: &context, order: &order, partials, held };
         let stock = attempt.copy_from_all().await?;
         blocking(move || sync_folder(&folder)).await?;
@@ -63,22 +76,24 @@ pub async fn restock(context: Arc<Context>, order: Restock) {
     context.tell(Event::Restocked(Restocked { job, held, stock })).await;
 }
 
-/// Also returns the chunks that are sound and synced here.
 fn open(
     folder: &Path,
-    Restock { job, work, held, .. }: Restock,
-) -> io::Result<(Partials, ChunkSet)> {
-    let partials = Partials::new(folder.into(), job, work.tree(), work.output.clone())?;
-    if let Some(held) = held {
-        return Ok((partials, held));
-    }
+    UnfinishedJob { job, chunks, output }: UnfinishedJob,
+) -> io::Result<Partials> {
+    (1..=Tree::MAX_CHUNKS).contains(&chunks).then_some(()).ok_or(io::ErrorKind::InvalidInput)?;
+    Partials::new(folder.into(), job, Tree::new(chunks), output)
+}
+
+/// Returns the chunks that are sound and synced on this host.
+pub fn secure(folder: &Path, job: UnfinishedJob) -> io::Result<ChunkSet> {
+    let partials = open(folder, job.clone())?;
     create_synced_folder(folder)?;
     let mut held = ChunkSet::default();
     for id in partials.list()?.into_iter().filter(|&id| partials.check(id).is_ok()) {
         File::open(partials.path(id))?.sync_all()?;
-        held.insert(work.tree().span(id));
+        held.insert(Tree::new(job.chunks).span(id));
     }
-    Ok((partials, held))
+    Ok(held)
 }
 
 impl Attempt<'_> {

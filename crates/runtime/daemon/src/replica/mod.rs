@@ -9,19 +9,23 @@ mod messages;
 mod partials;
 mod reducer_io;
 mod serve;
+pub mod stores;
 mod tiles;
 mod unfinished;
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 
 use anyhow::Context as _;
 pub use disk::{found, has_log, refound};
-use gridspan_model::{HostPart, JobId, Peer, SickHost, SickPart, membership::Membership};
+use gridspan_model::{
+    HostPart, JobId, Peer, Role, SickHost, SickPart, job::Blob, membership::Membership,
+    stores::spread_bytes,
+};
 use gridspan_protocol::request::{Request, Response};
 use gridspan_scheduler::{
     reducer,
@@ -29,12 +33,12 @@ use gridspan_scheduler::{
 };
 use gridspan_storage::{
     blob_store::BlobStore,
-    partial::{Partials, TiledResult},
+    partial::{Elsewhere, Partials, TiledResult},
 };
 use gridspan_transport::{Fabric, Home};
 use tokio::sync::{mpsc, watch};
 
-use self::driver::Driver;
+use self::{driver::Driver, stores::Stores};
 use crate::{
     calls, metrics,
     tasks::{blocking, ticks},
@@ -63,8 +67,11 @@ pub struct Options {
 struct Context {
     fabric: Fabric,
     data: PathBuf,
-    metrics: metrics::ReplicaMetrics,
+    /// `None` on a store host.
+    metrics: Option<metrics::ReplicaMetrics>,
     blob_store: BlobStore,
+    stores: Stores,
+    other_hosts: Arc<dyn Elsewhere>,
     jobs: watch::Sender<BTreeMap<JobId, Partials>>,
     tiled: Mutex<BTreeMap<JobId, Arc<TiledResult>>>,
     /// The blobs that the log holds itself, and that the store may still lack.
@@ -85,6 +92,33 @@ enum Input {
 }
 
 impl Context {
+    fn new(
+        fabric: Fabric,
+        data: PathBuf,
+        metrics: Option<metrics::ReplicaMetrics>,
+        blob_store: BlobStore,
+        stores: Stores,
+    ) -> (Arc<Self>, mpsc::Receiver<Input>) {
+        let (inputs, received) = mpsc::channel(QUEUED_INPUTS);
+        let context = Arc::new_cyclic(|context| Self {
+            fabric,
+            data,
+            metrics,
+            blob_store,
+            stores,
+            other_hosts: stores::other_hosts(context),
+            jobs: watch::Sender::default(),
+            tiled: Mutex::default(),
+            carried: Mutex::default(),
+            finishing: watch::Sender::default(),
+            tickets: AtomicU64::default(),
+            misread_at: Mutex::default(),
+            waiting: watch::Sender::new(Some("it has just started".into())),
+            inputs,
+        });
+        (context, received)
+    }
+
     /// What the probes cannot find, since they only write.
     fn faults(&self) -> Vec<SickPart> {
         let misread = self.misread_at.lock().unwrap().filter(|at| at.elapsed() < FAULTY_FOR);
@@ -93,11 +127,30 @@ impl Context {
     }
 
     async fn tell(&self, event: Event) {
-        // The loop ends only with the process.
+        let claimed = blob_claimed_by(&event);
+        self.send(event).await;
+        // A store host may have left since the claim was true, and that news may have overtaken it.
+        if let Some(blob) = claimed
+            && blobs::is_broken(self, blob).await
+        {
+            self.send(Event::BlobStore(scrubber::Event::Lost(blob))).await;
+        }
+    }
+
+    async fn send(&self, event: Event) {
+        let lost = match event {
+            Event::BlobStore(scrubber::Event::Lost(blob)) => Some(blob),
+            _ => None,
+        };
+        // The loop ends only with the process, or with a store host's session.
         let _ = self.inputs.send(Input::Event(event)).await;
+        lost.into_iter().for_each(|blob| self.stores.placement(|all| all.lose_result(blob)));
     }
 
     async fn tell_reducer(&self, event: reducer::Event) {
+        if self.fabric.peer().role == Role::Replica {
+            self.stores.placement(|placement| placement.note(self.fabric.peer(), &event));
+        }
         self.tell(Event::Reducer(event)).await;
     }
 
@@ -106,44 +159,45 @@ impl Context {
     }
 }
 
-pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
-    let Options { data, trust_disk } = options;
+/// The blob of which the event says that this replica has all.
+fn blob_claimed_by(event: &Event) -> Option<Blob> {
+    use scrubber::Event::{Leased, Repaired};
+    match *event {
+        Event::BlobStore(Leased(blob, _) | Repaired { blob, sound: true })
+        | Event::Reducer(reducer::Event::Finished { outcome: Ok((blob, _)), .. }) => Some(blob),
+        _ => None,
+    }
+}
+
+/// For a log host or a store host, which keeps users' data in the `private` folders.
+fn prepare_folder(data: &Path, private: [&str; 2]) -> anyhow::Result<()> {
     // A result with chunks left out is made from many partials, all open at once.
     crate::scratch::allow_many_files()?;
+    crate::private::keep_from_jobs(data);
+    for name in private {
+        crate::private::keep_from_accounts(&data.join(name));
+    }
+    tiles::remove_old_slices(data);
+    Ok(())
+}
+
+pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
+    let Options { data, trust_disk } = options;
     let (log, disk) = disk::open(&data)?;
     disk::require_own(&home, &data, disk.as_ref())?;
     let disk = disk.filter(|durable| !disk::is_second_founding(&home, durable));
     let blob_store =
         BlobStore::open(&data.join("blob_store")).with_context(|| data.display().to_string())?;
-    crate::private::keep_from_jobs(&data);
-    for name in ["blob_store", "partials"] {
-        crate::private::keep_from_accounts(&data.join(name));
-    }
-    tiles::remove_old_slices(&data);
+    prepare_folder(&data, ["blob_store", "partials"])?;
     let blobs = blob_store.list()?;
     let (fabric, inbox) = Fabric::start(&home).await?;
     gridspan_identity::follow_membership(&fabric);
     let (me, listed) = (fabric.peer(), home.config.replicas().collect());
     let disk_current_at = std::time::UNIX_EPOCH.elapsed().ok().filter(|_| log.is_current());
     let start = Start { me, listed, disk, trust_disk, disk_current_at, seed: rand::random() };
-    let (inputs, received) = mpsc::channel(QUEUED_INPUTS);
-    let (jobs, finishing, tickets, misread_at) = Default::default();
-    let waiting = watch::Sender::new(Some("it has just started".into()));
     let metrics = metrics::ReplicaMetrics::serve(&fabric, &data).await?;
-    let context = Arc::new(Context {
-        fabric,
-        data,
-        metrics,
-        blob_store,
-        jobs,
-        tiled: Mutex::default(),
-        carried: Mutex::default(),
-        finishing,
-        tickets,
-        misread_at,
-        waiting,
-        inputs,
-    });
+    let (stores, news) = Stores::new(me);
+    let (context, received) = Context::new(fabric, data, Some(metrics), blob_store, stores);
     let (writes, disk_failure) = disk::start(log, context.inputs.clone());
     let mut driver = Driver::new(context.clone(), start, writes);
     blobs
@@ -152,6 +206,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let vitals = Vitals::new(&context.data, &home.config, me.role);
     let watched = context.clone();
     tokio::spawn(vitals.watch(context.fabric.clone(), move || watched.faults()));
+    tokio::spawn(pass_on(news, context.clone()));
     tokio::spawn(measure_room(context.clone()));
     tokio::spawn(follow_membership(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
@@ -164,13 +219,23 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     }
 }
 
+async fn pass_on(mut news: mpsc::UnboundedReceiver<Event>, context: Arc<Context>) {
+    while let Some(event) = news.recv().await {
+        context.tell(event).await;
+    }
+}
+
 async fn measure_room(context: Arc<Context>) {
     let mut ticks = ticks(ROOM_INTERVAL);
     loop {
         ticks.tick().await;
         let blob_store = context.blob_store.clone();
         if let Ok(bytes) = blocking(move || blob_store.room().free_bytes()).await {
-            context.tell(Event::Room(bytes)).await;
+            let on_stores = context.stores.placement(|placement| {
+                placement.set_spread_bytes(spread_bytes(bytes));
+                placement.free_bytes()
+            });
+            context.tell(Event::Room(bytes.max(on_stores))).await;
         }
     }
 }

@@ -152,7 +152,7 @@ pub async fn fetch(
     admit: impl FnOnce(u64) -> io::Result<u64>,
 ) -> Result<Extent, partial::Error> {
     let call = Call::Partial { job, partial };
-    let mut stream = calls::call_member(&context.fabric, from, priority, &call).await?;
+    let mut stream = calls::call_replica(&context.fabric, from, priority, &call).await?;
     let outcome = receive(context, partials, partial, &mut stream, admit).await;
     let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));
     tokio::spawn(within(INTRA_SITE_STALL, async move {

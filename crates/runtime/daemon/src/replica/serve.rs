@@ -20,7 +20,9 @@ use tokio::{
     sync::mpsc,
 };
 
-use super::{Context, Input, QUEUED_RESPONSES, blobs, messages, partials, tiles, unfinished};
+use super::{
+    Context, Input, QUEUED_RESPONSES, blobs, messages, partials, stores, tiles, unfinished,
+};
 use crate::{
     calls, health,
     transfer::{INTER_SITE_STALL, within},
@@ -28,9 +30,26 @@ use crate::{
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
-    let context = &*context;
-    let stream = &mut stream;
-    match calls::accept(stream, caller, context.fabric.peer()).await? {
+    let call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
+    answer_call(&context, caller, call, &mut stream).await
+}
+
+pub async fn answer_call(
+    context: &Arc<Context>,
+    caller: Peer,
+    call: Call,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    let is_referred = stores::refer(context, &call, stream).await?;
+    match call {
+        _ if is_referred => {}
+        Call::PlacePartial { job, bytes } => {
+            let host = context.stores.placement(|placement| placement.place_partial(job, bytes));
+            wire::write(stream, &host).await?
+        }
+        Call::Address => wire::write(stream, &context.fabric.local_address()).await?,
+        Call::StoreSession => stores::hold(context, caller, stream).await?,
+        Call::StoreRequests => stores::answer(context, stream).await?,
         Call::Request { user, request } => ask(context, caller, user, request, stream).await?,
         Call::Store { job, partial } => partials::take(context, job, partial, stream).await?,
         Call::Partial { job, partial } => partials::give(context, job, partial, stream).await?,

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     Context,
     partials::{check, partials_of},
+    stores::spread,
 };
 use crate::{
     calls,
@@ -75,15 +76,16 @@ impl TileIo {
             }
             TileOrder::Seal { names, inputs } => {
                 context.finishing.send_modify(|results| *results += 1);
-                let result = open(&context, job).await;
-                tokio::spawn(seal(context, job, result, names, inputs));
+                let is_spread = !context.stores.placement(|all| all.tiles_by_host(job)).is_empty();
+                let own = if is_spread { None } else { Some(open(&context, job).await) };
+                tokio::spawn(seal(context, job, own, names, inputs));
             }
             TileOrder::DiscardAll => self.retain(&context, |other| other != job),
         }
     }
 }
 
-fn tiles_of(context: &Context, job: JobId) -> Option<Arc<TiledResult>> {
+pub fn tiles_of(context: &Context, job: JobId) -> Option<Arc<TiledResult>> {
     context.tiled.lock().unwrap().get(&job).cloned()
 }
 
@@ -138,15 +140,20 @@ async fn report_anew(context: &Context, job: JobId, partial: PartialId) {
 }
 
 /// Carries on if the job ends meanwhile: every replica is to have the result.
+/// Without tiles of its `own`, it has the store hosts seal theirs.
 async fn seal(
     context: Arc<Context>,
     job: JobId,
-    result: io::Result<Arc<TiledResult>>,
+    own: Option<io::Result<Arc<TiledResult>>>,
     names: Vec<TileName>,
     inputs: InputDigest,
 ) {
     let started = Instant::now();
-    let sealed = blocking(move || result?.seal(&names)).await;
+    let sealed = match own {
+        Some(result) => blocking(move || result?.seal(&names)).await,
+        None => spread::seal(&context, job, &names).await,
+    };
+    let has_failed = sealed.is_err();
     match &sealed {
         Ok(_) => {
             tracing::info!(%job, took_s = started.elapsed().as_secs_f64(), "made the result from tiles")
@@ -156,6 +163,9 @@ async fn seal(
     let outcome =
         sealed.map(|blob| (blob, inputs)).map_err(|error| CombineFault::Disk(error.to_string()));
     context.tell_reducer(Event::Finished { job, outcome }).await;
+    if has_failed {
+        context.stores.placement(|placement| placement.unseal(job));
+    }
     context.finishing.send_modify(|results| *results -= 1);
 }
 
@@ -180,7 +190,7 @@ async fn fetch(
         Wanted::Slice(slice) => Call::Slice { job, slice },
         Wanted::Tile(tile, name) => Call::Tile { job, tile, name },
     };
-    let stream = calls::call_member(&context.fabric, from, priority, &call).await;
+    let stream = calls::call_replica(&context.fabric, from, priority, &call).await;
     let mut stream = stream.map_err(TransferError::Source).map_err(explain)?;
     match wanted {
         Wanted::Slice(slice) => receive_slice(&mut stream, &result, slice).await.map_err(explain),

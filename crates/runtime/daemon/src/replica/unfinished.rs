@@ -1,8 +1,8 @@
 //! What a replica tells of the partials of a job that has no result, and thumbnails of any job.
 
-use std::{fs::File, io, path::PathBuf};
+use std::{fs::File, io, sync::Arc};
 
-use gridspan_model::{Digest, Tree, job::Blob};
+use gridspan_model::{Digest, Priority, Tree, job::Blob, tiles::BLOCK_BYTES};
 use gridspan_protocol::{
     call::UnfinishedJob,
     client_api::{ApiError, Preview},
@@ -11,21 +11,23 @@ use gridspan_protocol::{
 use gridspan_storage::partial::{self, Partials};
 use gridspan_transport::{Stream, heartbeat, wire};
 use tempfile::TempDir;
+use tokio::io::AsyncReadExt;
 
-use super::Context;
+use super::{Context, blobs, partials::folder_of};
 use crate::{
+    blob_store::load_range,
     tasks::blocking,
     transfer::{INTER_SITE_STALL, send_range},
 };
 
 pub async fn inventory(
-    context: &Context,
+    context: &Arc<Context>,
     job: UnfinishedJob,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    let data = context.data.clone();
-    let listing = blocking(move || match open(data.clone(), job.clone()) {
-        Err(_) if !data.join("partials").join(job.job.to_string()).try_exists()? => Ok(Vec::new()),
+    let shared = context.clone();
+    let listing = blocking(move || match open(&shared, job.clone()) {
+        Err(_) if !folder_of(&shared, job.job).try_exists()? => Ok(Vec::new()),
         opened => opened?.0.inventory(),
     });
     // A folder that cannot be read must not pass for an empty one.
@@ -33,12 +35,16 @@ pub async fn inventory(
     heartbeat::answer_in_bulk(stream, async { inventory }).await
 }
 
-pub async fn preview(context: &Context, job: UnfinishedJob, stream: &mut Stream) -> io::Result<()> {
-    let (data, blob_store) = (context.data.clone(), context.blob_store.clone());
+pub async fn preview(
+    context: &Arc<Context>,
+    job: UnfinishedJob,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    let shared = context.clone();
     let making = blocking(move || {
-        let file = tempfile::tempfile_in(&data)?;
-        let (partials, _stand_in) = open(data, job)?;
-        let missing = partials.within(blob_store.room()).preview(&file)?;
+        let file = tempfile::tempfile_in(&shared.data)?;
+        let (partials, _stand_in) = open(&shared, job)?;
+        let missing = partials.preview(&file)?;
         Ok::<_, partial::Error>((Preview { result: describe(&file)?, missing }, file))
     });
     let made = heartbeat::during(stream, making).await?.map_err(|error| match error {
@@ -51,40 +57,59 @@ pub async fn preview(context: &Context, job: UnfinishedJob, stream: &mut Stream)
 }
 
 pub async fn thumbnail(
-    context: &Context,
+    context: &Arc<Context>,
     subject: Subject,
     grid: Grid,
     stream: &mut Stream,
 ) -> io::Result<()> {
-    let (data, blob_store) = (context.data.clone(), context.blob_store.clone());
+    let shared = context.clone();
     let begin = move || Sampler::new(grid).ok_or(io::Error::other("that is no thumbnail's grid"));
+    let explain = |error| ApiError::Unavailable(format!("{}: {error}", context.fabric.peer()));
+    if let Subject::Saved(blob) = subject
+        && blobs::is_spread(context, blob).await
+    {
+        let making = async { sample_spread(context, blob, begin()?).await };
+        return heartbeat::answer_in_bulk(stream, async { making.await.map_err(explain) }).await;
+    }
     let making = blocking(move || match subject {
         Subject::Unfinished(job) => {
-            let (partials, _stand_in) = open(data, job)?;
-            let partials = partials.within(blob_store.room());
+            let (partials, _stand_in) = open(&shared, job)?;
             Ok(partials.preview_into(begin).map_err(io::Error::other)?.1.kept)
         }
         Subject::Saved(blob) => {
-            let (reader, mut sampler) = (blob_store.reader(blob)?, begin()?);
+            let (reader, mut sampler) = (shared.blob_store.reader(blob)?, begin()?);
             while let Some(offset) = sampler.wanted().filter(|&offset| offset < blob.bytes) {
                 sampler.take(offset, &reader.read(offset..blob.bytes)?);
             }
             io::Result::Ok(sampler.kept)
         }
     });
-    let explain = |error| ApiError::Unavailable(format!("{}: {error}", context.fabric.peer()));
     heartbeat::answer_in_bulk(stream, async { making.await.map_err(explain) }).await
 }
 
+async fn sample_spread(context: &Context, blob: Blob, mut sampler: Sampler) -> io::Result<Vec<u8>> {
+    let fabric = &context.fabric;
+    while let Some(offset) = sampler.wanted().filter(|&offset| offset < blob.bytes) {
+        let rest_of_block = offset..blob.bytes.min((offset + 1).next_multiple_of(BLOCK_BYTES));
+        let mut bytes = Vec::new();
+        let mut source =
+            load_range(fabric, &[fabric.peer()], blob, rest_of_block, Priority::Normal);
+        source.read_to_end(&mut bytes).await?;
+        sampler.take(offset, &bytes);
+    }
+    Ok(sampler.kept)
+}
+
 /// An empty folder stands in for one that this replica never had.
-fn open(data: PathBuf, job: UnfinishedJob) -> io::Result<(Partials, Option<TempDir>)> {
+fn open(context: &Context, job: UnfinishedJob) -> io::Result<(Partials, Option<TempDir>)> {
     let UnfinishedJob { job, chunks: chunks @ 1..=Tree::MAX_CHUNKS, output } = job else {
         return Err(io::ErrorKind::InvalidInput.into());
     };
-    let folder = data.join("partials").join(job.to_string());
-    let stand_in = (!folder.exists()).then(|| TempDir::new_in(&data)).transpose()?;
+    let folder = folder_of(context, job);
+    let stand_in = (!folder.exists()).then(|| TempDir::new_in(&context.data)).transpose()?;
     let folder = stand_in.as_ref().map_or(folder, |it| it.path().into());
-    Ok((Partials::new(folder, job, Tree::new(chunks), output)?, stand_in))
+    let partials = Partials::new(folder, job, Tree::new(chunks), output)?;
+    Ok((partials.within(context.blob_store.room()).beside(&context.other_hosts), stand_in))
 }
 
 fn describe(mut file: &File) -> io::Result<Blob> {

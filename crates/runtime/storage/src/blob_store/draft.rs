@@ -4,47 +4,63 @@
 //! finishing the blob reads nothing.
 
 use std::{
+    collections::BTreeMap,
     io,
+    ops::Range,
     os::unix::fs::FileExt,
     sync::{
         Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::SystemTime,
 };
 
-use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
-use gridspan_model::{Digest, job::Blob};
+use gridspan_model::{
+    Digest,
+    job::Blob,
+    stores::{Piece, Share, digest_of, hash_block},
+};
 use tempfile::NamedTempFile;
 
 use super::{BLOCK_BYTES, BlobStore, start_write_back};
 use crate::room::Claim;
 
+/// No block of zeros has this checksum, so a hole cannot be read.
+const HOLE_CHECKSUM: u32 = 0;
+
 /// A blob of known length that is being written. It leaves nothing behind unless it is finished.
 pub struct BlobDraft {
     blob_store: BlobStore,
     file: NamedTempFile,
+    /// Where in the blob the file begins. Blocks are numbered from there.
+    origin: u64,
     bytes: u64,
     /// It grows with the blocks, so that a draft takes no room from partials before it must.
     claim: Claim,
     begun_bytes: AtomicU64,
-    /// `None` for a block that has not been written whole.
-    blocks: Mutex<Vec<Option<Block>>>,
+    /// Those that have been written whole.
+    blocks: Mutex<BTreeMap<u64, Block>>,
 }
 
 #[derive(Clone, Copy)]
 struct Block {
     checksum: u32,
     /// For a blob's only block, this is the blob's digest.
-    hash: ChainingValue,
+    hash: Digest,
 }
 
 impl BlobDraft {
-    pub(super) fn new(blob_store: BlobStore, bytes: u64) -> io::Result<Self> {
-        blob_store.room.require(bytes)?;
+    pub(super) fn new(blob_store: BlobStore, bytes: Range<u64>) -> io::Result<Self> {
         let file = NamedTempFile::new_in(&blob_store.folder)?;
-        let blocks = Mutex::new(vec![None; bytes.div_ceil(BLOCK_BYTES) as usize]);
-        let claim = blob_store.room.claim(file.as_file(), 0)?;
-        Ok(Self { blob_store, file, bytes, claim, begun_bytes: 0.into(), blocks })
+        Ok(Self {
+            claim: blob_store.room.claim(file.as_file(), 0)?,
+            blob_store,
+            file,
+            origin: bytes.start,
+            bytes: bytes.end - bytes.start,
+            begun_bytes: 0.into(),
+            blocks: Mutex::default(),
+        })
     }
 
     /// Reserves room for all the blocks that have yet to be written.
@@ -56,20 +72,18 @@ impl BlobDraft {
     pub fn write_block(&self, number: u64, block: &[u8]) -> io::Result<()> {
         let offset = number * BLOCK_BYTES;
         assert_eq!(block.len() as u64, BLOCK_BYTES.min(self.bytes - offset));
-        if self.blocks.lock().unwrap()[number as usize].take().is_none() {
+        if self.blocks.lock().unwrap().remove(&number).is_none() {
             let length = block.len() as u64;
             self.claim.raise_to(self.begun_bytes.fetch_add(length, Relaxed) + length)?;
         }
         self.file.as_file().write_all_at(block, offset)?;
         start_write_back(self.file.as_file(), offset);
-        let hash = match self.bytes <= BLOCK_BYTES {
-            true => blake3::hash(block).into(),
-            false => {
-                blake3::Hasher::new().set_input_offset(offset).update(block).finalize_non_root()
-            }
+        let hash = match self.bytes <= BLOCK_BYTES && !self.blob_store.has_shares {
+            true => Digest(blake3::hash(block).into()),
+            false => hash_block(self.origin + offset, block),
         };
         let written = Block { checksum: crc32fast::hash(block), hash };
-        self.blocks.lock().unwrap()[number as usize] = Some(written);
+        self.blocks.lock().unwrap().insert(number, written);
         Ok(())
     }
 
@@ -83,7 +97,7 @@ impl BlobDraft {
         let offset = number * BLOCK_BYTES;
         let mut bytes = vec![0; BLOCK_BYTES.min(self.bytes - offset) as usize];
         self.file.as_file().read_exact_at(&mut bytes, offset)?;
-        let written = self.blocks.lock().unwrap()[number as usize];
+        let written = self.blocks.lock().unwrap().get(&number).copied();
         if written.is_none_or(|block| block.checksum != crc32fast::hash(&bytes)) {
             let why = format!("block {number} of the draft has changed on the disk");
             return Err(io::Error::new(io::ErrorKind::InvalidData, why));
@@ -93,31 +107,38 @@ impl BlobDraft {
 
     /// Returns once the blob and its name are synced. Every block must have been written.
     pub fn finish(self) -> io::Result<Blob> {
-        let blocks: Option<Vec<Block>> = self.blocks.into_inner().unwrap().into_iter().collect();
-        let blocks = blocks.expect("every block has been written");
-        let digest = Digest(match &blocks[..] {
-            [] => blake3::hash(&[]).into(),
-            [only] => only.hash,
-            all => {
-                let [left, right] = hash_halves(all);
-                hazmat::merge_subtrees_root(&left, &right, Mode::Hash).into()
-            }
-        });
-        let checksums = blocks.iter().flat_map(|block| block.checksum.to_le_bytes());
-        let trailer: Vec<u8> = checksums.chain(digest.0).collect();
+        assert!(!self.blob_store.has_shares, "a store host keeps only shares");
+        let all = self.piece(0..self.bytes);
+        let digest = match all.hashes[..] {
+            [] => Digest(blake3::hash(&[]).into()),
+            [only] => only,
+            _ => digest_of(self.bytes, [&all]).expect("the piece covers the blob"),
+        };
+        self.keep_as(digest)
+    }
+
+    /// The same on a store host, which has written only these pieces of the blob.
+    pub fn finish_share(self, pieces: impl IntoIterator<Item = Range<u64>>) -> io::Result<Share> {
+        assert!(self.blob_store.has_shares, "only a store host keeps shares");
+        let pieces = pieces.into_iter().map(|bytes| self.piece(bytes)).collect();
+        let unique = format!("{:?} {:?}", self.file.path(), SystemTime::now());
+        let name = Digest(blake3::hash(unique.as_bytes()).into());
+        Ok(Share { origin: self.origin, file: self.keep_as(name)?, pieces })
+    }
+
+    fn piece(&self, bytes: Range<u64>) -> Piece {
+        let [start, end] =
+            [bytes.start, bytes.end].map(|at| (at - self.origin).div_ceil(BLOCK_BYTES));
+        let blocks = self.blocks.lock().unwrap();
+        Piece::of(bytes, &Vec::from_iter(blocks.range(start..end).map(|(_, block)| block.hash)))
+    }
+
+    fn keep_as(self, digest: Digest) -> io::Result<Blob> {
+        let blocks = self.blocks.into_inner().unwrap();
+        let checksum = |number| blocks.get(&number).map_or(HOLE_CHECKSUM, |block| block.checksum);
+        let checksums = (0..self.bytes.div_ceil(BLOCK_BYTES)).map(checksum);
+        let trailer: Vec<u8> = checksums.flat_map(u32::to_le_bytes).chain(digest.0).collect();
         self.file.as_file().write_all_at(&trailer, self.bytes)?;
         self.blob_store.keep(self.file, Blob { digest, bytes: self.bytes })
     }
-}
-
-/// The hashes of the two children of the subtree that has these blocks, which are two or more.
-fn hash_halves(blocks: &[Block]) -> [ChainingValue; 2] {
-    let (left, right) = blocks.split_at(blocks.len().next_power_of_two() / 2);
-    [left, right].map(|half| match half {
-        [only] => only.hash,
-        _ => {
-            let [left, right] = hash_halves(half);
-            hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash)
-        }
-    })
 }

@@ -5,6 +5,7 @@
 //! mid-stream.
 
 mod draft;
+mod labels;
 mod reader;
 mod writer;
 
@@ -12,6 +13,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
+    ops::Range,
     os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
@@ -20,6 +22,7 @@ use std::{
 
 pub use draft::BlobDraft;
 use gridspan_model::job::Blob;
+pub use labels::ShareStore;
 pub use reader::BlobReader;
 use tempfile::NamedTempFile;
 pub use writer::BlobWriter;
@@ -38,6 +41,8 @@ pub const REMOVAL_GRACE: Duration = Duration::from_secs(5);
 pub struct BlobStore {
     folder: PathBuf,
     room: Room,
+    /// On a store host, whose files are shares of blobs.
+    has_shares: bool,
     protected: Arc<Mutex<BTreeMap<Blob, Instant>>>,
 }
 
@@ -48,7 +53,12 @@ impl BlobStore {
         for entry in fs::read_dir(folder)?.flatten().filter(|entry| name_of(entry).is_none()) {
             let _ = fs::remove_file(entry.path());
         }
-        Ok(Self { folder: folder.into(), room: Room::of(folder), protected: Arc::default() })
+        Ok(Self {
+            folder: folder.into(),
+            room: Room::of(folder),
+            has_shares: false,
+            protected: Arc::default(),
+        })
     }
 
     /// The names in the folder. None has been checked.
@@ -67,7 +77,24 @@ impl BlobStore {
 
     /// `StorageFull` if there is no room for it now.
     pub fn draft(&self, bytes: u64) -> io::Result<BlobDraft> {
-        BlobDraft::new(self.clone(), bytes)
+        if !self.has_shares {
+            self.room.require(bytes)?;
+        }
+        BlobDraft::new(self.clone(), 0..bytes)
+    }
+
+    /// A draft of just these bytes of a blob, with room reserved for them.
+    pub fn draft_of_piece(&self, bytes: Range<u64>) -> io::Result<BlobDraft> {
+        if bytes.is_empty() || !bytes.start.is_multiple_of(BLOCK_BYTES) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        let draft = BlobDraft::new(self.clone(), bytes)?;
+        draft.reserve_rest().map(|()| draft)
+    }
+
+    /// Whether there is a file of that name, sound or not.
+    pub fn has(&self, blob: Blob) -> bool {
+        self.path(blob).exists()
     }
 
     /// `NotFound` if it is missing. Any other error, here or later, means that the copy is damaged.
@@ -90,6 +117,11 @@ impl BlobStore {
 
     /// Returns `false`, and leaves it, within [`REMOVAL_GRACE`] of its being written or synced.
     pub fn remove(&self, blob: Blob) -> bool {
+        self.remove_with(blob, || {})
+    }
+
+    /// The same, with a step that removes the blob's pieces on other hosts.
+    pub fn remove_with(&self, blob: Blob, remove_pieces: impl FnOnce()) -> bool {
         // The blocks are freed when this closes, which is slow, and after the lock is released.
         let _handle = File::open(self.path(blob));
         let protected = self.lately_protected();
@@ -97,6 +129,7 @@ impl BlobStore {
         if may {
             // What cannot be removed now is found again at the next start.
             let _ = fs::remove_file(self.path(blob));
+            remove_pieces();
         }
         may
     }
@@ -111,7 +144,8 @@ impl BlobStore {
         Ok(blob)
     }
 
-    fn protect(&self, blob: Blob) {
+    /// Begins the blob's [`REMOVAL_GRACE`].
+    pub fn protect(&self, blob: Blob) {
         self.lately_protected().insert(blob, Instant::now());
     }
 
@@ -122,8 +156,12 @@ impl BlobStore {
     }
 
     fn path(&self, blob: Blob) -> PathBuf {
-        self.folder.join(format!("{}-{}", blob.digest, blob.bytes))
+        self.folder.join(file_name(blob))
     }
+}
+
+fn file_name(blob: Blob) -> String {
+    format!("{}-{}", blob.digest, blob.bytes)
 }
 
 /// Starts a block's way to the disk, so that the next sync has little left to do.

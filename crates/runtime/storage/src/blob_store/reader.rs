@@ -47,7 +47,7 @@ impl BlobReader {
     }
 }
 
-fn require(sound: bool) -> io::Result<()> {
+pub(super) fn require(sound: bool) -> io::Result<()> {
     let damaged = || io::Error::new(io::ErrorKind::InvalidData, "the copy fails its checksum");
     sound.then_some(()).ok_or_else(damaged)
 }

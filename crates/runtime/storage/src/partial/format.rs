@@ -8,7 +8,7 @@ use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 use gridspan_model::{Chunk, Extent, InputDigest, JobId, PartialId, codec, tiles::PartialDigest};
 use serde::{Deserialize, Serialize};
 
-use super::Error;
+use super::{Error, source::Source};
 
 /// Each block has one checksum. A combine holds one block of each part, and a dozen fit in a core's
 /// cache.
@@ -134,7 +134,7 @@ impl BlockChecksums {
 
 /// An open partial whose index has been checked.
 pub struct Partial {
-    file: File,
+    file: Source,
     index: Index,
     /// The data and the headers.
     body_bytes: u64,
@@ -142,8 +142,9 @@ pub struct Partial {
 }
 
 impl Partial {
-    pub fn open(file: File, job: JobId, id: PartialId) -> Option<Self> {
-        let file_bytes = file.metadata().ok()?.len();
+    pub fn open(file: impl Into<Source>, job: JobId, id: PartialId) -> Option<Self> {
+        let file = file.into();
+        let file_bytes = file.bytes().ok()?;
         let index_end = file_bytes.checked_sub(TRAILER_BYTES)?;
         let mut trailer = [[0; 4]; 3];
         file.read_exact_at(trailer.as_flattened_mut(), index_end).ok()?;
@@ -165,8 +166,9 @@ impl Partial {
     /// Makes it another job's, in place.
     pub fn reseal(self, job: JobId) -> io::Result<()> {
         let Index { id, contents, checksums, .. } = self.index;
-        self.file.set_len(self.body_bytes)?;
-        seal(&self.file, job, id, contents, checksums).map(drop)
+        let Source::Here(file) = self.file else { return Err(io::ErrorKind::Unsupported.into()) };
+        file.set_len(self.body_bytes)?;
+        seal(&file, job, id, contents, checksums).map(drop)
     }
 
     pub fn id(&self) -> PartialId {

@@ -15,6 +15,7 @@ mod output;
 mod pool;
 mod resident;
 mod set;
+mod source;
 mod tiled;
 mod trace_headers;
 mod unfinished;
@@ -37,6 +38,7 @@ use self::{
     format::{Contents, Partial},
     merge::Merge,
     nan::NanScan,
+    source::Source,
     writer::Writer,
 };
 pub use self::{
@@ -45,6 +47,7 @@ pub use self::{
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},
     set::{Fetched, Outgoing, PartialSet},
+    source::{Elsewhere, RemoteFile},
     tiled::{TileWriter, TiledResult},
 };
 use crate::room::{Claim, Room};
@@ -74,6 +77,7 @@ pub struct Partials {
     sections: Option<Arc<Sections>>,
     /// `None` except on a replica.
     room: Option<Room>,
+    elsewhere: Option<Arc<dyn Elsewhere>>,
 }
 
 /// Pairs of places in a list of parts: the second is combined into the first, in this order.
@@ -87,12 +91,25 @@ impl Partials {
             Output::Traces { operator, .. } => Some(Sections::one(operator, Cell::F32, u64::MAX)),
             _ => output.sections(),
         };
-        Ok(Self { folder, job, tree, output, sections: sections.map(Arc::new), room: None })
+        Ok(Self {
+            folder,
+            job,
+            tree,
+            output,
+            sections: sections.map(Arc::new),
+            room: None,
+            elsewhere: None,
+        })
     }
 
     /// Whatever it writes from now on is first reserved there.
     pub fn within(self, room: &Room) -> Self {
         Self { room: Some(room.clone()), ..self }
+    }
+
+    /// Whatever it combines or cuts may then lie on the replica's other hosts.
+    pub fn beside(self, elsewhere: &Arc<dyn Elsewhere>) -> Self {
+        Self { elsewhere: Some(elsewhere.clone()), ..self }
     }
 
     pub fn path(&self, id: PartialId) -> PathBuf {
@@ -123,13 +140,7 @@ impl Partials {
 
     /// The names in the folder. None has been checked.
     pub fn list(&self) -> io::Result<Vec<PartialId>> {
-        let parse = |entry: fs::DirEntry| {
-            let name = entry.file_name();
-            let (level, index) = name.to_str()?.split_once('-')?;
-            Some(PartialId { level: level.parse().ok()?, index: index.parse().ok()? })
-        };
-        let ids = fs::read_dir(&self.folder)?.flatten().filter_map(parse);
-        Ok(ids.filter(|&id| self.tree.has(id)).collect())
+        Ok(list_folder(&self.folder)?.into_iter().filter(|&id| self.tree.has(id)).collect())
     }
 
     pub fn remove(&self, id: PartialId) {
@@ -244,11 +255,18 @@ impl Partials {
         self.sections.as_ref().filter(|_| !matches!(self.output, Output::Traces { .. }))
     }
 
-    fn files(&self, ids: &[PartialId]) -> Result<Vec<(PartialId, File)>, Error> {
-        ids.iter().map(|&id| Ok((id, self.file(id)?))).collect()
+    fn files(&self, ids: &[PartialId]) -> Result<Vec<(PartialId, Source)>, Error> {
+        ids.iter().map(|&id| Ok((id, self.source(id)?))).collect()
     }
 
-    fn open_file(&self, id: PartialId, file: File) -> Result<Partial, Error> {
+    fn source(&self, id: PartialId) -> Result<Source, Error> {
+        self.file(id).map(Source::Here).or_else(|missing| {
+            let remote = self.elsewhere.as_ref().and_then(|hosts| hosts.open(self.job, id).ok());
+            remote.map(Source::Remote).ok_or(missing)
+        })
+    }
+
+    fn open_file(&self, id: PartialId, file: impl Into<Source>) -> Result<Partial, Error> {
         let partial = Partial::open(file, self.job, id).filter(|_| self.tree.has(id));
         partial.ok_or(Error::Unreadable(id))
     }
@@ -256,7 +274,7 @@ impl Partials {
     fn open_parts(
         &self,
         target: PartialId,
-        files: Vec<(PartialId, File)>,
+        files: Vec<(PartialId, Source)>,
         left_out: &ChunkSet,
     ) -> Result<(Vec<Partial>, Steps), Error> {
         let ids: Vec<_> = files.iter().map(|&(id, _)| id).collect();
@@ -294,6 +312,16 @@ impl Partials {
         file.persist(self.path(id)).map_err(|failure| failure.error)?;
         Ok(extent)
     }
+}
+
+/// The names of the partials in a job's folder.
+pub fn list_folder(folder: &std::path::Path) -> io::Result<Vec<PartialId>> {
+    let parse = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        let (level, index) = name.to_str()?.split_once('-')?;
+        Some(PartialId { level: level.parse().ok()?, index: index.parse().ok()? })
+    };
+    Ok(fs::read_dir(folder)?.flatten().filter_map(parse).collect())
 }
 
 /// The part whose seismic headers stand for all: the first with traces, or else the first with

@@ -11,6 +11,7 @@ use std::{
 use gridspan_model::{
     ChunkSet,
     job::{Blob, Sections},
+    stores::{Share, cut_into_pieces},
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName, TileSet},
 };
 use tempfile::{NamedTempFile, TempDir};
@@ -101,7 +102,7 @@ impl Partials {
         &self,
         PartialVersion { id, digest }: PartialVersion,
     ) -> Result<Partial, Error> {
-        let partial = self.open_file(id, self.file(id)?)?;
+        let partial = self.open_file(id, self.source(id)?)?;
         (partial.digest() == digest).then_some(partial).ok_or(Error::Unreadable(id))
     }
 }
@@ -187,22 +188,48 @@ impl TiledResult {
 
     /// Puts the tiles in the blob store, synced, provided that they have these names.
     pub fn seal(&self, names: &[TileName]) -> io::Result<Blob> {
+        assert_eq!(names.len(), self.layout.count());
+        let names = Vec::from_iter(names.iter().copied().enumerate());
+        self.seal_with(&names, |draft| draft.finish().map(|blob| (blob, blob)))
+    }
+
+    /// The same on a store host, for the tiles that it keeps.
+    pub fn seal_share(&self, names: &[(Tile, TileName)]) -> io::Result<Share> {
+        let cut = |&(tile, _): &_| cut_into_pieces(self.layout.bytes(tile), self.sections.bytes());
+        self.seal_with(names, |draft| {
+            draft.finish_share(names.iter().flat_map(cut)).map(|share| (share.file, share))
+        })
+    }
+
+    /// `finish` returns the name of its file first.
+    fn seal_with<T>(
+        &self,
+        names: &[(Tile, TileName)],
+        finish: impl FnOnce(BlobDraft) -> io::Result<(Blob, T)>,
+    ) -> io::Result<T> {
+        let require_names = || {
+            let held = self.tiles.lock().unwrap();
+            let is_so = |&(tile, name): &(Tile, _)| {
+                held.get(tile).is_some_and(|state| state.name == Some(name))
+            };
+            let differ = || io::Error::other("the tiles are not all of the same partials");
+            names.iter().all(is_so).then_some(()).ok_or_else(differ)
+        };
+        require_names()?;
         self.with_draft(|draft| {
             // Some tiles may have been written hours ago.
-            verify_blocks(draft, &Vec::from_iter(0..self.sections.bytes().div_ceil(BLOCK_BYTES)))?;
+            let blocks = names.iter().flat_map(|&(tile, _)| self.blocks(tile));
+            verify_blocks(draft, &Vec::from_iter(blocks))?;
             draft.sync()
         })?;
         let mut stage = self.file.write().unwrap();
-        let held = Vec::from_iter(self.tiles.lock().unwrap().iter().map(|state| state.name));
-        if !held.into_iter().eq(names.iter().copied().map(Some)) {
-            return Err(io::Error::other("the tiles are not all of the same partials"));
-        }
+        require_names()?;
         let Stage::Draft(draft) = std::mem::replace(&mut *stage, Stage::Lost) else {
             return Err(no_draft());
         };
-        let blob = draft.finish()?;
-        *stage = Stage::Sealed(self.blob_store.reader(blob)?);
-        Ok(blob)
+        let (file, sealed) = finish(draft)?;
+        *stage = Stage::Sealed(self.blob_store.reader(file)?);
+        Ok(sealed)
     }
 
     fn with_draft<E: From<io::Error>>(

@@ -9,14 +9,21 @@ use std::{
 
 use gridspan_model::{ChunkSet, InputDigest, JobId, PartialId};
 
-use super::{Error, Partials, finish, format::Partial};
+use super::{Error, Partials, finish, format::Partial, source::Source};
 
 impl Partials {
     /// The partials whose indexes are sound, and what each was computed from.
     pub fn inventory(&self) -> io::Result<Vec<(PartialId, InputDigest)>> {
         let describe =
-            |id| Some((id, self.open_file(id, self.file(id).ok()?).ok()?.contents().inputs));
-        Ok(self.list()?.into_iter().filter_map(describe).collect())
+            |id| Some((id, self.open_file(id, self.source(id).ok()?).ok()?.contents().inputs));
+        Ok(self.list_all()?.into_iter().filter_map(describe).collect())
+    }
+
+    /// With those on the replica's other hosts.
+    fn list_all(&self) -> io::Result<Vec<PartialId>> {
+        let others = self.elsewhere.iter().flat_map(|hosts| hosts.list(self.job));
+        let all = BTreeSet::from_iter(others.filter(|&id| self.tree.has(id)).chain(self.list()?));
+        Ok(all.into_iter().collect())
     }
 
     /// Moves here those of the `wanted` partials that an earlier job left in `folder`. One that is
@@ -77,13 +84,13 @@ impl Partials {
 
     /// Ascending and disjoint. They are open, so that it does no harm if they are combined
     /// meanwhile.
-    fn largest_parts(&self, except: &BTreeSet<PartialId>) -> io::Result<Vec<(PartialId, File)>> {
-        let mut ids = self.list()?;
+    fn largest_parts(&self, except: &BTreeSet<PartialId>) -> io::Result<Vec<(PartialId, Source)>> {
+        let mut ids = self.list_all()?;
         ids.sort_by_key(|id| (id.first_chunk(), u8::MAX - id.level));
         let (mut parts, mut next) = (Vec::new(), 0);
         for id in ids.into_iter().filter(|id| !except.contains(id)) {
             if id.first_chunk() >= next
-                && let Ok(file) = self.file(id)
+                && let Ok(file) = self.source(id)
             {
                 parts.push((id, file));
                 next = self.tree.span(id).end;

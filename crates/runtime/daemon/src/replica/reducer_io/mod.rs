@@ -45,12 +45,15 @@ const REOPEN_EVERY: Duration = Duration::from_secs(1);
 pub enum ReducerCommand {
     Collect(Collection),
     Reducer(Effect),
+    /// An effect that has been placed on this host.
+    Here(Effect),
     Restock(Restock),
 }
 
 /// Carries out commands in order. There are no more of them than there are partials.
 pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<ReducerCommand> {
     let (commands, mut waiting) = mpsc::unbounded_channel();
+    context.stores.send_own_orders_to(&commands);
     let folder = context.data.join("partials");
     let mut finishing = context.finishing.subscribe();
     let mut reducer_io = {
@@ -64,7 +67,8 @@ pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<ReducerCommand> {
             tokio::select! {
                 command = waiting.recv() => match command {
                     Some(ReducerCommand::Collect(jobs)) => reducer_io.collect(jobs).await,
-                    Some(ReducerCommand::Reducer(effect)) => reducer_io.carry_out(effect).await,
+                    Some(ReducerCommand::Reducer(effect)) => reducer_io.place(effect).await,
+                    Some(ReducerCommand::Here(effect)) => reducer_io.carry_out(effect).await,
                     Some(ReducerCommand::Restock(order)) => reducer_io.restock(order),
                     None => return,
                 },
@@ -91,6 +95,7 @@ struct ReducerIo {
 
 impl ReducerIo {
     async fn collect(&mut self, collection: Collection) {
+        self.context.stores.placement(|placement| placement.collect(&collection));
         let jobs = &collection.open;
         self.context.jobs.send_modify(|open| open.retain(|job, _| jobs.contains_key(job)));
         self.pulls
@@ -156,10 +161,12 @@ impl ReducerIo {
         is_kept: bool,
     ) -> io::Result<()> {
         let (root, blob_store) = (self.folder.clone(), self.context.blob_store.clone());
+        let other_hosts = self.context.other_hosts.clone();
         let opened = blocking(move || {
             let partials =
                 Partials::new(root.join(job.to_string()), job, work.tree(), work.output.clone())?
-                    .within(blob_store.room());
+                    .within(blob_store.room())
+                    .beside(&other_hosts);
             if let Some(Inheritance { from, partials: wanted }) = inheritance.as_deref() {
                 let folder = root.join(from.to_string());
                 match is_kept {
@@ -181,6 +188,12 @@ impl ReducerIo {
             }
         });
         Ok(())
+    }
+
+    async fn place(&mut self, effect: Effect) {
+        if let Some(own) = self.context.stores.placement(|placement| placement.route(effect)) {
+            self.carry_out(own).await;
+        }
     }
 
     async fn carry_out(&mut self, effect: Effect) {
@@ -245,11 +258,14 @@ async fn combine(context: Arc<Context>, job: JobId, target: PartialId, parts: Ve
 
 /// Carries on if the job ends meanwhile: every replica is to have the result.
 async fn finish(context: Arc<Context>, job: JobId, parts: Vec<PartialId>, left_out: ChunkSet) {
-    let (partials, blob_store) = (partials_of(&context, job), context.blob_store.clone());
+    let partials = partials_of(&context, job);
+    let partial_bytes = context.stores.placement(|placement| placement.partial_bytes(job));
+    let shared = context.clone();
     let started = Instant::now();
     let outcome = blocking(move || {
         let partials = partials?;
-        let mut writer = blob_store.writer()?;
+        let mut writer =
+            blobs::Writer::new(&shared, partials.result_bytes().unwrap_or(partial_bytes))?;
         let (_, inputs) = partials.finish_without(&parts, &left_out, &mut writer)?;
         Ok((writer.finish(None)?, inputs))
     });

@@ -10,7 +10,7 @@ use gridspan_transport::{Authority, Fabric, Home};
 use tokio::time::{sleep, timeout};
 
 use super::*;
-use crate::{metrics, replica::partials::folder_of};
+use crate::replica::{partials::folder_of, stores::Stores};
 
 async fn context(data: &Path) -> Arc<Context> {
     let (site, name) = ("north".parse().unwrap(), "one".parse().unwrap());
@@ -21,25 +21,8 @@ async fn context(data: &Path) -> Arc<Context> {
     let me = Peer { site, role: Role::Replica, name };
     let credentials = Authority::create().unwrap().issue(me, Duration::MAX).unwrap();
     let (fabric, _) = Fabric::start(&Home { config, credentials }).await.unwrap();
-    let metrics = metrics::ReplicaMetrics::serve(&fabric, data).await.unwrap();
-    let (blob_store, inputs) =
-        (BlobStore::open(&data.join("blob_store")).unwrap(), mpsc::channel(1).0);
-    let ((jobs, finishing, tickets, misread_at), data) = (Default::default(), data.into());
-    let waiting = Default::default();
-    Arc::new(Context {
-        carried: Default::default(),
-        fabric,
-        data,
-        metrics,
-        blob_store,
-        jobs,
-        tiled: <_>::default(),
-        finishing,
-        tickets,
-        misread_at,
-        waiting,
-        inputs,
-    })
+    let blob_store = BlobStore::open(&data.join("blob_store")).unwrap();
+    Context::new(fabric, data.into(), None, blob_store, Stores::new(me).0).0
 }
 
 fn collect(jobs: &[u64]) -> ReducerCommand {

@@ -1,0 +1,178 @@
+//! Which pieces of which blobs the store hosts have, and for which they vouch.
+//!
+//! A replica holds a spread blob only while verified pieces cover it. A piece is verified by the
+//! process that wrote or reread it, so a host that has restarted vouches for nothing.
+
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+
+use gridspan_model::{
+    ChunkSet, Peer,
+    job::Blob,
+    stores::{Piece, Place, Share, digest_of},
+};
+
+/// Ranges of a blob's bytes.
+type ByteSet = ChunkSet;
+
+/// The shares on the store hosts that are in touch.
+#[derive(Default)]
+pub struct Shares {
+    /// A blob stays listed when its hosts leave, until it is removed.
+    blobs: BTreeMap<Blob, Vec<Held>>,
+}
+
+struct Held {
+    host: Peer,
+    share: Share,
+    /// One for each piece.
+    states: Vec<State>,
+}
+
+/// From the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    Verified,
+    Unverified,
+    Damaged,
+}
+
+impl Held {
+    fn pieces(&self, wanted: State) -> impl Iterator<Item = &Piece> {
+        let all = self.share.pieces.iter().zip(&self.states);
+        all.filter(move |&(_, &state)| state == wanted).map(|(piece, _)| piece)
+    }
+
+    fn place(&self, piece: &Piece) -> Place {
+        let Share { file, origin, .. } = self.share;
+        Place { host: self.host, file, origin, bytes: piece.bytes.clone() }
+    }
+}
+
+impl Shares {
+    /// A share that the host has just written, and synced with its label.
+    pub fn add(&mut self, blob: Blob, host: Peer, share: Share) {
+        self.insert(blob, host, share, State::Verified);
+    }
+
+    /// A share that the host had when it joined.
+    pub fn find(&mut self, blob: Blob, host: Peer, share: Share) {
+        self.insert(blob, host, share, State::Unverified);
+    }
+
+    fn insert(&mut self, blob: Blob, host: Peer, share: Share, state: State) {
+        let states = vec![state; share.pieces.len()];
+        self.blobs.entry(blob).or_default().push(Held { host, share, states });
+    }
+
+    /// Returns the blobs of which the host had a share, and that are not whole without it.
+    pub fn leave(&mut self, host: Peer) -> Vec<Blob> {
+        let mut touched = Vec::new();
+        for (&blob, all) in &mut self.blobs {
+            touched.extend(all.extract_if(.., |held| held.host == host).last().map(|_| blob));
+        }
+        touched.retain(|&blob| self.is_broken(blob));
+        touched
+    }
+
+    pub fn has(&self, blob: Blob) -> bool {
+        self.held(blob).next().is_some()
+    }
+
+    /// Whether the blob is spread, and some of it is not vouched for.
+    pub fn is_broken(&self, blob: Blob) -> bool {
+        self.blobs.contains_key(&blob) && !self.gaps(blob).is_empty()
+    }
+
+    /// The bytes that no verified piece has.
+    pub fn gaps(&self, blob: Blob) -> Vec<Range<u64>> {
+        ByteSet::from_iter(self.verified(blob).map(|piece| piece.bytes.clone())).gaps(0..blob.bytes)
+    }
+
+    /// Whether some piece that is not known to be damaged has any of these bytes.
+    pub fn may_have(&self, blob: Blob, bytes: &Range<u64>) -> bool {
+        let mut pieces = self.verified(blob).chain(self.in_state(blob, State::Unverified));
+        pieces.any(|piece| piece.bytes.start < bytes.end && bytes.start < piece.bytes.end)
+    }
+
+    /// Whether the verified pieces' hashes make the blob's.
+    pub fn is_genuine(&self, blob: Blob) -> bool {
+        digest_of(blob.bytes, self.verified(blob)) == Some(blob.digest)
+    }
+
+    pub fn unverified(&self, blob: Blob) -> Vec<(Place, Piece)> {
+        let of = |held| {
+            Held::pieces(held, State::Unverified)
+                .map(move |piece| (held.place(piece), piece.clone()))
+        };
+        self.held(blob).flat_map(of).collect()
+    }
+
+    /// The host has reread the piece at this place.
+    pub fn judge(&mut self, blob: Blob, place: &Place, is_sound: bool) {
+        let all = self.blobs.get_mut(&blob).into_iter().flatten();
+        for held in all.filter(|held| (held.host, held.share.file) == (place.host, place.file)) {
+            let pieces = held.share.pieces.iter().zip(&mut held.states);
+            for (_, state) in pieces.filter(|(piece, _)| piece.bytes == place.bytes) {
+                *state = if is_sound { State::Verified } else { State::Damaged };
+            }
+        }
+    }
+
+    /// A read of the file has failed, so its pieces must be verified again. Returns their blob.
+    pub fn doubt(&mut self, host: Peer, file: Blob) -> Option<Blob> {
+        self.blobs.iter_mut().find_map(|(&blob, all)| {
+            let held = all.iter_mut().find(|held| (held.host, held.share.file) == (host, file))?;
+            held.states.iter_mut().for_each(|state| *state = State::Unverified.max(*state));
+            Some(blob)
+        })
+    }
+
+    /// Where these bytes are, from their start and as far as there is no gap. A damaged piece will
+    /// do if there is no other, since each block is checked as it is read.
+    pub fn places(&self, blob: Blob, mut bytes: Range<u64>, most: usize) -> Vec<Place> {
+        let mut places = Vec::new();
+        while !bytes.is_empty() && places.len() < most {
+            let candidates = self.held(blob).flat_map(|held| {
+                let pieces = held.share.pieces.iter().zip(&held.states);
+                let found = pieces.filter(|(piece, _)| piece.bytes.contains(&bytes.start));
+                found.map(move |(piece, &state)| (state, held.place(piece)))
+            });
+            let Some((_, place)) = candidates.min_by_key(|&(state, _)| state) else { break };
+            bytes.start = place.bytes.end;
+            places.push(place);
+        }
+        places
+    }
+
+    /// Forgets the shares that a whole blob does not need, and returns their files to be removed.
+    pub fn trim(&mut self, blob: Blob) -> Vec<(Peer, Blob)> {
+        let is_whole = self.gaps(blob).is_empty();
+        let Some(all) = self.blobs.get_mut(&blob).filter(|_| is_whole) else { return Vec::new() };
+        all.sort_by_key(|held| Reverse(held.pieces(State::Verified).count()));
+        let mut covered = ByteSet::default();
+        let spare = all.extract_if(.., |held| {
+            let before = covered.count();
+            covered.extend(held.pieces(State::Verified).map(|piece| piece.bytes.clone()));
+            covered.count() == before
+        });
+        spare.map(|held| (held.host, held.share.file)).collect()
+    }
+
+    /// Forgets the blob, and returns its files to be removed.
+    pub fn remove(&mut self, blob: Blob) -> Vec<(Peer, Blob)> {
+        let all = self.blobs.remove(&blob).into_iter().flatten();
+        all.map(|held| (held.host, held.share.file)).collect()
+    }
+
+    fn held(&self, blob: Blob) -> impl Iterator<Item = &Held> {
+        self.blobs.get(&blob).into_iter().flatten()
+    }
+
+    fn in_state(&self, blob: Blob, state: State) -> impl Iterator<Item = &Piece> {
+        self.held(blob).flat_map(move |held| held.pieces(state))
+    }
+
+    fn verified(&self, blob: Blob) -> impl Iterator<Item = &Piece> {
+        self.in_state(blob, State::Verified)
+    }
+}

@@ -1,0 +1,224 @@
+//! The log host's work on blobs that lie on its store hosts: it seals, verifies and repairs them.
+
+use std::{io, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use gridspan_model::{
+    ChunkSet, JobId, Peer, Priority,
+    job::Blob,
+    stores::{Share, cut_into_pieces, digest_of},
+    tiles::TileName,
+};
+use gridspan_protocol::call::UnfinishedJob;
+use gridspan_scheduler::replica::scrubber;
+use serde::de::DeserializeOwned;
+
+use super::{
+    Context, State,
+    link::{Request, ShareRequest, ToStore},
+    session::Session,
+};
+
+/// So many pieces are copied or verified at once for each host, which hides round trips and syncs.
+const PIECES_PER_HOST: usize = 3;
+
+/// A share that has no label yet. It is removed unless it is kept.
+pub struct NewShare {
+    session: Arc<Session>,
+    share: Share,
+    is_kept: bool,
+}
+
+impl NewShare {
+    pub async fn order(
+        session: Arc<Session>,
+        order: ShareRequest,
+        body: &[u8],
+    ) -> io::Result<Self> {
+        let request = Request::Share(order);
+        let (share, stream) = session.during(session.link.exchange(&request, body)).await?;
+        session.link.keep(stream);
+        Ok(Self { session, share, is_kept: false })
+    }
+
+    async fn keep(mut self, context: &Context, blob: Blob) -> io::Result<()> {
+        self.share.fits(blob).then_some(()).ok_or(io::ErrorKind::InvalidData)?;
+        ask::<()>(&self.session, ShareRequest::Label(blob, self.share.clone())).await?;
+        let host = self.session.link.host;
+        while_joined(context, &self.session, |state| {
+            state.shares.add(blob, host, self.share.clone())
+        })?;
+        self.is_kept = true;
+        Ok(())
+    }
+}
+
+impl Drop for NewShare {
+    fn drop(&mut self) {
+        if !self.is_kept {
+            self.session.send(ToStore::Remove(self.share.file));
+        }
+    }
+}
+
+async fn ask<T: DeserializeOwned>(session: &Session, request: ShareRequest) -> io::Result<T> {
+    session.during(session.link.ask(&Request::Share(request))).await
+}
+
+/// Takes a host's word, unless it has left since it was asked.
+fn while_joined(
+    context: &Context,
+    session: &Arc<Session>,
+    believe: impl FnOnce(&mut State),
+) -> io::Result<()> {
+    context.stores.with(|state| {
+        let present = state.sessions.get(&session.link.host);
+        let stands = present.is_some_and(|present| Arc::ptr_eq(present, session));
+        stands.then(|| believe(state)).ok_or_else(|| session.has_left())
+    })
+}
+
+/// The store host for so many more bytes.
+pub(super) fn deal(context: &Context, bytes: u64) -> io::Result<Arc<Session>> {
+    let session =
+        context.stores.with(|state| Some(state.sessions[&state.placement.deal(bytes)?].clone()));
+    session.ok_or_else(|| io::Error::other("no store host is in touch"))
+}
+
+fn pieces_at_once(context: &Context) -> usize {
+    PIECES_PER_HOST * context.stores.hosts().len().max(1)
+}
+
+/// Makes a result from the store hosts' tiles, provided that they have these names.
+pub async fn seal(context: &Context, job: JobId, names: &[TileName]) -> io::Result<Blob> {
+    let orders = context.stores.with(|state| {
+        let order = |(host, tiles): (Peer, Vec<_>)| {
+            let names = tiles.into_iter().map(|tile| (tile, names[tile])).collect();
+            NewShare::order(state.sessions[&host].clone(), ShareRequest::Seal(job, names), &[])
+        };
+        let hosts = state.placement.tiles_by_host(job);
+        let has_all = hosts.values().map(Vec::len).sum::<usize>() == names.len();
+        has_all.then(|| Vec::from_iter(hosts.into_iter().map(order)))
+    });
+    let orders = orders.ok_or_else(|| io::Error::other("a store host has left with its tiles"))?;
+    let shares = join_all(orders).await.into_iter().collect::<io::Result<Vec<_>>>()?;
+    let bytes = shares.first().map_or(0, |new| new.share.file.bytes);
+    keep_all(context, shares, bytes, None).await
+}
+
+/// Returns once the shares, which must make a whole blob, are labelled and counted.
+pub(super) async fn keep_all(
+    context: &Context,
+    shares: Vec<NewShare>,
+    bytes: u64,
+    expected: Option<Blob>,
+) -> io::Result<Blob> {
+    let digest = digest_of(bytes, shares.iter().flat_map(|new| &new.share.pieces));
+    let digest = digest.ok_or_else(|| io::Error::other("a store host has left with its pieces"))?;
+    let blob = Blob { digest, bytes };
+    if expected.is_some_and(|expected| expected != blob) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "the bytes have another hash"));
+    }
+    context.blob_store.protect(blob);
+    let labels = Vec::from_iter(shares.into_iter().map(|new| new.keep(context, blob)));
+    let labelled = stream::iter(labels).buffer_unordered(pieces_at_once(context)).try_collect();
+    let outcome = labelled.await.and_then(|()| vouch(context, blob));
+    outcome.map(|()| blob).inspect_err(|_| leave_to_scrubber(context, blob))
+}
+
+/// The scrubber removes the pieces of a blob that was not finished, unless it is wanted.
+fn leave_to_scrubber(context: &Context, blob: Blob) {
+    context.stores.tell_scrubber(scrubber::Event::Found(blob));
+}
+
+/// Fails unless verified pieces make all of the blob.
+fn vouch(context: &Context, blob: Blob) -> io::Result<()> {
+    context.blob_store.protect(blob);
+    let (gaps, is_genuine) = context.stores.shares(|all| (all.gaps(blob), all.is_genuine(blob)));
+    match gaps.first() {
+        Some(gap) => Err(io::Error::other(format!("no store host has the bytes {gap:?}"))),
+        None if is_genuine => {
+            context.stores.remove_files(|shares| shares.trim(blob));
+            Ok(())
+        }
+        None => {
+            context.stores.remove(blob);
+            Err(io::Error::new(io::ErrorKind::InvalidData, "the pieces have another hash"))
+        }
+    }
+}
+
+/// Has the pieces read that nobody has verified, and fails unless the blob is whole then.
+pub async fn secure(context: &Context, blob: Blob) -> io::Result<()> {
+    let mut unverified = context.stores.with(|state| {
+        let all = state.shares.unverified(blob).into_iter();
+        Vec::from_iter(
+            all.map(|(place, piece)| (state.sessions[&place.host].clone(), place, piece)),
+        )
+    });
+    // So that all hosts read at once.
+    unverified.sort_by_key(|(_, place, _)| place.bytes.start);
+    let checks = Vec::from_iter(unverified.into_iter().map(|(session, place, piece)| async move {
+        let is_sound = ask(&session, ShareRequest::Verify(place.clone(), piece)).await?;
+        while_joined(context, &session, |state| state.shares.judge(blob, &place, is_sound))
+    }));
+    // A piece that could not be asked about stays unverified, and leaves a gap.
+    stream::iter(checks).buffer_unordered(pieces_at_once(context)).count().await;
+    vouch(context, blob)
+}
+
+/// Whether what this replica lacks of the blob should go to its store hosts.
+pub fn is_for_stores(context: &Context, blob: Blob) -> bool {
+    context.stores.with(|State { placement, shares, .. }| {
+        let lacking = || shares.gaps(blob).iter().map(|gap| gap.end - gap.start).sum::<u64>();
+        placement.spreads(blob.bytes) || shares.has(blob) && lacking() <= placement.free_bytes()
+    })
+}
+
+/// Has the store hosts fetch the pieces that they lack. What they get before a failure stays.
+pub async fn copy(
+    context: &Context,
+    blob: Blob,
+    sources: &[Peer],
+    priority: Priority,
+) -> io::Result<()> {
+    let turn = context.stores.with(|state| {
+        state.copying.retain(|_, turn| turn.strong_count() > 0);
+        let turn = state.copying.get(&blob).and_then(|turn| turn.upgrade()).unwrap_or_default();
+        state.copying.insert(blob, Arc::downgrade(&turn));
+        turn
+    });
+    let _turn = turn.lock().await;
+    if secure(context, blob).await.is_ok() {
+        return Ok(());
+    }
+    let gaps = context.stores.shares(|shares| shares.gaps(blob)).into_iter();
+    let pieces = gaps.flat_map(|gap| cut_into_pieces(gap, blob.bytes));
+    let copies = Vec::from_iter(pieces.map(|bytes| async move {
+        // Its host may have come back meanwhile.
+        if context.stores.shares(|shares| shares.may_have(blob, &bytes)) {
+            return Ok(());
+        }
+        let session = deal(context, bytes.end - bytes.start)?;
+        let order = ShareRequest::Copy(blob, bytes, sources.into(), priority);
+        NewShare::order(session, order, &[]).await?.keep(context, blob).await
+    }));
+    let copied = stream::iter(copies).buffer_unordered(pieces_at_once(context)).try_collect();
+    let outcome = match copied.await {
+        Ok(()) => secure(context, blob).await,
+        failure => failure,
+    };
+    outcome.inspect_err(|_| leave_to_scrubber(context, blob))
+}
+
+/// The chunks of a stopped job that are sound and synced on the store hosts.
+pub async fn kept_chunks(context: &Context, job: UnfinishedJob) -> ChunkSet {
+    let sessions = context.stores.with(|state| {
+        let is_spread = state.placement.has_spread(job.job);
+        Vec::from_iter(state.sessions.values().filter(|_| is_spread).cloned())
+    });
+    let request = Request::Secure(job);
+    let asked = sessions.iter().map(|session| session.during(session.link.ask(&request)));
+    let answers = join_all(asked).await.into_iter().flatten();
+    answers.fold(ChunkSet::default(), |all, more| all.with(&more))
+}
