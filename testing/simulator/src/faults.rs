@@ -38,6 +38,7 @@ pub struct Faults {
     pub extra_save_time: Duration,
     /// Sites whose survey cannot be read just now.
     pub exports_away: BTreeSet<SiteIndex>,
+    pub spares_store_hosts: bool,
     /// What the replicas' disks held at some earlier times.
     pub backups: Vec<BTreeMap<Pid, Disk>>,
     /// The replica that came back to a bad disk and has not recovered yet. The model allows one.

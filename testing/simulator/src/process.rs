@@ -17,6 +17,21 @@ pub type Pid = usize;
 pub struct Incarnation {
     pub pid: Pid,
     pub number: u16,
+    /// For work that a replica has placed on a store host.
+    pub store: Option<StoreSession>,
+}
+
+/// One session of one of a replica's store hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoreSession {
+    pub host: u8,
+    pub number: u32,
+}
+
+impl Incarnation {
+    pub fn log_host(self) -> Self {
+        Self { store: None, ..self }
+    }
 }
 
 /// One gateway, replica or node, through all its restarts.
@@ -112,7 +127,7 @@ impl World {
             self.processes.push(Process {
                 peer,
                 site,
-                incarnation: Incarnation { pid, number: 0 },
+                incarnation: Incarnation { pid, number: 0, store: None },
                 program: Program::Dead,
                 machine: Machine::default(),
                 started: self.now,
@@ -156,8 +171,12 @@ impl World {
     }
 
     pub fn is_alive(&self, incarnation: Incarnation) -> bool {
-        self.processes[incarnation.pid].incarnation == incarnation
-            && self.processes[incarnation.pid].is_alive()
+        let process = &self.processes[incarnation.pid];
+        process.incarnation == incarnation.log_host()
+            && match (&process.program, incarnation.store) {
+                (Program::Replica(driver), Some(session)) => driver.stores.is_running(session),
+                _ => process.is_alive(),
+            }
     }
 
     /// The process's monotonic clock.

@@ -57,6 +57,8 @@ pub struct World {
     pub has_node_sets: bool,
     pub has_large_results: bool,
     pub has_sliding_outputs: bool,
+    /// Even results of a few megabytes go to the store hosts.
+    pub spreads_all_results: bool,
     pub upgrade: Upgrade,
     pub history: History,
     pub totals: Totals,
@@ -111,6 +113,7 @@ impl World {
             has_node_sets: false,
             has_large_results: false,
             has_sliding_outputs: false,
+            spreads_all_results: false,
             upgrade: Upgrade::default(),
             history: History::default(),
             totals: Totals::new(topology.sites.len()),

@@ -114,3 +114,11 @@ fn so_do_seeds_whose_outputs_slide_over_the_tiles() {
         assert!(made_again > 0 || first >= BAD_SHOTS, "{campaign}");
     }
 }
+
+#[test]
+fn so_do_seeds_whose_results_are_spread_over_store_hosts_that_fail() {
+    let middle = Verdict::WITH_STORE_HOSTS.start.midpoint(Verdict::WITH_STORE_HOSTS.end);
+    let campaign = Campaign::run(middle - 100..middle + 100, |failure| println!("{failure}"));
+    assert!(campaign.failures.is_empty(), "{campaign}");
+    assert!(campaign.faults.noted("a store host lost pieces of a result") > 20, "{campaign}");
+}

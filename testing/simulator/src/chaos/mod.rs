@@ -13,6 +13,7 @@ mod remigration;
 mod repairs;
 mod scenario;
 mod series;
+mod stores;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -87,6 +88,9 @@ impl Verdict {
     /// In these of them, outputs are windows that slide over more tiles, some of which settle early.
     pub const WITH_SLIDING_OUTPUTS: Range<u64> = 700_000_000..800_000_000;
 
+    /// In these of them, half with such windows, results are spread over store hosts that fail.
+    pub const WITH_STORE_HOSTS: Range<u64> = 790_000_000..810_000_000;
+
     /// From this seed on, some chunks also span two nodes, and some nodes' allocations end.
     pub const FIRST_WITH_NODE_SETS: u64 = 2_000_000_000;
 
@@ -120,6 +124,7 @@ impl Verdict {
         world.has_large_results = Self::WITH_LARGE_RESULTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_sliding_outputs =
             Self::WITH_SLIDING_OUTPUTS.contains(&(seed % repairs::FIRST_SEED));
+        world.spreads_all_results = Self::WITH_STORE_HOSTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_bad_shots = seed >= repairs::FIRST_SEED;
         if has_node_sets {
             scenario::limit_some_allocations(&mut world);
@@ -204,7 +209,11 @@ fn play(world: &mut World, seed: u64) -> Result<(), String> {
             inject::take_step(world, &users, trigger, step);
         }
     }
+    if world.spreads_all_results {
+        stores::schedule(world, window);
+    }
     world.run_for(window);
+    world.faults.spares_store_hosts = true;
 
     users.stop_arriving();
     (world.net.noise, world.faults.kernel_fault_chance) = (Noise::default(), 0.0);

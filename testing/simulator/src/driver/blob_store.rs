@@ -41,7 +41,10 @@ impl World {
                     world.tell_scrubber(incarnation, Event::Scrubbed(blob));
                 },
             ),
-            Effect::Drop(blob) => drop(self.disk(incarnation).blob_store.remove(&blob)),
+            Effect::Drop(blob) => {
+                self.disk(incarnation).blob_store.remove(&blob);
+                self.remove_pieces(incarnation, |shares| shares.remove(blob));
+            }
         }
     }
 
@@ -52,7 +55,9 @@ impl World {
 
     /// A copy that turns out missing or damaged is reported.
     fn read_blob(&mut self, incarnation: Incarnation, blob: Blob) -> Option<Partial> {
-        let copy = self.disk(incarnation).blob_store.get(&blob).filter(|copy| copy.sound).cloned();
+        let is_whole = self.gaps_on_stores(incarnation, blob).is_none_or(|gaps| gaps.is_empty());
+        let copy = self.disk(incarnation).blob_store.get(&blob);
+        let copy = copy.filter(|copy| copy.sound && is_whole).cloned();
         if copy.is_none() {
             self.tell_scrubber(incarnation, Event::Lost(blob));
         }
@@ -72,8 +77,17 @@ impl World {
         if !self.faults.extra_save_time.is_zero() {
             time += self.some_seconds(0.0..self.faults.extra_save_time.as_secs_f64());
         }
+        let stops = self.stores(incarnation).stops;
         self.after_disk(incarnation, time, blob.bytes, move |world| {
-            let outcome = world.has_room(incarnation);
+            let outcome = world.has_room(incarnation).and_then(|()| {
+                match world.gaps_on_stores(incarnation, blob) {
+                    None => Ok(()),
+                    Some(_) if world.stores(incarnation).stops > stops => {
+                        Err("a store host has stopped".into())
+                    }
+                    Some(gaps) => world.write_pieces(incarnation, blob, gaps),
+                }
+            });
             if outcome.is_ok() {
                 world.disk(incarnation).blob_store.insert(blob, value);
                 world.clients.synced.insert((blob, incarnation.pid));

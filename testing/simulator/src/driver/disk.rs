@@ -6,6 +6,7 @@ use gridspan_model::{JobId, PartialId, Peer, job::Blob};
 use gridspan_scheduler::replica::Durable;
 use rand::Rng;
 
+use super::stores::StoreDisks;
 use crate::job::Partial;
 
 /// As the daemon's: a partial is synced only once it has lasted this long.
@@ -22,6 +23,8 @@ pub struct Disk {
     pub blob_store: BTreeMap<Blob, Partial>,
     /// Each with the time when it was written.
     pub partials: BTreeMap<(JobId, PartialId), (Duration, Partial)>,
+    /// Which of those partials, and which pieces of those blobs, lie on store hosts.
+    pub(super) stores: StoreDisks,
 }
 
 impl Disk {

@@ -253,6 +253,7 @@ impl World {
     fn upload(&mut self, upload: Upload, to: Peer, bytes: u64, value: Partial) {
         let Upload { via: gateway, job, partial, stream, .. } = upload;
         let replica = self.processes[self.members[&to]].incarnation;
+        let replica = self.host_for_partial(replica, job, bytes);
         let transfer = Transfer {
             priority: priority_of_partial(bytes),
             from: gateway,

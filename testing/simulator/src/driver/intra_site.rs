@@ -32,7 +32,7 @@ pub fn address_of(incarnation: Incarnation) -> SocketAddr {
 
 pub fn incarnation_at(address: SocketAddr) -> Incarnation {
     let SocketAddr::V4(address) = address else { panic!("no node is at {address}") };
-    Incarnation { pid: address.ip().to_bits() as Pid, number: address.port() }
+    Incarnation { pid: address.ip().to_bits() as Pid, number: address.port(), store: None }
 }
 
 fn noticed_after(death: Death) -> Duration {

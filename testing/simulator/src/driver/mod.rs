@@ -10,6 +10,7 @@ mod node;
 mod ranks;
 mod reducer;
 mod replica;
+mod stores;
 mod tiles;
 mod warming;
 

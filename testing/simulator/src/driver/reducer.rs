@@ -15,10 +15,6 @@ use super::{COMBINE_RATE, WRITE_RATE};
 use crate::{job::Partial, process::Incarnation, world::World};
 
 impl World {
-    pub(super) fn tell_reducer(&mut self, incarnation: Incarnation, event: Event) {
-        self.tell_replica(incarnation, replica::Event::Reducer(event));
-    }
-
     pub(super) fn collect(&mut self, incarnation: Incarnation, collection: Collection) {
         for (&job, inheritance) in &collection.inheritances {
             let partials = &mut self.disk(incarnation).partials;
@@ -35,15 +31,6 @@ impl World {
         let jobs = collection.open.iter().map(|(&id, work)| (id, self.job_of(work))).collect();
         let known = std::mem::replace(&mut self.replica(incarnation).jobs, jobs);
         self.replica(incarnation).tiles.retain(|job, _| collection.open.contains_key(job));
-        let opened = collection.open.iter().filter(|(job, _)| !known.contains_key(job));
-        for (&job, work) in opened {
-            if self.job_of(work).is_spread(&self.topology) {
-                let count = self.topology.gateways.count as usize;
-                self.later(incarnation, Duration::ZERO, move |world| {
-                    world.tell_reducer(incarnation, Event::Hosts { job, count })
-                });
-            }
-        }
         let found =
             self.disk(incarnation).partials.keys().filter(|(job, _)| !known.contains_key(job));
         for (job, partial) in found.copied().collect::<Vec<_>>() {

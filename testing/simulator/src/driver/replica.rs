@@ -39,8 +39,7 @@ pub struct ReplicaDriver {
     pub(super) jobs: BTreeMap<JobId, Rc<SimulatedJob>>,
     pub(super) pulls: BTreeMap<(JobId, PartialId), StreamId>,
     pub(super) tiles: BTreeMap<JobId, super::tiles::Tiles>,
-    /// How many streams its store hosts have been dealt.
-    dealt_streams: usize,
+    pub stores: super::stores::Stores,
     /// Written and not yet synced.
     writes: VecDeque<(WriteNumber, Write)>,
 }
@@ -55,15 +54,6 @@ impl World {
 
     pub(super) fn disk(&mut self, incarnation: Incarnation) -> &mut Disk {
         self.disks.get_mut(&incarnation.pid).expect("every replica has a disk")
-    }
-
-    /// While a replica has a job that it spreads, its streams go to its store hosts in turn. It has
-    /// as many of those as its site has gateways.
-    pub fn store_for_stream(&mut self, end: Incarnation) -> Option<usize> {
-        let Program::Replica(driver) = &mut self.processes[end.pid].program else { return None };
-        driver.jobs.values().find(|job| job.is_spread(&self.topology))?;
-        driver.dealt_streams += 1;
-        Some(driver.dealt_streams % self.topology.gateways.count as usize)
     }
 
     pub fn wall_clock(&self, incarnation: Incarnation) -> Duration {
@@ -116,10 +106,12 @@ impl World {
             pulls,
             tiles,
             writes,
-            dealt_streams: 0,
+            stores: self.new_stores(me),
         }));
         self.later(incarnation, Duration::ZERO, move |world| {
             world.tell_replica(incarnation, Event::Membership(world.membership().into()));
+            (0..world.topology.gateways.count)
+                .for_each(|host| world.start_store(incarnation, host as usize));
             for blob in world.disk(incarnation).blob_store.keys().copied().collect::<Vec<_>>() {
                 world.tell_replica(incarnation, Event::BlobStore(scrubber::Event::Found(blob)));
             }
@@ -157,6 +149,9 @@ impl World {
         if !matches!(event, Event::Tick { .. }) {
             self.log(format_args!("{peer} < {event:?}"));
         }
+        if let Event::BlobStore(scrubber::Event::Lost(blob)) = event {
+            self.place(incarnation, |placement| placement.lose_result(blob));
+        }
         let began = self.totals.stopwatch();
         self.replica(incarnation).replica.handle(now, event);
         self.totals.count_cpu_time(incarnation.pid, began);
@@ -170,8 +165,11 @@ impl World {
                 Effect::Respond { ticket, response, last } => {
                     self.respond(incarnation, ticket, response, last)
                 }
-                Effect::Collect(jobs) => self.collect(incarnation, jobs),
-                Effect::Reducer(effect) => self.serve_reducer(incarnation, effect),
+                Effect::Collect(jobs) => {
+                    self.collect_on_stores(incarnation, &jobs);
+                    self.collect(incarnation, jobs)
+                }
+                Effect::Reducer(effect) => self.route_effect(incarnation, effect),
                 Effect::Restock(order) => self.restock(incarnation, order),
                 Effect::Carried(_) => unreachable!("simulated blobs have no bytes to offer"),
                 Effect::Plan(questions) => self.plan(incarnation, questions),

@@ -51,6 +51,17 @@ impl World {
         }
     }
 
+    pub(super) fn tile_count(&mut self, replica: Incarnation, job: JobId) -> usize {
+        self.tiles(replica, job).tiles.len()
+    }
+
+    pub(super) fn lose_tiles(&mut self, replica: Incarnation, job: JobId, lost: &[Tile]) {
+        if let Some(held) = self.replica(replica).tiles.get_mut(&job) {
+            held.tiles.retain(|tile, _| !lost.contains(tile));
+            held.slices.retain(|slice, _| !lost.contains(&slice.tile));
+        }
+    }
+
     fn tiles(&mut self, replica: Incarnation, job: JobId) -> &mut Tiles {
         self.replica(replica).tiles.entry(job).or_default()
     }

@@ -148,7 +148,8 @@ impl World {
         bytes: u64,
         done: impl FnOnce(&mut Self, bool) + 'static,
     ) {
-        let stores = [transfer.from, transfer.to].map(|end| self.store_for_stream(end));
+        let stores =
+            [self.store_for_stream(transfer.from, true), self.store_for_stream(transfer.to, false)];
         self.enqueue(id, FlowKey { transfer, stores }, (bytes as f64, Box::new(done)));
     }
 
