@@ -52,6 +52,11 @@ int gridspan_fetch(const char *id, void *result, size_t capacity);
 int gridspan_fetch_named(const char *id, const char *name, void *result, size_t capacity,
                          uint64_t *result_bytes);
 
+/* Copies just `bytes` bytes from `offset` on: of the result of that name, or of the whole if `name`
+ * is NULL. GRIDSPAN_INVALID if they do not all lie in it. */
+int gridspan_fetch_range(const char *id, const char *name, uint64_t offset, void *result,
+                         size_t bytes);
+
 int gridspan_cancel(const char *id);
 
 /* Carries on a failed or cancelled job from its saved work, and returns once it runs again. A negative

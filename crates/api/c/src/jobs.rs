@@ -108,6 +108,28 @@ pub unsafe extern "C" fn gridspan_fetch_named(
 /// # Safety
 /// The pointers are as `gridspan.h` says.
 #[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_fetch_range(
+    id: *const c_char,
+    name: *const c_char,
+    offset: u64,
+    result: *mut u8,
+    bytes: usize,
+) -> c_int {
+    with_client(async |client| {
+        // SAFETY: the header asks this of the caller.
+        let status = client.status(&unsafe { text(id) }?).await?;
+        // SAFETY: as above.
+        let name = (!name.is_null()).then(|| unsafe { text(name) }).transpose()?;
+        let end = offset.saturating_add(bytes as u64);
+        let range = gridspan_client::find_range(&status, name.as_deref(), offset, Some(end))?;
+        // SAFETY: as above.
+        client.fetch_range(&status, range, unsafe { buffer(result, bytes, bytes as u64) }?).await
+    })
+}
+
+/// # Safety
+/// The pointers are as `gridspan.h` says.
+#[unsafe(no_mangle)]
 pub unsafe extern "C" fn gridspan_fetch_partial(
     id: *const c_char,
     result: *mut u8,

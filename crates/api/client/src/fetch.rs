@@ -1,6 +1,10 @@
 //! Streams a saved result back, resuming wherever a stream breaks.
 
-use std::{io::Write, time::Duration};
+use std::{
+    io::{self, Write},
+    ops::Range,
+    time::Duration,
+};
 
 use gridspan_model::{
     job::{Blob, Work},
@@ -14,9 +18,10 @@ use gridspan_protocol::{
 use tokio::time::Instant;
 
 use crate::{
-    Client, Error, Splitter, find_result,
+    Client, Error, ResultFiles, find_result,
     gateways::{Connection, require_sound},
     retry::RETRY_TIMEOUT,
+    stripes::LEAST_STRIPED_BYTES,
 };
 
 /// A preview is made and sent anew after each break, so it may never get further than the last.
@@ -29,8 +34,21 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(45);
 struct Download<'a, W> {
     id: &'a str,
     result: Blob,
+    left: Range<u64>,
     sink: &'a mut W,
-    hasher: blake3::Hasher,
+}
+
+/// Hashes what it passes on.
+struct Hashing<W>(W, blake3::Hasher);
+
+impl<W: Write> Write for Hashing<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes).inspect(|&taken| _ = self.1.update(&bytes[..taken]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 impl Client {
@@ -38,14 +56,56 @@ impl Client {
     /// [`Incomplete`](Error::Incomplete), discard what was written.
     pub async fn fetch(&self, id: &str, sink: &mut impl Write) -> Result<Blob, Error> {
         let status = self.status(id).await?;
-        self.download(id, Self::output_of(&status)?, sink, RETRY_TIMEOUT).await?;
+        let result = Self::output_of(&status)?;
+        self.download(id, result, 0..result.bytes, sink, RETRY_TIMEOUT).await?;
         Self::result_of(&status)
     }
 
     /// As [`fetch`](Self::fetch), for one of a job's named results.
     pub async fn fetch_named(&self, id: &str, name: &str, sink: impl Write) -> Result<(), Error> {
-        let bytes = find_result(&self.status(id).await?, name)?;
-        self.fetch(id, &mut Splitter::of(bytes, sink)).await.map(drop)
+        let status = self.status(id).await?;
+        self.fetch_range(&status, find_result(&status, name)?, sink).await
+    }
+
+    /// As [`fetch`](Self::fetch), for bytes that [`find_range`](crate::find_range) has given. Their
+    /// holder checks them block by block, since only a whole result has a digest.
+    pub async fn fetch_range(
+        &self,
+        status: &crate::JobStatus,
+        bytes: Range<u64>,
+        mut sink: impl Write,
+    ) -> Result<(), Error> {
+        let result = Self::output_of(status)?;
+        self.download(&status.spec.name, result, bytes, &mut sink, RETRY_TIMEOUT).await?;
+        Self::result_of(status).map(drop)
+    }
+
+    /// Writes these bytes of a result to files. If they are many, a call that fails or is killed
+    /// leaves what it has fetched for the next.
+    pub async fn fetch_files(
+        &self,
+        id: &str,
+        result: Blob,
+        bytes: Range<u64>,
+        files: &mut ResultFiles,
+    ) -> Result<(), Error> {
+        match bytes.end - bytes.start >= LEAST_STRIPED_BYTES {
+            true => self.download_stripes(id, result, bytes, files, RETRY_TIMEOUT).await,
+            false => self.download(id, result, bytes, files, RETRY_TIMEOUT).await,
+        }
+    }
+
+    /// The same for a whole result, outlasting any partition.
+    pub async fn collect_files(
+        &self,
+        id: &str,
+        result: Blob,
+        files: &mut ResultFiles,
+    ) -> Result<(), Error> {
+        match result.bytes >= LEAST_STRIPED_BYTES {
+            true => self.download_stripes(id, result, 0..result.bytes, files, Duration::MAX).await,
+            false => self.collect(id, result, files).await,
+        }
     }
 
     /// As [`fetch`](Self::fetch), but for a job that has no result it writes what has been saved so
@@ -113,7 +173,7 @@ impl Client {
         let at_hand = self.last_result.lock().unwrap().get(&result).cloned();
         match at_hand {
             Some(bytes) => sink.write_all(&bytes).map_err(Error::unwritable),
-            None => self.download(id, result, sink, Duration::MAX).await,
+            None => self.download(id, result, 0..result.bytes, sink, Duration::MAX).await,
         }
     }
 
@@ -121,13 +181,30 @@ impl Client {
         &self,
         id: &str,
         result: Blob,
+        bytes: Range<u64>,
         sink: &mut impl Write,
         patience: Duration,
     ) -> Result<(), Error> {
-        let mut download = Download { id, result, sink, hasher: <_>::default() };
+        if bytes != (0..result.bytes) {
+            return self.download_range(id, result, bytes, sink, patience).await;
+        }
+        let mut sink = Hashing(sink, blake3::Hasher::new());
+        self.download_range(id, result, bytes, &mut sink, patience).await?;
+        require_sound(&sink.1, result, format!("the result of job {id}"))
+    }
+
+    pub(crate) async fn download_range(
+        &self,
+        id: &str,
+        result: Blob,
+        left: Range<u64>,
+        sink: &mut impl Write,
+        patience: Duration,
+    ) -> Result<(), Error> {
+        let mut download = Download { id, result, left, sink };
         let mut failing_since = None;
-        while download.hasher.count() < result.bytes {
-            let received_bytes = download.hasher.count();
+        while !download.left.is_empty() {
+            let received_bytes = download.left.start;
             let (error, patience) = match download.ask(self).await {
                 Err(error) => (error, patience.max(OUTAGE_PATIENCE)),
                 Ok(connection) => match download.receive(connection).await {
@@ -135,7 +212,7 @@ impl Client {
                     Ok(()) => break,
                 },
             };
-            if download.hasher.count() > received_bytes {
+            if download.left.start > received_bytes {
                 failing_since = None;
             }
             let failing_for = failing_since.get_or_insert_with(Instant::now).elapsed();
@@ -145,7 +222,7 @@ impl Client {
                 error => return Err(Error::Unavailable(format!("cannot fetch job {id}: {error}"))),
             }
         }
-        require_sound(&download.hasher, result, format!("the result of job {id}"))
+        Ok(())
     }
 }
 
@@ -153,7 +230,7 @@ impl<W: Write> Download<'_, W> {
     async fn ask(&mut self, client: &Client) -> Result<Connection, Error> {
         let request = ApiRequest::Download {
             job: self.id.into(),
-            offset: self.hasher.count(),
+            bytes: self.left.clone(),
             expected: Some(self.result),
         };
         let mut connection = client.gateways.open(&request).await?;
@@ -162,9 +239,9 @@ impl<W: Write> Download<'_, W> {
 
     async fn receive(&mut self, mut connection: Connection) -> Result<(), Error> {
         connection
-            .receive_bytes(self.result.bytes - self.hasher.count(), |step| {
+            .receive_bytes(self.left.end - self.left.start, |step| {
                 self.sink.write_all(step).map_err(Error::unwritable)?;
-                self.hasher.update(step);
+                self.left.start += step.len() as u64;
                 Ok(())
             })
             .await

@@ -36,6 +36,7 @@ mod resume;
 mod retry;
 mod series;
 mod staging;
+mod stripes;
 mod submit;
 mod survey;
 mod upload;
@@ -44,7 +45,7 @@ pub use client::Client;
 pub use error::Error;
 pub use gridspan_model::{
     ChunkSet,
-    job::{NamedResult, Output},
+    job::{Blob, NamedResult, Output},
     status::{Outcome, Progress},
 };
 pub use gridspan_protocol::{
@@ -56,5 +57,5 @@ pub use mpi::folder::fuzzing;
 pub use mpi::{Delivery, DirectoryMarker, MpiOptions, echo};
 pub use options::{AllowanceOptions, JobOptions, Location, NeedsOptions, ResumeOptions, ValidJob};
 pub use output::OutputFile;
-pub use results::{ResultFiles, Splitter, find_result, output_kind};
+pub use results::{ResultFiles, Splitter, find_range, find_result, output_kind};
 pub use submit::Submitted;

@@ -6,7 +6,7 @@ use std::{
     io::{self, Seek, Write},
     os::{
         fd::{FromRawFd, RawFd},
-        unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, fchown},
+        unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     },
     path::{Path, PathBuf},
 };
@@ -15,7 +15,7 @@ use rustix::{
     fs::{XattrFlags, fremovexattr, fsetxattr, getxattr},
     io::Errno,
 };
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::{Error, options::site_prefix};
 
@@ -62,6 +62,35 @@ impl OutputFile {
         let output = Self { path: target, draft, kind };
         output.inherit_rights();
         Ok(output)
+    }
+
+    pub(crate) fn draft(&self) -> &NamedTempFile {
+        &self.draft
+    }
+
+    /// Changes the empty draft for `PATH.gridspan-part`, which outlasts this process and may have an
+    /// earlier one's bytes. It does nothing if that file is in use, or is not this account's own.
+    pub(crate) fn make_resumable(&mut self) {
+        let path = self.path.with_added_extension("gridspan-part");
+        let open = || {
+            let fresh = self.draft.as_file().metadata().ok().filter(|_| !self.is_special())?;
+            let mut options = File::options();
+            options.read(true).write(true).create(true).mode(fresh.mode());
+            let file = options.custom_flags(libc::O_NOFOLLOW).open(&path).ok()?;
+            file.try_lock().ok()?;
+            let (found, named) = file.metadata().ok().zip(path.symlink_metadata().ok())?;
+            let is_own = found.is_file() && found.nlink() == 1 && found.ino() == named.ino();
+            let owners = [fresh.uid(), rustix::process::geteuid().as_raw()];
+            (is_own && owners.contains(&found.uid())).then_some(file)
+        };
+        if let Some(file) = open() {
+            self.draft = NamedTempFile::from_parts(
+                file,
+                TempPath::try_from_path(path).expect("it is absolute"),
+            );
+            self.draft.disable_cleanup(true);
+            self.inherit_rights();
+        }
     }
 
     /// Whether `path` leads to something that is written to, and never replaced.

@@ -25,6 +25,8 @@ pub struct ResultFiles {
     _made: Option<NewFolder>,
 }
 
+type Drafts = Vec<(Range<u64>, fs::File)>;
+
 /// A folder that is removed again unless something has been kept in it.
 struct NewFolder(PathBuf);
 
@@ -90,6 +92,20 @@ impl ResultFiles {
         self.files.parts.iter().any(|(_, file)| file.is_special())
     }
 
+    /// The drafts, each with its part of the `wanted` bytes, and the first one's path.
+    pub(crate) fn resumable_drafts(
+        &mut self,
+        wanted: &Range<u64>,
+    ) -> io::Result<(PathBuf, Drafts)> {
+        let mut drafts = Vec::new();
+        for (part, output) in &mut self.files.parts {
+            let [start, end] = [part.start, part.end].map(|at| wanted.start.saturating_add(at));
+            output.make_resumable();
+            drafts.push((start..end.min(wanted.end), output.draft().as_file().try_clone()?));
+        }
+        Ok((self.files.parts[0].1.draft().path().into(), drafts))
+    }
+
     /// Syncs the files and gives them their names.
     pub fn keep(self) -> Result<(), Error> {
         OutputFile::keep_together(self.files.into_sinks().collect())
@@ -131,4 +147,28 @@ pub fn find_result(status: &JobStatus, name: &str) -> Result<Range<u64>, Error> 
         "" => format!("job {id} has a single result, with no name: leave out `{name}`"),
         _ => format!("job {id} has no result `{name}`: name one of {names}"),
     }))
+}
+
+/// Where these bytes of the result of this name, or else of all that the job saves, are in that.
+pub fn find_range(
+    status: &JobStatus,
+    name: Option<&str>,
+    start: u64,
+    end: Option<u64>,
+) -> Result<Range<u64>, Error> {
+    let id = &status.spec.name;
+    if matches!(status.spec.work, Work::Mpi(_)) {
+        return Err(Error::Invalid(format!("the result of job {id} is a folder: fetch all of it")));
+    }
+    let whole = match name {
+        Some(name) => find_result(status, name)?,
+        None => 0..crate::Client::output_of(status)?.bytes,
+    };
+    let length = whole.end - whole.start;
+    match end.unwrap_or(length) {
+        end if start <= end && end <= length => Ok(whole.start + start..whole.start + end),
+        end => Err(Error::Invalid(format!(
+            "the bytes {start}:{end} do not lie in that result of job {id}, which has {length}"
+        ))),
+    }
 }

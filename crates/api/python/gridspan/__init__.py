@@ -17,7 +17,7 @@ from ._errors import (
     Refused,
 )
 from ._future import Future
-from ._jobs import attach, fetch_partial, remove, resume, submit
+from ._jobs import attach, fetch_partial, fetch_range, remove, resume, submit
 from ._kernel import Chunk, chunks, next_job
 from ._lab import Lab
 from ._native import checkpoint
@@ -40,6 +40,7 @@ __all__ = [
     "checkpoint",
     "chunks",
     "fetch_partial",
+    "fetch_range",
     "next_job",
     "remove",
     "resume",

@@ -221,6 +221,29 @@ def fetch_partial(
     return _future.preview(connect(home), _id(id), Layout.of(dtype, shape))
 
 
+def fetch_range(
+    id: str,
+    start: int = 0,
+    stop: int | None = None,
+    *,
+    dtype: DTypeLike,
+    name: str | None = None,
+    home: PathName | Lab | None = None,
+) -> Any:
+    """The cells from `start` to `stop` of a saved result, or of the one with this name.
+
+    Only those are fetched. They are counted in `dtype`, and come as a flat, read-only array.
+    """
+    with argument("dtype", "give a NumPy type, such as numpy.float32"):
+        cell = numpy.dtype(dtype)
+    with argument("start and stop", "give numbers of cells, from 0"):
+        first = operator.index(start) * cell.itemsize
+        end = None if stop is None else operator.index(stop) * cell.itemsize
+        if not all(0 <= bound < 2**64 for bound in (first, end or 0)):
+            raise ValueError("one is out of range")
+    return numpy.frombuffer(connect(home).part(_id(id), name, first, end), cell)
+
+
 def remove(id: str, *more: str, home: PathName | Lab | None = None) -> None:
     """Frees the ids of jobs that have ended, and drops their results or their kept work."""
     connect(home).remove([_id(each) for each in (id, *more)])

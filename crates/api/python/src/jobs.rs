@@ -86,7 +86,7 @@ impl Client {
                 self.client.check_output_path(&status, path).await?;
             }
             let mut sink = Sink::create(output.as_deref(), output_kind(&status))?;
-            self.unless_gone(self.client.collect(id, saved, &mut sink)).await?;
+            self.unless_gone(sink.collect(&self.client, id, saved)).await?;
             shortfall(Client::result_of(&status)).and_then(|lack| Ok((sink.finish()?, lack)))
         })
     }
@@ -96,6 +96,26 @@ impl Client {
             let mut sink = Sink::create(None, output_kind(&self.client.status(id).await?))?;
             let lack = shortfall(self.client.fetch_partial(id, &mut sink).await)?;
             Ok((sink.finish()?, lack))
+        })
+    }
+
+    /// Some bytes of the result of this name, or else of the whole.
+    fn part(
+        &self,
+        py: Python,
+        id: &str,
+        name: Option<&str>,
+        start: u64,
+        end: Option<u64>,
+    ) -> PyResult<Vec<u8>> {
+        block_on(py, async || {
+            let status = self.client.status(id).await?;
+            let range = gridspan_client::find_range(&status, name, start, end)?;
+            let mut bytes = Vec::new();
+            bytes.try_reserve_exact((range.end - range.start) as usize).map_err(|_| {
+                Error::Invalid(format!("the bytes {range:?} do not fit in memory: fetch fewer"))
+            })?;
+            self.client.fetch_range(&status, range, &mut bytes).await.map(|()| bytes)
         })
     }
 

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_client::{Error, Output, ResultFiles, Splitter};
+use gridspan_client::{Blob, Client, Error, Output, ResultFiles, Splitter};
 
 /// A result's file, which the caller must close; the type of its cells, if it has cells; and for a
 /// named result its name and shape.
@@ -41,6 +41,13 @@ impl Sink {
             },
         };
         Ok(Self { files, output: output.clone() })
+    }
+
+    pub async fn collect(&mut self, client: &Client, id: &str, result: Blob) -> Result<(), Error> {
+        match &mut self.files {
+            Files::Named(files, _) => client.collect_files(id, result, files).await,
+            _ => client.collect(id, result, self).await,
+        }
     }
 
     pub fn finish(self) -> Result<Vec<ResultFile>, Error> {

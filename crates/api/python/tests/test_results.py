@@ -27,6 +27,11 @@ def test_named_results_of_a_subset_of_tasks_come_back_as_a_dictionary(local, tmp
     assert numpy.fromfile(folder / "misfit") == [1.5]
     if not local:
         assert values(gridspan.attach(future.id).result()) == expected
+        assert gridspan.fetch_range(future.id, 1, dtype="f4", name="image").tolist() == [3, 3]
+        assert gridspan.fetch_range(future.id, dtype="i4", name="last").tolist() == [7]
+        for start, stop in [(0, 4), (-1, 1), (2, 1)]:
+            with pytest.raises(gridspan.InvalidJob):
+                gridspan.fetch_range(future.id, start, stop, dtype="f4", name="image")
         assert values(gridspan.fetch_partial(future.id)[0]) == expected
 
 

@@ -38,10 +38,10 @@ pub enum ApiRequest {
     Upload(Blob),
     /// Answered with whether the user has uploaded it so lately that the replicas must still keep it.
     WasSent(Blob),
-    /// Answered with `()`, and then the bytes of the job's result from `offset` on.
+    /// Answered with `()`, and then as many of these bytes as the job's result has.
     Download {
         job: String,
-        offset: u64,
+        bytes: std::ops::Range<u64>,
         /// Refused if the job of this name now has another result.
         #[serde(default)]
         expected: Option<Blob>,

@@ -34,6 +34,9 @@ int main(int argc, char **argv) {
     assert(gridspan_submit(named, id) == GRIDSPAN_OK && gridspan_wait(id, &bytes) == GRIDSPAN_OK);
     assert(bytes == 12 && gridspan_fetch_named(id, "b", &sum, 8, &bytes) == GRIDSPAN_OK);
     assert(bytes == 8 && sum == 2);
+    unsigned char tail[7];
+    assert(gridspan_fetch_range(id, "b", 0, tail, 7) == GRIDSPAN_OK && !memcmp(tail, &sum, 7));
+    assert(gridspan_fetch_range(id, NULL, 6, tail, 7) == GRIDSPAN_INVALID);
     assert(gridspan_fetch_named(id, "c", &sum, 8, NULL) == GRIDSPAN_INVALID);
 
     job[7] = "sleep", job[8] = "600";

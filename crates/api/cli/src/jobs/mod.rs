@@ -4,6 +4,7 @@ mod dashboard;
 mod json;
 pub mod launcher_options;
 pub mod mpirun;
+mod part;
 mod plan;
 mod progress;
 mod run;
@@ -77,6 +78,8 @@ pub enum Command {
         /// For a job that has no result, write what has been saved so far, and exit with 5
         #[arg(long)]
         partial: bool,
+        #[command(flatten)]
+        part: part::Part,
     },
     /// Carry on a job that failed or was cancelled, keeping the work whose input is unchanged
     #[command(
@@ -226,8 +229,11 @@ impl Command {
             Self::Status { id: Some(id), common } => status(&id, &common).await,
             Self::Status { id: None, common } => overview(&common).await,
             Self::Wait(job) => run::wait(&job.id, &job.common).await,
-            Self::Fetch { job, output, partial: false } => fetch(&job, output).await,
-            Self::Fetch { job, output, partial: true } => fetch_partial(&job, output).await,
+            Self::Fetch { job, output, part, .. } if part.is_given() => {
+                part.fetch(&job, &output).await
+            }
+            Self::Fetch { job, output, partial: false, .. } => fetch(&job, output).await,
+            Self::Fetch { job, output, partial: true, .. } => fetch_partial(&job, output).await,
             Self::Resume { job, options } => run::resume(&job.id, options, &job.common).await,
             Self::Logs { job, chunk: None } => logs(&job).await,
             Self::Logs { job, chunk: Some(chunk) } => chunk_logs(&job, chunk).await,
@@ -275,7 +281,7 @@ async fn fetch(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
         client.fetch_folder(&job.id, &path).await?;
     } else {
         let mut output = ResultFiles::create(&path, output_kind(&status))?;
-        client.fetch(&job.id, &mut output).await.map(drop).or_else(Error::unless_incomplete)?;
+        client.fetch_files(&job.id, result, 0..result.bytes, &mut output).await?;
         output.keep()?;
         run::warn_of_segy_headers(&path, output_kind(&status), status.job_record.progress.chunks);
     }

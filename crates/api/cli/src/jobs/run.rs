@@ -96,7 +96,7 @@ async fn run_and_say(
 async fn write_output(client: &Client, job: &ValidJob, result: Blob) -> Result<(), Error> {
     let Some(mut output) = open_output(job)? else { return Ok(()) };
     eprintln!("Fetching {}.", DecimalBytes(result.bytes));
-    client.collect(&job.id, result, &mut output).await?;
+    client.collect_files(&job.id, result, &mut output).await?;
     output.keep()
 }
 

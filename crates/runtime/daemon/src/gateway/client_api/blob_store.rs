@@ -1,6 +1,6 @@
 //! Carries users' files to the replicas' blob store, and results back.
 
-use std::io;
+use std::{io, ops::Range};
 
 use gridspan_blob::Reservation;
 use gridspan_model::{
@@ -69,7 +69,7 @@ pub async fn download(
     context: &Context,
     user: Peer,
     job: String,
-    offset: u64,
+    bytes: Range<u64>,
     expected: Option<Blob>,
     client: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
@@ -83,8 +83,8 @@ pub async fn download(
     wire::write(client, &Some(result.as_ref().map(drop))).await?;
     let Ok(result) = result else { return Ok(()) };
     let replicas: Vec<_> = context.fabric.config().replicas().collect();
-    let offset = offset.min(result.bytes);
-    let bytes = blob_store::load(&context.fabric, &replicas, result, offset, Priority::Urgent);
+    let bytes = bytes.start..bytes.end.min(result.bytes);
+    let bytes = blob_store::load_range(&context.fabric, &replicas, result, bytes, Priority::Urgent);
     tokio::io::copy_buf(&mut BufReader::with_capacity(STEP_BYTES as usize, bytes), client).await?;
     Ok(())
 }

@@ -51,8 +51,8 @@ pub async fn serve(
             let was_sent = context.uploads.is_leased(user.user(), blob.digest);
             heartbeat::answer(stream, async { Ok::<_, ApiError>(was_sent) }).await
         }
-        ApiRequest::Download { job, offset, expected } => {
-            blob_store::download(context, user, job, offset, expected, stream).await
+        ApiRequest::Download { job, bytes, expected } => {
+            blob_store::download(context, user, job, bytes, expected, stream).await
         }
         ApiRequest::Kept { job } => {
             heartbeat::answer_in_bulk(stream, unfinished::kept_work(context, user, job)).await
