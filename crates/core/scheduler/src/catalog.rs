@@ -400,6 +400,11 @@ impl Catalog {
         self.removed.contains(&submission)
     }
 
+    /// What the replicas keep for the user's jobs that are done.
+    pub(crate) fn saved_bytes(&self, owner: Peer) -> u64 {
+        self.jobs.saved_bytes(owner)
+    }
+
     fn open_mut(&mut self, job: JobId) -> Option<&mut Entry> {
         self.jobs.get_mut(&job).filter(|entry| entry.ending.is_none())
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use gridspan_model::{Network, Peer, Site, membership::Membership};
 
-use crate::catalog::Catalog;
+use crate::{catalog::Catalog, replica::room::Rooms};
 
 /// A replica's read-only view of the consortium at one instant.
 #[derive(Clone, Copy)]
@@ -18,6 +18,7 @@ pub struct View<'a> {
     pub membership: Option<&'a Membership>,
     /// Sites that finish what they have started, and get no more.
     pub draining: &'a BTreeSet<Site>,
+    pub rooms: &'a Rooms,
     /// Since the Unix epoch. Only for the times that users are shown.
     pub wall_clock: Duration,
 }

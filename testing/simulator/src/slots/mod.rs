@@ -10,6 +10,7 @@ mod node_sets;
 mod preemption;
 mod queue;
 mod ranks;
+mod room;
 mod shapes;
 mod shares;
 mod stalls;

@@ -25,6 +25,7 @@ pub(super) struct JobTable {
     lines: Index<Line>,
     blobs: Index<Blob>,
     expiries: Index<Duration>,
+    saved_bytes: BTreeMap<Peer, u64>,
 }
 
 /// A kind of job that is asked for often.
@@ -71,6 +72,7 @@ struct Keys {
     line: Option<Box<Line>>,
     blobs: Vec<Blob>,
     expiry: Option<Duration>,
+    saved_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -135,6 +137,10 @@ impl JobTable {
         self.indexed().blobs.0.keys().copied()
     }
 
+    pub fn saved_bytes(&self, owner: Peer) -> u64 {
+        self.indexed().saved_bytes.get(&owner).copied().unwrap_or(0)
+    }
+
     pub fn has_blob(&self, blob: &Blob) -> bool {
         self.indexed().blobs.0.contains_key(blob)
     }
@@ -156,6 +162,10 @@ impl JobTable {
         self.lines.list(job, keys.line.as_deref(), is_listed);
         self.blobs.list(job, &keys.blobs, is_listed);
         self.expiries.list(job, &keys.expiry, is_listed);
+        let total = self.saved_bytes.remove(&keys.name.0).unwrap_or(0);
+        let change = if is_listed { u64::wrapping_add } else { u64::wrapping_sub };
+        let total = change(total, keys.saved_bytes);
+        self.saved_bytes.extend((total > 0).then_some((keys.name.0, total)));
     }
 }
 
@@ -192,6 +202,7 @@ impl Keys {
             sources: work.survey.stretches.iter().map(|stretch| stretch.site).collect(),
             needs: work.needs.clone(),
         });
+        let saved = entry.blobs().filter(|_| has_result);
         Self {
             classes: classes
                 .into_iter()
@@ -201,6 +212,7 @@ impl Keys {
             line: line.map(Box::new),
             blobs: entry.blobs().collect(),
             expiry: entry.expiry,
+            saved_bytes: saved.map(|blob| blob.bytes).fold(0, u64::saturating_add),
         }
     }
 }

@@ -98,6 +98,7 @@ impl Consortium {
         };
         // The job is submitted to a scheduler that is running already.
         let view = View {
+            rooms: &Default::default(),
             members: &[],
             membership: None,
             catalog: &this.catalog,
@@ -137,6 +138,7 @@ impl Consortium {
         };
         let replica = Peer { role: Role::Replica, ..gateway("a") };
         let view = View {
+            rooms: &Default::default(),
             members: &[],
             membership: None,
             catalog: &self.catalog,

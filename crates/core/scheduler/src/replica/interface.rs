@@ -34,7 +34,7 @@ pub enum Event {
         network: Arc<Network>,
         wall_clock: Duration,
     },
-    /// How many more bytes of partials and results the disk can take. Due every second or so.
+    /// The room for open jobs, with what their partials and tiles take. Due every second or so.
     Room(u64),
     /// The latest membership, whenever it changes. Its signature has been checked.
     Membership(Arc<Membership>),

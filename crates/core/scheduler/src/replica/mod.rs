@@ -11,7 +11,7 @@ mod requests;
 mod responses;
 mod retry;
 mod roll_calls;
-mod room;
+pub(crate) mod room;
 pub mod scrubber;
 mod sealing;
 #[cfg(test)]
@@ -111,6 +111,7 @@ impl Environment {
     fn view<'a>(&'a self, log: &'a Consensus<Catalog>) -> Option<View<'a>> {
         let Self { network, voters, draining, wall_clock, .. } = self;
         Some(View {
+            rooms: &self.rooms,
             members: &self.members,
             membership: self.membership.as_deref(),
             catalog: log.state()?.0,

@@ -18,7 +18,7 @@ use super::{
     ownership::may_name,
     responses::LeaderView,
     retry::difference,
-    room::{require_room, require_two_sites},
+    room::{self, require_fair_share, require_room, require_two_sites},
     scrubber::UPLOAD_LEASE,
     validate::{validate, validate_reuse},
 };
@@ -442,7 +442,9 @@ impl Pass<'_> {
         }
         let has_partials =
             matches!(&command, Command::Resume(it) if !it.inheritance.partials.is_empty());
-        if let Err(why) = require_room(work, has_partials, voters, rooms) {
+        if let Err(why) = require_room(work, has_partials, voters, rooms).and_then(|()| {
+            require_fair_share(self.catalog(), open.user, work, room::of_majority(voters, rooms))
+        }) {
             return Step::End(Response::Rejected(why));
         }
         let carried = match &open.request {

@@ -135,8 +135,9 @@ impl LeaderView<'_> {
     }
 
     fn progress(&self, job: JobId, entry: &Entry) -> Progress {
+        let shortage = self.scheduler.shortage_of_room(job).filter(|_| entry.ending.is_none());
         let Some(JobRecord { progress, .. }) = self.job_record(job, entry) else {
-            let waiting_for = entry.is_queued.then(|| BEHIND_OTHERS.into());
+            let waiting_for = shortage.or_else(|| entry.is_queued.then(|| BEHIND_OTHERS.into()));
             return Progress {
                 is_queued: entry.is_queued,
                 waiting_for,
@@ -159,7 +160,7 @@ impl LeaderView<'_> {
             true => {
                 Some("its files are not yet on a majority of the replicas, at two sites".into())
             }
-            false => progress.waiting_for.clone(),
+            false => shortage.or_else(|| progress.waiting_for.clone()),
         };
         Progress { stall, computed, saved, skipped, first_nan, waiting_for, ..progress.clone() }
     }

@@ -1,11 +1,115 @@
-//! Refuses a job whose result the replicas are known to be unable to save.
+//! The replicas' room: which jobs are refused for want of it, and which must wait.
+//!
+//! A job reserves room for its result and partials when it starts, so the jobs that run can all end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridspan_model::{Peer, job::Work};
+use gridspan_model::{
+    Peer,
+    job::{Divisible, JobSpec, Work},
+};
+use gridspan_protocol::message::LARGE_BYTES;
 
-/// How many more bytes each replica last said that it can store.
+use crate::catalog::Catalog;
+
+/// How many bytes each replica last said that it has for open jobs, with what they take already.
 pub type Rooms = BTreeMap<Peer, u64>;
+
+/// A user's results may take this many times the room that they leave. So the first user can fill
+/// nine tenths, the next nine tenths of the rest, and nobody need know how many users there are.
+const TIMES_THE_ROOM_LEFT: u64 = 9;
+
+/// A user who has less than this is not the one who has filled the replicas.
+const ALWAYS_FAIR_BYTES: u64 = 256 << 20;
+
+/// A job that needs less than one part in so many of the room reserves none, so that it neither
+/// waits for large jobs nor keeps them waiting.
+const NEGLIGIBLE_PARTS: u64 = 1000;
+
+/// The room that a majority of the replicas has. One that has not said is taken to have any.
+pub fn of_majority(voters: &[Peer], rooms: &Rooms) -> u64 {
+    let room = |voter| rooms.get(voter).copied().unwrap_or(u64::MAX);
+    let is_of_majority = |&bytes: &u64| {
+        voters.iter().filter(|voter| room(voter) >= bytes).count() > voters.len() / 2
+    };
+    voters.iter().map(room).filter(is_of_majority).max().unwrap_or(u64::MAX)
+}
+
+/// What the jobs that have been considered so far take of the room.
+pub struct Reservations {
+    room_bytes: u64,
+    running_bytes: u64,
+    /// Kept for the first job that waits, or smaller ones could pass it for ever.
+    awaited_bytes: Option<u64>,
+}
+
+impl Reservations {
+    pub fn new<'a>(room_bytes: u64, running: impl Iterator<Item = &'a JobSpec>) -> Self {
+        let running_bytes =
+            running.map(|spec| reserved_bytes(spec, room_bytes)).fold(0, u64::saturating_add);
+        Self { room_bytes, running_bytes, awaited_bytes: None }
+    }
+
+    /// Reserves the job's room, or says what it waits for. A job that would run alone need not fit,
+    /// since it was accepted and its need is only a guess.
+    pub fn reserve(&mut self, catalog: &Catalog, spec: &JobSpec) -> Result<(), String> {
+        require_fair_share(catalog, spec.owner, &spec.work, self.room_bytes)?;
+        let Self { room_bytes, running_bytes, awaited_bytes } = *self;
+        let needed = reserved_bytes(spec, room_bytes);
+        let taken = running_bytes.saturating_add(awaited_bytes.unwrap_or(0));
+        if running_bytes > 0 && needed > room_bytes.saturating_sub(taken) {
+            self.awaited_bytes.get_or_insert(needed);
+            return Err(format!(
+                "it needs {needed} bytes on the replicas, which have {room_bytes}, and earlier jobs \
+                 have reserved {taken}"
+            ));
+        }
+        self.running_bytes = running_bytes.saturating_add(needed);
+        Ok(())
+    }
+}
+
+fn result_bytes(work: &Work) -> u64 {
+    let sections = work.divisible().and_then(|work| work.output.sections());
+    sections.map_or(0, |sections| sections.bytes())
+}
+
+/// Windows' partials are taken to cover the result once.
+fn reserved_bytes(spec: &JobSpec, room_bytes: u64) -> u64 {
+    let partials = spec.work.divisible().map_or(0, |work| least_partials(work).max(1));
+    let bytes = result_bytes(&spec.work).saturating_mul(1 + partials);
+    if bytes > LARGE_BYTES.max(room_bytes / NEGLIGIBLE_PARTS) { bytes } else { 0 }
+}
+
+/// The result is made from partials on the same replica, and without windows each is as large.
+/// Sites do not combine each other's, so two must fit if two sites may share the chunks.
+fn least_partials(work: &Divisible) -> u64 {
+    match work.chunks() == 1 || work.needs.sites.len() == 1 {
+        _ if work.output.has_windows() => 0,
+        true => 1,
+        false => 2,
+    }
+}
+
+pub fn require_fair_share(
+    catalog: &Catalog,
+    owner: Peer,
+    work: &Work,
+    room_bytes: u64,
+) -> Result<(), String> {
+    let saved = catalog.saved_bytes(owner);
+    let more = result_bytes(work);
+    let allowed = room_bytes.saturating_sub(more).saturating_mul(TIMES_THE_ROOM_LEFT);
+    if saved.saturating_add(more) <= allowed.max(ALWAYS_FAIR_BYTES) {
+        return Ok(());
+    }
+    Err(format!(
+        "the results of {} take {saved} bytes, and this one {more} more, of the {room_bytes} that the \
+         replicas have left. One user must leave a ninth as much for the others: `gridspan remove` \
+         old jobs, or have operators add store hosts",
+        owner.user()
+    ))
+}
 
 pub fn require_two_sites(voters: &[Peer]) -> Result<(), String> {
     match voters {
@@ -30,13 +134,7 @@ pub fn require_room(
 ) -> Result<(), String> {
     let Work::Divisible(work) = work else { return Ok(()) };
     let Some(sections) = work.output.sections() else { return Ok(()) };
-    // The result is made from partials on the same disk, and without windows each is as large.
-    // Sites do not combine each other's, so two must fit if two sites may share the chunks.
-    let partials = match work.chunks() == 1 || work.needs.sites.len() == 1 {
-        _ if has_partials || work.output.has_windows() => 0,
-        true => 1,
-        false => 2,
-    };
+    let partials = if has_partials { 0 } else { least_partials(work) };
     let needed = sections.bytes().saturating_mul(1 + partials);
     let (full, roomy): (Vec<Peer>, Vec<Peer>) =
         voters.iter().partition(|voter| rooms.get(voter).is_some_and(|&room| room < needed));

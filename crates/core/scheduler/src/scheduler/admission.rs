@@ -19,6 +19,7 @@ use super::fairness::OpenJob;
 use crate::{
     View,
     catalog::Command,
+    replica::room::{self, Reservations},
     shares::Demand,
     tuning::{NEXT_IN_LINE, ROUNDS_IN_HAND},
 };
@@ -41,6 +42,8 @@ const FULL_QUEUES: f64 = 4.0;
 #[derive(Default)]
 pub struct Admission {
     starting: BTreeSet<JobId>,
+    /// The jobs whose turn has come and for which the replicas have no room, each with the reason.
+    short_of_room: BTreeMap<JobId, String>,
 }
 
 /// The nodes for which jobs are admitted.
@@ -95,6 +98,11 @@ impl Admission {
         let waiting = candidates.values().map(|(job, _)| job).filter(|job| !job.admitted);
         let contenders = BTreeSet::from_iter(waiting.map(|job| job.user)).len();
         let limits = Limits::new(consortium, contenders);
+        let spec_of = |job: &OpenJob| view.catalog.job(job.job).map(|entry| &*entry.spec);
+        let running = candidates.values().filter(|(job, _)| job.admitted && !job.is_stalled);
+        let room_bytes = room::of_majority(view.voters, view.rooms);
+        let mut room = Reservations::new(room_bytes, running.filter_map(|(job, _)| spec_of(job)));
+        self.short_of_room.clear();
 
         let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
         let mut admitted = Vec::new();
@@ -102,7 +110,12 @@ impl Admission {
         self.starting.retain(|&job| view.catalog.job(job).is_some_and(|entry| entry.is_queued));
         while let Some((_, (job, line))) = candidates.pop_first() {
             let queue = queues.entry((job.user, job.parent)).or_default();
-            let Some(weight) = queue.admit(&job, &limits) else { continue };
+            let reserve = || {
+                let shortage =
+                    spec_of(&job).and_then(|spec| room.reserve(view.catalog, spec).err());
+                shortage.map(|why| self.short_of_room.insert(job.job, why)).is_none()
+            };
+            let Some(weight) = queue.admit(&job, &limits, reserve) else { continue };
             if let Some(line) = line {
                 due.extend(self.starting.insert(job.job).then_some(job.job));
                 candidates.extend(first_of(line));
@@ -129,7 +142,12 @@ impl Limits {
 
 impl<'a> Running<'a> {
     /// The job's weight among its user's, if it runs.
-    fn admit(&mut self, job: &OpenJob<'a>, limits: &Limits) -> Option<f64> {
+    fn admit(
+        &mut self,
+        job: &OpenJob<'a>,
+        limits: &Limits,
+        reserve: impl FnOnce() -> bool,
+    ) -> Option<f64> {
         let is_large = job.cores > limits.all_cores && job.has_work_left;
         let large = self.large.entry((job.needs, job.priority)).or_default();
         let small = self.small.entry(job.needs).or_default();
@@ -143,7 +161,7 @@ impl<'a> Running<'a> {
         };
         let fits = self.jobs + self.stalled < MOST_RUNNING
             && (self.jobs < ALWAYS_RUNNING || file_bytes <= MOST_FILE_BYTES);
-        if !(job.admitted || is_wanted && fits && !job.lacks_a_site) {
+        if !(job.admitted || is_wanted && fits && !job.lacks_a_site && reserve()) {
             return None;
         }
         let weight = if is_large && *large > 0 { NEXT_IN_LINE } else { 1.0 };
@@ -188,5 +206,12 @@ fn queued_job<'a>(view: View<'a>, consortium: Consortium, job: JobId) -> OpenJob
         is_stalled: false,
         lacks_a_site: !*work.survey.has_no_input
             && sources.any(|site| !consortium.site_cores.contains_key(&site)),
+    }
+}
+
+impl super::Scheduler {
+    /// Why the job waits, if that is for room on the replicas.
+    pub(crate) fn shortage_of_room(&self, job: JobId) -> Option<String> {
+        self.admission.short_of_room.get(&job).cloned()
     }
 }

@@ -153,6 +153,23 @@ impl Placement {
         self.rooms.free_bytes()
     }
 
+    /// About how much the open jobs' partials and tiles take: on the log host, and on the others.
+    pub fn working_bytes(&self) -> [u64; 2] {
+        let mut sums = [0u64; 2];
+        for (id, job) in &self.jobs {
+            let Some(work) = self.collection.open.get(id) else { continue };
+            let layout = work.output.sections().map(ResultTiles::new);
+            let tile_bytes = layout.map_or(0, |layout| layout.tile_bytes());
+            let tiles =
+                job.tiles.values().map(|tile| (tile.host, tile_bytes - tile.reserved_bytes));
+            for (host, bytes) in job.partials.values().copied().chain(tiles) {
+                let sum = &mut sums[usize::from(host != self.log_host)];
+                *sum = sum.saturating_add(bytes);
+            }
+        }
+        sums
+    }
+
     /// The size of the job's partials on all hosts.
     pub fn partial_bytes(&self, job: JobId) -> u64 {
         self.jobs.get(&job).map_or(0, |job| job.partial_bytes)

@@ -231,11 +231,12 @@ async fn measure_room(context: Arc<Context>) {
         ticks.tick().await;
         let blob_store = context.blob_store.clone();
         if let Ok(bytes) = blocking(move || blob_store.room().free_bytes()).await {
-            let on_stores = context.stores.placement(|placement| {
+            let room = context.stores.placement(|placement| {
                 placement.set_spread_bytes(spread_bytes(bytes));
-                placement.free_bytes()
+                let [here, on_stores] = placement.working_bytes();
+                bytes.saturating_add(here).max(placement.free_bytes().saturating_add(on_stores))
             });
-            context.tell(Event::Room(bytes.max(on_stores))).await;
+            context.tell(Event::Room(room)).await;
         }
     }
 }

@@ -1,0 +1,55 @@
+//! Jobs whose results compete for the replicas' room.
+
+use gridspan_scheduler::replica::Event;
+
+use super::*;
+
+/// Each chunk writes a tenth of a result of 200 MB, so the job reserves 400 MB.
+fn large(name: &str) -> Submission {
+    let image = Some(Image { gb: 0.2, dtype: Dtype::F32, aperture: 0.1 });
+    Submission { image, ..job(name, 4, 3.0) }
+}
+
+fn announce_room(world: &mut World, bytes: u64) {
+    for pid in world.with_role(Role::Replica) {
+        world.tell_replica(world.processes[pid].incarnation, Event::Room(bytes));
+    }
+    world.run_for(seconds(0.5));
+}
+
+fn await_results(world: &mut World, count: usize) {
+    assert!(world.run_until(seconds(200.0), |world| world.clients.results().count() == count));
+}
+
+#[test]
+fn jobs_that_do_not_fit_together_take_turns_and_hold_up_no_small_one() {
+    let mut world = consortium(&[4; 3], 2);
+    announce_room(&mut world, 700_000_000);
+    large("ada.first").follow(&mut world);
+    world.run_for(seconds(1.0));
+    large("bob.second").follow(&mut world);
+    job("bob.small", 1, 0.1).follow(&mut world);
+    await_results(&mut world, 1);
+    assert!(world.clients.endings.contains_key("bob.small"));
+    let why = world.job_record_of("bob.second").progress.waiting_for.unwrap_or_default();
+    assert!(why.contains("needs 400000000 bytes on the replicas"), "{why}");
+    await_results(&mut world, 3);
+    let first_ended = world.kernels("ada.first").filter_map(|run| run.ended).max();
+    assert!(world.kernels("bob.second").map(|run| run.began).min() > first_ended);
+}
+
+#[test]
+fn a_user_whose_results_have_nearly_filled_the_replicas_leaves_the_rest_to_others() {
+    let mut world = consortium(&[4; 3], 2);
+    large("ada.first").follow(&mut world);
+    await_results(&mut world, 1);
+    announce_room(&mut world, 240_000_000);
+    let refused = large("ada.second").enter(&mut world);
+    let answer = Rc::new(std::cell::RefCell::new(String::new()));
+    let heard = answer.clone();
+    world.submit(0, refused, move |_, response| *heard.borrow_mut() = format!("{response:?}"));
+    large("bob.first").follow(&mut world);
+    await_results(&mut world, 2);
+    assert!(answer.borrow().contains("take 200000000 bytes"), "{answer:?}");
+    assert_eq!(world.kernels("ada.second").count(), 0);
+}
