@@ -5,9 +5,8 @@ use std::{collections::BTreeSet, ops::Range, rc::Rc, sync::Arc, time::Duration};
 use gridspan_model::{
     Chunk, ChunkSet, Digest, Extent, InputDigest, PartialId, Site, Tree,
     job::*,
-    stores::SPREAD_BYTES,
     tiles::{PartialDigest, ResultTiles},
-    workload::{Compute, Image, Model, Topology},
+    workload::{Compute, Image, Model},
 };
 use gridspan_protocol::message::CombineFault;
 
@@ -120,12 +119,6 @@ impl World {
 impl SimulatedJob {
     pub fn tree(&self) -> Tree {
         self.work.tree()
-    }
-
-    /// Whether replicas spread its result over their store hosts.
-    pub fn is_spread(&self, topology: &Topology) -> bool {
-        let least_bytes = (SPREAD_BYTES as f64 * topology.host_speed) as u64;
-        self.work.output.sections().is_some_and(|result| result.bytes() >= least_bytes)
     }
 
     /// On a reference node. The same wherever and however often the chunk is computed, and

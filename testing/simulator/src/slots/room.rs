@@ -1,5 +1,6 @@
 //! Jobs whose results compete for the replicas' room.
 
+use gridspan_model::job::JobSpec;
 use gridspan_scheduler::replica::Event;
 
 use super::*;
@@ -44,12 +45,15 @@ fn a_user_whose_results_have_nearly_filled_the_replicas_leaves_the_rest_to_other
     large("ada.first").follow(&mut world);
     await_results(&mut world, 1);
     announce_room(&mut world, 240_000_000);
-    let refused = large("ada.second").enter(&mut world);
-    let answer = Rc::new(std::cell::RefCell::new(String::new()));
-    let heard = answer.clone();
-    world.submit(0, refused, move |_, response| *heard.borrow_mut() = format!("{response:?}"));
+    let Response::Job(first) = world.answer(Request::Status("ada.first".into())) else {
+        panic!("it is gone")
+    };
+    let again = JobSpec { name: "ada.second".into(), ..JobSpec::clone(&first.spec) };
+    let answer = world.answer(Request::Submit(again.into()));
+    assert!(
+        matches!(&answer, Response::Rejected(why) if why.contains("take 200000000 bytes")),
+        "{answer:?}"
+    );
     large("bob.first").follow(&mut world);
     await_results(&mut world, 2);
-    assert!(answer.borrow().contains("take 200000000 bytes"), "{answer:?}");
-    assert_eq!(world.kernels("ada.second").count(), 0);
 }

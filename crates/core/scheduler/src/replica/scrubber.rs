@@ -51,6 +51,8 @@ const PASS_EVERY: Duration = Duration::from_millis(250);
 pub enum Event {
     /// On the disk at the start, and not yet checked.
     Found(Blob),
+    /// Some pieces of it have been written. They go soon, unless it is wanted.
+    Begun(Blob),
     /// Uploaded or offered: it is sound and synced, and stays this long even if nothing names it.
     Leased(Blob, Duration),
     /// A read found it missing or damaged. What is there stays until a sound copy replaces it.
@@ -138,7 +140,14 @@ impl Scrubber {
     pub fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::Found(blob) => {
-                self.held.entry(blob).or_default().keep_until = now + UPLOAD_LEASE
+                self.held
+                    .entry(blob)
+                    .or_insert(Held { keep_until: now + UPLOAD_LEASE, ..Held::default() });
+            }
+            Event::Begun(blob) => {
+                let held =
+                    self.held.entry(blob).or_insert(Held { damaged: true, ..Held::default() });
+                held.keep_until = held.keep_until.max(now + WANTED_FOR);
             }
             Event::Leased(blob, lease) => self.hold(now, blob, lease),
             Event::Lost(blob) => {

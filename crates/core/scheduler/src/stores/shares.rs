@@ -176,3 +176,44 @@ impl Shares {
         self.in_state(blob, State::Verified)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::{Digest, Role};
+
+    use super::*;
+
+    const BLOB: Blob = Blob { digest: Digest([0; 32]), bytes: 30 };
+
+    fn host(name: &str) -> Peer {
+        Peer { site: "north".parse().unwrap(), role: Role::Store, name: name.parse().unwrap() }
+    }
+
+    /// With a piece of ten bytes from each start.
+    fn share(name: u8, starts: &[u64]) -> Share {
+        let piece = |&start: &u64| Piece { bytes: start..start + 10, hashes: Vec::new() };
+        let file = Blob { digest: Digest([name; 32]), ..BLOB };
+        Share { file, origin: 0, pieces: starts.iter().map(piece).collect() }
+    }
+
+    #[test]
+    fn a_host_that_has_restarted_counts_only_for_the_pieces_that_it_has_read_again() {
+        let mut shares = Shares::default();
+        shares.add(BLOB, host("one"), share(1, &[0, 20]));
+        shares.add(BLOB, host("two"), share(2, &[10]));
+        assert!(!shares.is_broken(BLOB));
+        assert_eq!(shares.leave(host("one")), [BLOB]);
+        shares.find(BLOB, host("one"), share(1, &[0, 20]));
+        assert_eq!(shares.gaps(BLOB), [0..10, 20..30]);
+        for (place, _) in shares.unverified(BLOB) {
+            shares.judge(BLOB, &place, place.bytes.start == 0);
+        }
+        assert_eq!(shares.gaps(BLOB), Vec::from_iter(Some(20..30)));
+
+        shares.add(BLOB, host("two"), share(3, &[20]));
+        shares.add(BLOB, host("two"), share(4, &[0]));
+        assert_eq!(shares.trim(BLOB), [(host("two"), share(4, &[]).file)]);
+        let files = shares.places(BLOB, 5..25, 9).into_iter().map(|place| place.file.digest.0[0]);
+        assert_eq!(Vec::from_iter(files), [1, 2, 3]);
+    }
+}

@@ -181,6 +181,9 @@ pub async fn carry_out(context: Arc<Context>, effect: Effect) {
             }
             context.tell_scrubber(Event::Scrubbed(blob)).await;
         }
+        Effect::Drop(blob) if context.stores.is_copying(blob) => {
+            context.tell_scrubber(Event::Begun(blob)).await
+        }
         Effect::Drop(blob) => {
             let shared = context.clone();
             if !blocking(move || blob_store.remove_with(blob, || shared.stores.remove(blob))).await

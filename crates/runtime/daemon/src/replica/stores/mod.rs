@@ -81,6 +81,10 @@ impl Stores {
         self.with(|state| state.sessions.keys().copied().collect())
     }
 
+    pub fn is_copying(&self, blob: Blob) -> bool {
+        self.with(|state| state.copying.get(&blob).is_some_and(|turn| turn.strong_count() > 0))
+    }
+
     /// Has the store hosts remove all that they have of the blob.
     pub fn remove(&self, blob: Blob) {
         self.remove_files(|shares| shares.remove(blob));

@@ -128,7 +128,7 @@ pub(super) async fn keep_all(
 
 /// The scrubber removes the pieces of a blob that was not finished, unless it is wanted.
 fn leave_to_scrubber(context: &Context, blob: Blob) {
-    context.stores.tell_scrubber(scrubber::Event::Found(blob));
+    context.stores.tell_scrubber(scrubber::Event::Begun(blob));
 }
 
 /// Fails unless verified pieces make all of the blob.
