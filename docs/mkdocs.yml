@@ -25,6 +25,7 @@ nav:
           - docs/guide/running-jobs.md
           - docs/guide/seismic-files.md
           - docs/guide/large-models.md
+          - docs/guide/large-results.md
           - docs/guide/watching.md
           - docs/guide/programming.md
           - docs/guide/mpi.md
