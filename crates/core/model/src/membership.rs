@@ -337,6 +337,11 @@ impl Membership {
         self.sites.iter().flat_map(SiteConfig::gateway_peers)
     }
 
+    pub fn store_hosts(&self) -> BTreeSet<Peer> {
+        let peers = self.members.iter().map(|member| member.peer);
+        peers.filter(|&peer| peer.role == Role::Store && self.member(peer).is_some()).collect()
+    }
+
     /// Those that are listed and not on their way out.
     pub fn replicas(&self) -> Vec<Peer> {
         let listed = self.sites.iter().flat_map(SiteConfig::replica_peers);

@@ -245,7 +245,7 @@ impl Diagnosis {
             _ => return,
         };
         let remedy = match member.peer.role {
-            Role::Replica => {
+            Role::Replica | Role::Store => {
                 "have users `gridspan remove` results that they have fetched, or give it a larger disk"
             }
             _ => "make room there, or start it with --data on a larger disk",
@@ -299,7 +299,8 @@ impl Diagnosis {
         membership: Option<&Membership>,
         overview: &Overview,
     ) {
-        let listed = config.gateways().map(|(peer, _)| peer).chain(config.replicas());
+        let stores = membership.into_iter().flat_map(Membership::store_hosts);
+        let listed = config.gateways().map(|(peer, _)| peer).chain(config.replicas()).chain(stores);
         for peer in listed.filter(|peer| !overview.network.reachable.contains(peer)) {
             if membership.is_some_and(|membership| membership.member(peer).is_none()) {
                 let remedy = format!(

@@ -47,7 +47,7 @@ pub struct Operator {
 pub struct Invite {
     #[command(flatten)]
     at: Operator,
-    /// SITE/gateway/NAME, SITE/replica/NAME, SITE/node or SITE/user/NAME
+    /// SITE/gateway/NAME, SITE/replica/NAME, SITE/store/NAME, SITE/node or SITE/user/NAME
     whom: MemberArgument,
     /// How long it can be used
     #[arg(long, default_value = "1day", value_parser = humantime::parse_duration)]
@@ -85,7 +85,7 @@ pub struct Drain {
 pub struct Dismiss {
     #[command(flatten)]
     at: Operator,
-    /// SITE, SITE/gateway/NAME or SITE/replica/NAME
+    /// SITE, SITE/gateway/NAME, SITE/replica/NAME or SITE/store/NAME
     whom: MemberPattern,
     /// Cut a replica off even if the others lack results, which may then be lost
     #[arg(long)]

@@ -79,6 +79,14 @@ enum Task {
 }
 
 impl Task {
+    fn tile(self) -> Option<Tile> {
+        match self {
+            Self::Fetch(wanted) => Some(tile_of(wanted)),
+            Self::Make(tile) => Some(tile),
+            Self::Pull(_) | Self::Combine(_) => None,
+        }
+    }
+
     fn failure(self, job: JobId, host: Peer) -> Event {
         match self {
             Self::Pull(partial) => Event::PullFailed { job, partial },
@@ -107,8 +115,8 @@ impl Job {
         Some(host)
     }
 
-    fn drop_tiles(&mut self, rooms: &mut Rooms, on: impl Fn(Peer) -> bool) -> Vec<Tile> {
-        let dropped = self.tiles.extract_if(.., |_, placed| on(placed.host));
+    fn drop_tiles(&mut self, rooms: &mut Rooms, on: impl Fn(Tile, Peer) -> bool) -> Vec<Tile> {
+        let dropped = self.tiles.extract_if(.., |&tile, placed| on(tile, placed.host));
         let released =
             dropped.inspect(|(_, placed)| rooms.release(placed.host, placed.reserved_bytes));
         released.map(|(tile, _)| tile).collect()
@@ -141,6 +149,10 @@ impl Placement {
 
     pub fn set_spread_bytes(&mut self, bytes: u64) {
         self.spread_bytes = bytes;
+    }
+
+    pub fn spread_bytes(&self) -> u64 {
+        self.spread_bytes
     }
 
     /// Whether a blob of this size belongs on the store hosts.
@@ -220,7 +232,7 @@ impl Placement {
                 job.take(partial);
                 events.push(Event::Damaged { job: id, partial });
             }
-            let tiles = job.drop_tiles(&mut self.rooms, |at| at == host);
+            let tiles = job.drop_tiles(&mut self.rooms, |_, at| at == host);
             events.extend((!tiles.is_empty()).then_some(Event::TilesLost { job: id, tiles }));
             self.outputs.extend(events.into_iter().map(Output::Tell));
         }
@@ -248,7 +260,7 @@ impl Placement {
         let bequeathing = BTreeSet::from_iter(inheritances.values().map(|from| from.from));
         self.jobs.retain(|&id, job| {
             if !open.contains_key(&id) {
-                job.drop_tiles(&mut self.rooms, |_| true);
+                job.drop_tiles(&mut self.rooms, |_, _| true);
                 job.under_way.clear();
             }
             self.collection.keeps(id) || bequeathing.contains(&id)
@@ -369,7 +381,7 @@ impl Placement {
             }
             TileOrder::DiscardAll => {
                 let hosts = self.tiles_by_host(job).into_keys().collect();
-                self.jobs.entry(job).or_default().drop_tiles(&mut self.rooms, |_| true);
+                self.jobs.entry(job).or_default().drop_tiles(&mut self.rooms, |_, _| true);
                 hosts
             }
         }
@@ -421,8 +433,8 @@ impl Placement {
         if let Event::Refused { most_held_bytes, .. } = &mut event {
             *most_held_bytes = most_held_bytes.saturating_mul(self.rooms.hosts().count() as u64);
         }
+        self.outputs.push_back(Output::Tell(event.clone()));
         self.note(host, &event);
-        self.outputs.push_back(Output::Tell(event));
     }
 
     /// Takes note of an event of any host, before the reducer gets it.
@@ -456,6 +468,11 @@ impl Placement {
         if job.under_way.get(&task) == Some(&host) {
             job.under_way.remove(&task);
         }
+        if let Event::Made { outcome: Err(TileFault::Disk(_)), .. }
+        | Event::Fetched { outcome: Err(TileFault::Disk(_)), .. } = event
+        {
+            return self.move_tile(id, host, task.tile());
+        }
         if let Some(placed) = written.and_then(|tile| job.tiles.get_mut(&tile)) {
             self.rooms.release(placed.host, std::mem::take(&mut placed.reserved_bytes));
         }
@@ -473,18 +490,48 @@ impl Placement {
     /// Tiles that have been sealed cannot be written again. So if the seal fails, or its result is
     /// lost, the store hosts begin afresh. The reducer must have heard of that first.
     pub fn unseal(&mut self, id: JobId) {
-        let hosts = self.tiles_by_host(id);
-        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_spread && job.is_sealed) else {
-            return;
-        };
-        job.is_sealed = false;
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_spread) else { return };
+        if std::mem::take(&mut job.is_sealed) {
+            self.begin_tiles_afresh(id);
+        }
+    }
+
+    fn begin_tiles_afresh(&mut self, id: JobId) {
         let discard = || Effect::Tiles { job: id, order: TileOrder::DiscardAll };
-        let hosts = hosts.into_keys().chain([self.log_host]);
+        let hosts = self.tiles_by_host(id).into_keys().chain([self.log_host]);
         self.outputs.extend(hosts.map(|host| Output::Order(host, discard())));
-        let of_tiles = |task: &Task, _: &mut Peer| matches!(task, Task::Fetch(_));
-        let tasks = job.under_way.extract_if(.., of_tiles);
-        self.outputs.extend(tasks.map(|(task, host)| Output::Tell(task.failure(id, host))));
-        let tiles = job.drop_tiles(&mut self.rooms, |_| true);
+        self.give_up_tiles(id, |_| true);
+        // The reducer may believe in a tile whose fetch ended just as it was moved.
+        let result = self.collection.open.get(&id).and_then(|work| work.output.sections());
+        let tiles = (0..result.map_or(0, |result| ResultTiles::new(result).count())).collect();
+        self.outputs.push_back(Output::Tell(Event::TilesLost { job: id, tiles }));
+    }
+
+    /// A host's disk has refused the tile, so it is dealt again. The log host gives up all of its own.
+    /// While one of them is being made this must wait for the next refusal.
+    fn move_tile(&mut self, id: JobId, host: Peer, refused: Option<Tile>) {
+        let moves_all = host == self.log_host;
+        let moves = |tile| moves_all || Some(tile) == refused;
+        let is_busy = |task: &Task| matches!(*task, Task::Make(tile) if moves(tile));
+        if !self.is_spread(id, 0) || self.jobs[&id].under_way.keys().any(is_busy) {
+            return;
+        }
+        match moves_all {
+            true => self.begin_tiles_afresh(id),
+            false => self.give_up_tiles(id, moves),
+        }
+    }
+
+    fn give_up_tiles(&mut self, id: JobId, goes: impl Fn(Tile) -> bool) {
+        let job = self.jobs.entry(id).or_default();
+        for (task, host) in job.under_way.extract_if(.., |task, _| task.tile().is_some_and(&goes)) {
+            if let Task::Fetch(wanted) = task {
+                let order = TileOrder::Abandon(wanted);
+                self.outputs.push_back(Output::Order(host, Effect::Tiles { job: id, order }));
+            }
+            self.outputs.push_back(Output::Tell(task.failure(id, host)));
+        }
+        let tiles = job.drop_tiles(&mut self.rooms, |tile, _| goes(tile));
         self.outputs.push_back(Output::Tell(Event::TilesLost { job: id, tiles }));
     }
 

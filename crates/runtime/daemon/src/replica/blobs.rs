@@ -204,6 +204,9 @@ async fn repair(context: &Arc<Context>, blob: Blob, priority: Priority) -> io::R
     if let Some(bytes) = carried(context, blob) {
         return write(context, blob, &mut &*bytes).await;
     }
+    if priority == Priority::Background && !has_whole(context, blob).await {
+        spread::await_hosts(context, blob).await?;
+    }
     let network = context.fabric.network();
     let mut sources: Vec<Peer> = network.reachable.iter().copied().collect();
     sources.retain(|&peer| peer.role == Role::Replica && peer != context.fabric.peer());

@@ -1,6 +1,6 @@
 //! The log host's work on blobs that lie on its store hosts: it seals, verifies and repairs them.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use gridspan_model::{
@@ -21,6 +21,9 @@ use super::{
 
 /// So many pieces are copied or verified at once for each host, which hides round trips and syncs.
 const PIECES_PER_HOST: usize = 3;
+
+/// A store host that is in reach has joined its log host by now.
+const JOINING_TIME: Duration = Duration::from_secs(5);
 
 /// A share that has no label yet. It is removed unless it is kept.
 pub struct NewShare {
@@ -173,6 +176,26 @@ pub fn is_for_stores(context: &Context, blob: Blob) -> bool {
         let lacking = || shares.gaps(blob).iter().map(|gap| gap.end - gap.start).sum::<u64>();
         placement.spreads(blob.bytes) || shares.has(blob) && lacking() <= placement.free_bytes()
     })
+}
+
+/// Fails while store hosts are away that a large blob needs. Otherwise a log host that starts before
+/// them would fill its own disk with their results.
+pub async fn await_hosts(context: &Context, blob: Blob) -> io::Result<()> {
+    let me = context.fabric.peer();
+    let membership = context.fabric.credentials().membership();
+    let mut hosts = membership.map(|known| known.store_hosts()).unwrap_or_default();
+    hosts.retain(|host| host.site == me.site);
+    let is_large = blob.bytes >= context.stores.placement(|placement| placement.spread_bytes());
+    if hosts.is_empty() || !is_large || is_for_stores(context, blob) {
+        return Ok(());
+    }
+    tokio::time::sleep(JOINING_TIME).await;
+    match hosts.difference(&context.fabric.network().reachable).next() {
+        Some(host) if !is_for_stores(context, blob) => {
+            Err(io::Error::other(format!("it waits for {host} to come back, or to be dismissed")))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Has the store hosts fetch the pieces that they lack. What they get before a failure stays.
