@@ -15,6 +15,7 @@ use tokio::{
 };
 
 use crate::{
+    changes,
     consortium::settings_for,
     enrolment_request::{
         Application, EnrolmentError, EnrolmentRequest, EnrolmentResponse, EnrolmentResult,
@@ -83,13 +84,18 @@ impl EnrolmentService {
         })
     }
 
-    /// Sends the membership now and after each change, and `None` in between as a heartbeat.
+    /// Sends the membership now, abridged after each change, and `None` in between as a heartbeat.
     pub async fn serve_membership(&self, mut stream: Stream) -> io::Result<()> {
         let mut memberships = self.fabric.credentials().memberships();
         let mut changed = true;
+        let mut sent: Option<Arc<SignedMembership>> = None;
         loop {
             let update = changed.then(|| memberships.borrow_and_update().clone()).flatten();
-            wire::write(&mut stream, &update.as_ref().map(|membership| membership.text())).await?;
+            let earlier = sent.as_ref().map_or("", |sent| sent.text());
+            let text = update.as_ref().map(|update| changes::abridge(update.text(), earlier));
+            wire::write(&mut stream, &text).await?;
+            drop(text);
+            sent = update.or(sent);
             changed = timeout(HEARTBEAT, memberships.changed()).await.is_ok();
         }
     }

@@ -1,7 +1,7 @@
 //! Keeps a daemon's membership and certificate up to date.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -9,15 +9,15 @@ use std::{
 
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_protocol::call::Call;
-use gridspan_transport::{Credentials, Fabric, Holder, SignedMembership, Stream, wire};
+use gridspan_transport::{Credentials, Fabric, Holder, SignedMembership, Stream, charter_in, wire};
 use tokio::{
     sync::{Mutex, watch},
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
     time::{sleep, timeout},
 };
 
 use crate::{
-    enrolment::pass_on, enrolment_request::EnrolmentRequest, issuer::Issuer, member, renew,
+    changes, enrolment::pass_on, enrolment_request::EnrolmentRequest, issuer::Issuer, member, renew,
 };
 
 /// How often a gateway sends its followers a heartbeat. Missing three ends the stream.
@@ -37,6 +37,8 @@ struct Follower {
     issuer: Option<Arc<Mutex<Issuer>>>,
     /// The gateways whose membership has been seen since this process started.
     heard: watch::Sender<BTreeSet<Peer>>,
+    /// The followed gateways that lacked something known here, at their last heartbeat.
+    lagging: Arc<std::sync::Mutex<BTreeSet<Peer>>>,
 }
 
 /// Starts a replica's or a node's tasks, which last as long as the runtime.
@@ -49,10 +51,10 @@ pub(crate) fn start(
     issuer: Option<Arc<Mutex<Issuer>>>,
 ) -> watch::Receiver<BTreeSet<Peer>> {
     let (heard, receiver) = watch::channel(BTreeSet::new());
-    let follower = Follower { fabric: fabric.clone(), issuer, heard };
+    let follower = Follower { fabric: fabric.clone(), issuer, heard, lagging: Arc::default() };
     tokio::spawn(renew_when_due(fabric.credentials().clone()));
     if fabric.credentials().membership().is_some() {
-        tokio::spawn(follower.follow_all_gateways());
+        tokio::spawn(follower.follow_gateways());
         if matches!(fabric.peer().role, Role::Replica | Role::Store) {
             tokio::spawn(seek_gateways(fabric.clone()));
         }
@@ -61,31 +63,49 @@ pub(crate) fn start(
 }
 
 impl Follower {
-    /// Follows every reachable gateway, so that changes arrive by any path. A
-    /// gateway that was followed alone could hide its own revocation.
-    async fn follow_all_gateways(self) {
-        let (mut configs, mut followed) = (self.fabric.configs(), BTreeSet::new());
-        let me = self.fabric.peer();
-        configs.mark_changed();
-        while configs.changed().await.is_ok() {
-            for (gateway, _) in self.fabric.config().gateways() {
-                let is_reachable = me.role != Role::Node || gateway.site == me.site;
-                if gateway != me && is_reachable && followed.insert(gateway) {
-                    tokio::spawn(self.clone().follow(gateway));
-                }
+    async fn follow_gateways(self) {
+        let mut configs = self.fabric.configs();
+        let mut followed = BTreeMap::<Peer, JoinHandle<()>>::new();
+        let pause = if self.is_node() { NODE_PAUSE } else { OVERLAY_PAUSE };
+        loop {
+            followed.retain(|_, task| !task.is_finished());
+            for gateway in self.sources() {
+                followed
+                    .entry(gateway)
+                    .or_insert_with(|| tokio::spawn(self.clone().follow(gateway)));
+            }
+            let pause = pause.mul_f64(rand::random_range(0.5..1.0));
+            if let Ok(Err(_stopped)) = timeout(pause, configs.changed()).await {
+                return;
             }
         }
     }
 
+    fn is_node(&self) -> bool {
+        self.fabric.peer().role == Role::Node
+    }
+
+    /// Every neighbouring gateway, so that changes arrive by any path: one that was followed alone
+    /// could hide its own revocation. A gateway passes on only what it has adopted, and may trust
+    /// another root. So while a neighbour lags, those beyond are followed too.
+    fn sources(&self) -> Vec<Peer> {
+        let me = self.fabric.peer();
+        let neighbours = self.fabric.neighbours();
+        let looks_beyond =
+            self.lagging.lock().unwrap().iter().any(|peer| neighbours.contains(peer));
+        let is_source = |gateway: &Peer| {
+            *gateway != me
+                && (gateway.site == me.site || looks_beyond || neighbours.contains(gateway))
+        };
+        self.fabric.config().gateways().map(|(gateway, _)| gateway).filter(is_source).collect()
+    }
+
     async fn follow(self, gateway: Peer) {
-        let is_node = self.fabric.peer().role == Role::Node;
-        loop {
-            let stream = if is_node { self.dial(gateway).await } else { self.open(gateway).await };
-            if let Some(stream) = stream {
-                let _ = self.listen(gateway, stream).await;
-            }
-            let pause = if is_node { NODE_PAUSE } else { OVERLAY_PAUSE };
-            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+        let stream =
+            if self.is_node() { self.dial(gateway).await } else { self.open(gateway).await };
+        if let Some(stream) = stream {
+            let _ = self.listen(gateway, stream).await;
+            self.lagging.lock().unwrap().remove(&gateway);
         }
     }
 
@@ -96,46 +116,77 @@ impl Follower {
     }
 
     async fn open(&self, gateway: Peer) -> Option<Stream> {
-        self.fabric.network().reachable.get(&gateway)?;
+        self.fabric.process_of(gateway)?;
         let mut stream = self.fabric.open(gateway, Priority::Interactive, Route::Any).ok()?;
         wire::write(&mut stream, &Call::Membership).await.ok().map(|()| stream)
     }
 
+    /// Returns once the gateway is no longer one of the sources.
     async fn listen(&self, gateway: Peer, mut stream: Stream) -> io::Result<()> {
+        let mut theirs = String::new();
+        let mut is_known_there = self.issuer.is_none();
         loop {
             let update: Option<String> = timeout(3 * HEARTBEAT, wire::read(&mut stream)).await??;
-            let Some(text) = update else { continue };
-            if let Err(error) = self.receive(gateway, text).await {
-                tracing::error!("cannot keep a new membership: {error:#}");
+            if let Some(abridged) = &update {
+                let restored = changes::restore(abridged, &theirs);
+                let restored = restored.filter(|text| text.len() <= wire::MAX_VALUE_BYTES);
+                theirs = restored.ok_or(io::ErrorKind::InvalidData)?;
+                if let Err(error) = self.receive(gateway, &theirs).await {
+                    tracing::error!("cannot keep a new membership: {error:#}");
+                }
+            } else {
+                self.note_lag(gateway, &theirs);
+                if !self.sources().contains(&gateway) {
+                    return Ok(());
+                }
+            }
+            // One with the same charter is about to follow this one, and has until its heartbeat.
+            let may_follow = update.is_some()
+                && self.known().is_some_and(|known| known.charter_text() == charter_in(&theirs));
+            if !is_known_there && !may_follow {
+                match self.introduce(gateway, &theirs).await {
+                    Ok(()) => is_known_there = true,
+                    Err(error) => {
+                        tracing::error!("{gateway} will not hear of this gateway: {error:#}")
+                    }
+                }
             }
         }
     }
 
-    async fn receive(&self, gateway: Peer, text: String) -> anyhow::Result<()> {
-        let credentials = self.fabric.credentials().clone();
-        let is_known = |text: &str| self.known().is_some_and(|known| known.text() == text);
-        if is_known(&text) {
-            self.heard.send_modify(|heard| heard.extend([gateway]));
-            return Ok(());
-        }
-        let (heard, issuer, theirs) = (self.heard.clone(), self.issuer.clone(), text.clone());
-        let adopt = move || {
-            credentials.adopt_membership(&theirs)?;
-            heard.send_modify(|heard| heard.extend([gateway]));
-            issuer.map_or(Ok(()), |issuer| issuer.blocking_lock().recover(&theirs))
+    fn note_lag(&self, gateway: Peer, theirs: &str) {
+        let lags = self.known().is_some_and(|known| changes::has_news(known.text(), theirs));
+        let mut lagging = self.lagging.lock().unwrap();
+        if lags {
+            lagging.insert(gateway)
+        } else {
+            lagging.remove(&gateway)
         };
-        spawn_blocking(adopt).await??;
-        // A gateway that has not heard of this one does not follow it.
-        let me = self.fabric.credentials();
-        if self.issuer.is_some()
-            && SignedMembership::record_in(&text, &me.key().public()).is_none()
-            && let Some(known) = self.known()
-        {
+    }
+
+    async fn receive(&self, gateway: Peer, text: &str) -> anyhow::Result<()> {
+        let follower = self.clone();
+        let theirs = text.to_owned();
+        let adopt = move || {
+            follower.fabric.credentials().adopt_membership(&theirs)?;
+            follower.heard.send_modify(|heard| heard.extend([gateway]));
+            follower.issuer.map_or(Ok(()), |issuer| issuer.blocking_lock().recover(&theirs))
+        };
+        if self.known().is_none_or(|known| changes::has_news(text, known.text())) {
+            return spawn_blocking(adopt).await?;
+        }
+        self.heard.send_modify(|heard| heard.extend([gateway]));
+        Ok(())
+    }
+
+    /// A gateway that has not heard of this one does not follow it.
+    async fn introduce(&self, gateway: Peer, theirs: &str) -> anyhow::Result<()> {
+        let key = self.fabric.credentials().key().public();
+        let Some(known) = self.known() else { return Ok(()) };
+        if SignedMembership::record_in(theirs, &key).is_none() {
             let request = EnrolmentRequest::Publish(known.text().into());
             let answer = pass_on(&self.fabric, gateway, &request).await?;
-            answer.map_err(|why| {
-                anyhow::anyhow!("{gateway} will not hear of this gateway: {why:?}")
-            })?;
+            answer.map_err(|why| anyhow::anyhow!("{why:?}"))?;
         }
         Ok(())
     }

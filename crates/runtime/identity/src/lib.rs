@@ -12,11 +12,12 @@
 //! | `consortium` | the file that describes a consortium, and each site's secret |
 //! | `root`, `issuer` | what the root and a gateway decide and sign; no network |
 //! | `enrolment`, `networks` | a gateway's service, and where its callers may be |
-//! | `member`, `follow` | every member's side: joining, renewing and following changes |
+//! | `member`, `follow`, `changes` | every member's side: joining, renewing and following changes |
 //! | `admission` | what lets a replica's joining be interrupted, and given again |
 //! | `locate` | at which site a user is working |
 
 mod admission;
+mod changes;
 mod consortium;
 mod enrolment;
 mod enrolment_request;

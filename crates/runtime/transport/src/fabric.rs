@@ -145,6 +145,11 @@ impl Fabric {
         }
     }
 
+    /// The members of the overlay with which this one has a connection of its own.
+    pub fn neighbours(&self) -> Vec<Peer> {
+        self.0.overlay.as_ref().map(|overlay| overlay.neighbours()).unwrap_or_default()
+    }
+
     /// Empty on a node, which never sees the wide area.
     pub fn network(&self) -> Arc<Network> {
         self.0.overlay.as_ref().map(|overlay| overlay.network()).unwrap_or_default()

@@ -29,6 +29,9 @@ pub struct Incarnation(pub u64);
 /// Every member on the way, from the source to the target.
 pub type Path = Arc<[Incarnation]>;
 
+/// A member in a tree, and how many of the entries that follow it are reached through it.
+pub type Branch = (Incarnation, u32);
+
 /// The part of a frame that says what it is and where it goes.
 #[derive(Serialize, Deserialize)]
 pub enum Header {
@@ -37,13 +40,14 @@ pub enum Header {
     Padding,
     Advert(Arc<Advert>),
     Routed(Path, Body),
+    /// The payload is this member's [`Report`], which the receiver passes on down the tree.
+    Report(Incarnation, Vec<Branch>),
 }
 
 /// What a routed frame carries to its target.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Body {
     Message,
-    Report(Arc<Report>),
     Segment(Segment),
     Feedback(Feedback),
     /// A message that goes ahead of all others. Its copies have the same number.
@@ -78,6 +82,7 @@ pub struct Adjacency {
 /// The load on a member's outgoing links.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// One inside the site is left out while nothing waits for it.
     pub links: Vec<LinkReport>,
     /// Only from the gateway on its site's first rail.
     pub uplink: Option<Uplink>,

@@ -38,8 +38,8 @@ pub mod wire;
 pub use dialled::{dial, dial_as_applicant, inquire};
 pub use fabric::{Fabric, Inbox};
 pub use identity::{
-    Authority, Chain, Credentials, Holder, Home, IdentityError, Key, PublicKey, SignedMembership,
-    Subject, Trust, charter_in,
+    Authority, Chain, Credentials, Holder, Home, IdentityError, Key, PublicKey, SEPARATOR,
+    SignedMembership, Subject, Trust, charter_in,
 };
 pub use listener::listen_within;
 pub use overlay::StreamPriority;

@@ -22,7 +22,8 @@ use super::{Chain, Holder, IdentityError, Key, PublicKey, Trust};
 pub(super) const MEMBERSHIP_FILE: &str = "membership.toml";
 
 const FIRST_LINE: &str = "# Do not edit. The authority's signature: ";
-const SEPARATOR: &str = "\x0c";
+/// Between the parts of a membership's text.
+pub const SEPARATOR: &str = "\x0c";
 
 const CHARTER_PURPOSE: &str = "Gridspan membership\n";
 const RECORD_PURPOSE: &str = "Gridspan site record\n";

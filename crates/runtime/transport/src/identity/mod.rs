@@ -24,7 +24,7 @@ pub(crate) use connections::{Connections, Socket};
 pub use credentials::Credentials;
 pub use home::Home;
 pub use key::{Key, PublicKey, Subject};
-pub use membership::{SignedMembership, charter_in};
+pub use membership::{SEPARATOR, SignedMembership, charter_in};
 pub(crate) use settings::applicant_settings;
 
 const AUTHORITY_FILE: &str = "authority.pem";

@@ -1,6 +1,6 @@
 //! When a gateway fills its links with padding, to measure them and to warm their connections.
 //!
-//! New links are probed one at a time, each until its rate stops growing. Then all run together
+//! New links are probed in turns, each until its rate stops growing. Then all run together
 //! for a moment, which is what shows a shared uplink. Later, a link that has become slow, or
 //! is busy, is tried again now and then, unless real traffic is filling it already. Those retries
 //! can be rationed, for the sake of traffic that must not bring much more than itself into a site.
@@ -14,6 +14,10 @@ use crate::frame::Incarnation;
 
 /// All links run together for two round trips and twice this, and then for the uplinks' window.
 const TOGETHER: Duration = Duration::from_millis(100);
+
+/// A link is best probed alone, since others may take from an uplink that it shares. A gateway with
+/// more links than this probes several at once, so that its first measurement takes no more turns.
+const MOST_TURNS: usize = 8;
 
 const LONGEST_PROBE: Duration = Duration::from_secs(3);
 
@@ -55,7 +59,9 @@ pub struct ProbeTarget<'a> {
 /// Decides which of a gateway's links to fill with padding, and when.
 #[derive(Default)]
 pub struct Prober {
-    phase: Phase,
+    /// The links that are having their turn, and since when.
+    turns: BTreeMap<Incarnation, Time>,
+    together_until: Option<Time>,
     padded_at: Time,
     records: BTreeMap<Incarnation, Record>,
     /// A link was measured for the first time, and has not yet run with the others.
@@ -63,19 +69,6 @@ pub struct Prober {
     /// Retries wait for the longest pause while this is set, and for the shortest after that.
     pub rationed: bool,
     rationed_until: Time,
-}
-
-#[derive(Clone, Copy, Default)]
-enum Phase {
-    #[default]
-    Idle,
-    Single {
-        to: Incarnation,
-        since: Time,
-    },
-    Together {
-        until: Time,
-    },
 }
 
 #[derive(Clone, Copy)]
@@ -106,18 +99,17 @@ impl Prober {
         if self.rationed {
             self.rationed_until = now + FIRST_RETRY;
         }
-        let ended = match self.phase {
-            Phase::Idle => true,
-            Phase::Together { until } => now >= until,
-            Phase::Single { to, since } => {
-                let link = links.iter_mut().find(|link| link.to == to);
-                link.is_none_or(|link| self.conclude(now, now - since, link))
+        self.together_until.take_if(|until| now >= *until);
+        for (to, since) in std::mem::take(&mut self.turns) {
+            let link = links.iter_mut().find(|link| link.to == to);
+            if link.is_some_and(|link| !self.conclude(now, now - since, link)) {
+                self.turns.insert(to, since);
             }
-        };
-        if ended {
-            self.phase = self.next_phase(now, links);
         }
-        if !matches!(self.phase, Phase::Idle) {
+        if !self.fills_all() {
+            self.begin_probes(now, links);
+        }
+        if self.fills_all() || !self.turns.is_empty() {
             self.padded_at = now;
         } else if now - self.padded_at >= DRAINING && !self.together_due {
             // Until the other direction is known, a second probe may yet be called for.
@@ -128,15 +120,11 @@ impl Prober {
     }
 
     pub fn fills(&self, link: Incarnation) -> bool {
-        match self.phase {
-            Phase::Idle => false,
-            Phase::Single { to, .. } => to == link,
-            Phase::Together { .. } => true,
-        }
+        self.fills_all() || self.turns.contains_key(&link)
     }
 
     pub fn fills_all(&self) -> bool {
-        matches!(self.phase, Phase::Together { .. })
+        self.together_until.is_some()
     }
 
     pub fn has_probed(&self, link: Incarnation) -> bool {
@@ -189,23 +177,27 @@ impl Prober {
         true
     }
 
-    fn next_phase(&mut self, now: Time, links: &[ProbeTarget]) -> Phase {
+    fn begin_probes(&mut self, now: Time, links: &[ProbeTarget]) {
         let due = |link: &&ProbeTarget| match self.records.get(&link.to) {
             Some(record) => record.is_due(now, link, now < self.rationed_until),
             None => link.lanes > 0,
         };
         // New links go first, so that what spoilt a probe has time to pass.
         let checked_at = |link: &&ProbeTarget| self.records.get(&link.to).map(|it| it.checked_at);
-        if let Some(link) = links.iter().filter(due).min_by_key(checked_at) {
-            return Phase::Single { to: link.to, since: now };
+        let resting = links.iter().filter(|link| !self.turns.contains_key(&link.to));
+        let mut waiting = Vec::from_iter(resting.filter(due));
+        waiting.sort_by_key(checked_at);
+        let room = links.len().div_ceil(MOST_TURNS).saturating_sub(self.turns.len());
+        self.turns.extend(waiting.iter().take(room).map(|link| (link.to, now)));
+        if !self.turns.is_empty() {
+            return;
         }
         let all_probed = links.iter().all(|link| self.records.contains_key(&link.to));
         if all_probed && std::mem::take(&mut self.together_due) && links.len() > 1 {
             let longest =
                 links.iter().map(|link| link.meter.round_trip()).max().unwrap_or_default();
-            return Phase::Together { until: now + (longest + TOGETHER) * 2 + uplink::WINDOW };
+            self.together_until = Some(now + (longest + TOGETHER) * 2 + uplink::WINDOW);
         }
-        Phase::Idle
     }
 }
 

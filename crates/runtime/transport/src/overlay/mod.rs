@@ -113,6 +113,10 @@ impl Overlay {
         self.router.lock().process_of(peer)
     }
 
+    pub fn neighbours(&self) -> Vec<Peer> {
+        self.router.lock().neighbours()
+    }
+
     pub fn network(&self) -> Arc<Network> {
         self.router.lock().network()
     }

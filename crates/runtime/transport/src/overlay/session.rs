@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -23,6 +23,12 @@ use crate::{
 
 /// The pause between attempts to reach a gateway, and between checks of whether more lanes are due.
 const REDIAL: Duration = Duration::from_millis(250);
+
+/// Most pairs of a large consortium's sites have no link. So a gateway that has never answered is
+/// dialled after a pause of this part of the time for which it has been tried, up to the longest.
+/// When it starts, it dials this one itself.
+const REDIAL_PARTS: u32 = 8;
+const LONGEST_REDIAL: Duration = Duration::from_secs(4);
 
 /// A dying process may close its listener a moment after its connections.
 const DEATH_CHECKS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(100)];
@@ -67,13 +73,17 @@ impl Overlay {
 
     async fn stay_connected(self: Arc<Self>, peer: Peer, config: watch::Receiver<Arc<Config>>) {
         let (here, mut known) = (self.credentials.peer().site, None);
+        let mut unanswered_since = (peer.site != here).then(Instant::now);
         loop {
             let Some(address) = config.borrow().address(here, peer).map(str::to_owned) else {
                 sleep(REDIAL).await;
                 continue;
             };
             match self.with(|router, _| router.incarnation_of_neighbour(peer)) {
-                Some(incarnation) => known = Some(incarnation),
+                Some(incarnation) => {
+                    known = Some(incarnation);
+                    unanswered_since = None;
+                }
                 None => match Box::pin(self.dial_session(peer, &address)).await {
                     Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                         self.with(|router, _| {
@@ -81,10 +91,11 @@ impl Overlay {
                         });
                     }
                     Err(error) => tracing::debug!(%peer, address, %error, "cannot reach a gateway"),
-                    Ok(()) => {}
+                    Ok(()) => unanswered_since = None,
                 },
             }
-            sleep(REDIAL).await;
+            let pause = unanswered_since.map_or(REDIAL, |since| since.elapsed() / REDIAL_PARTS);
+            sleep(pause.clamp(REDIAL, LONGEST_REDIAL)).await;
         }
     }
 

@@ -270,6 +270,12 @@ impl Topology {
         self.edges.iter().filter(|edge| edge.carries_bulk && edge.is_wide())
     }
 
+    /// Those of [`Self::links`] that lead from this member.
+    pub fn own_links(&self) -> impl Iterator<Item = &Edge> {
+        let own = self.edges[self.members[ME].edges.clone()].iter();
+        own.filter(|edge| edge.carries_bulk && edge.is_wide())
+    }
+
     /// Those of [`Self::links`] that lead from one site to another.
     pub fn pairs(&self, sites: (Site, Site)) -> impl Iterator<Item = &Edge> + Clone {
         self.by_link.get(&sites).into_iter().flatten().map(|&index| &self.edges[index])

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Far more gateways and replicas than any consortium has. Bounds what adverts can allocate.
-const MAX_MEMBERS: usize = 1024;
+pub const MAX_MEMBERS: usize = 1024;
 
 /// The deaths that an advert lists. Older ones have long been acted on.
 const DEATHS_LISTED: usize = 16;
@@ -50,6 +50,10 @@ impl Router {
             .iter()
             .find(|(_, neighbour)| neighbour.peer == peer)
             .map(|(incarnation, _)| *incarnation)
+    }
+
+    pub fn neighbours(&self) -> Vec<Peer> {
+        self.neighbours.values().map(|neighbour| neighbour.peer).collect()
     }
 
     pub fn has_session(&mut self, session: Session) -> bool {
@@ -298,7 +302,7 @@ impl Router {
             self.streams.repeat_acks();
         }
         self.view.note_topology(now, &topology, &earlier);
-        self.link_measurement.report_soon();
+        self.reports.report_soon();
     }
 }
 

@@ -20,7 +20,8 @@ const OUTDATED_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Kind {
     Messages,
-    Reports,
+    /// For so many members beyond the neighbour, since one for a few must not displace one for all.
+    Reports(u32),
     Streams,
 }
 
@@ -57,10 +58,23 @@ impl ControlQueue {
         let (kind, lifetime) = match body {
             Body::Vital(_) => return self.push_vital(frame),
             Body::Message => (Kind::Messages, OUTDATED_AFTER),
-            Body::Report(_) => (Kind::Reports, Duration::ZERO),
             Body::Segment(_) | Body::Feedback(_) => (Kind::Streams, Duration::MAX),
         };
-        let flow = Flow { ends, kind };
+        self.push_in(Flow { ends, kind }, now, lifetime, frame);
+    }
+
+    /// It takes the place of an earlier one that still waits.
+    pub fn push_report(
+        &mut self,
+        now: Time,
+        ends: (Incarnation, Incarnation),
+        beyond: u32,
+        frame: Frame,
+    ) {
+        self.push_in(Flow { ends, kind: Kind::Reports(beyond) }, now, Duration::ZERO, frame);
+    }
+
+    fn push_in(&mut self, flow: Flow, now: Time, lifetime: Duration, frame: Frame) {
         let frames = self.waiting.entry(flow).or_default();
         if frames.is_empty() {
             self.turns.push_back((flow, TURN_BYTES));

@@ -14,9 +14,6 @@ use crate::{
     measure::{Allowance, Sample},
 };
 
-/// A control connection this far behind takes no more messages or segments.
-const MAX_CONTROL_BYTES: u64 = 16 << 20;
-
 /// QUIC is given control frames for this long at its pace, or one packet of them.
 const CONTROL_AHEAD: Duration = Duration::from_millis(20);
 const PACKET_BYTES: u64 = 1200;
@@ -66,6 +63,7 @@ impl Router {
                 traffic.padding_received_bytes += frame.payload.len() as u64;
             }
             Header::Advert(advert) => self.receive_advert(now, advert, session.incarnation),
+            Header::Report(source, tree) => self.receive_report(now, source, &tree, frame.payload),
             Header::Routed(path, body) => {
                 // Looking only at this member's first place in the path rules out loops.
                 let place = path
@@ -79,7 +77,7 @@ impl Router {
                     None => self.deliver(now, path[0], body, frame.payload),
                     Some(&next) => {
                         if channel == Channel::Bulk {
-                            self.link_measurement.note_source(now, path[0]);
+                            self.reports.note_source(now, path[0]);
                         }
                         self.enqueue(now, &path, next, channel, &body, frame);
                     }
@@ -139,7 +137,7 @@ impl Router {
             return;
         };
         match (channel, body) {
-            (Channel::Control, _) if neighbour.send_queue.control_bytes() < MAX_CONTROL_BYTES => {
+            (Channel::Control, _) if neighbour.send_queue.takes_control() => {
                 neighbour.send_queue.push_routed(now, (path[0], path[path.len() - 1]), body, frame);
             }
             (Channel::Bulk, Body::Segment(segment)) if has_room => {
@@ -158,7 +156,6 @@ impl Router {
         match body {
             Body::Vital(number) if !self.vital_numbers.is_new(peer, source, number) => {}
             Body::Message | Body::Vital(_) => self.arrivals.push(Arrival::Message(peer, payload)),
-            Body::Report(report) => self.view.receive_report(now, &self.topology, source, &report),
             Body::Feedback(feedback) => self.streams.receive_feedback(now, peer, feedback),
             Body::Segment(segment) => {
                 let opened = self.streams.receive(now, peer, segment, payload);

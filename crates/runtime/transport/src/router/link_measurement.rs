@@ -1,39 +1,25 @@
 //! Measures this member's own links, and reports on them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
-use gridspan_model::{LinkTraffic, Peer, Rate, Role, Site, Time, caps::LinkPolicy};
+use gridspan_model::{LinkTraffic, Rate, Site, Time, caps::LinkPolicy};
 
 use super::{
-    Arrival, Channel, Router, Session, Timer,
+    Arrival, Router, Session,
     lanes::{Lanes, MIN_LANES},
     neighbour::Neighbour,
     view::Way,
 };
 use crate::{
-    frame::{Body, Incarnation, LinkReport, PRIORITIES, Report},
-    measure::{IDLE_RATE, LinkContext, ProbeTarget, Prober, UplinkFinder},
+    frame::{LinkReport, PRIORITIES, Report},
+    measure::{LinkContext, ProbeTarget, Prober, UplinkFinder},
     route::Edge,
 };
-
-/// A member whose segments this one has relayed gets a report every tick, for this long.
-const SUBSCRIPTION: Duration = Duration::from_millis(500);
-
-/// Bounds the subscribers that made-up paths could add.
-const MAX_SUBSCRIBERS: usize = 1024;
-
-/// How often everybody else gets one.
-pub const BUSY_REPORTS: Duration = Duration::from_millis(250);
-const IDLE_REPORTS: Duration = Duration::from_secs(2);
-
-/// Everybody gets one at once when the delay of control frames has grown by this factor.
-const URGENT_GROWTH: f64 = 1.5;
 
 /// The span over which a link's use is reported.
 const USE_WINDOW: Duration = Duration::from_millis(500);
 
-/// A member's probes, its estimate of the uplink, and its schedule of reports.
+/// A member's probes, its counts of traffic and its estimate of the uplink.
 #[derive(Default)]
 pub struct LinkMeasurement {
     prober: Prober,
@@ -41,34 +27,16 @@ pub struct LinkMeasurement {
     pub traffic: BTreeMap<Site, LinkTraffic>,
     /// While this gateway is on its site's first rail.
     uplink: Option<UplinkFinder>,
-    subscribers: BTreeMap<Incarnation, Time>,
-    broadcast: Timer,
-    broadcast_period: Duration,
-    /// The longest delay of control frames in the last report to all.
-    broadcast_delay: Duration,
-}
-
-impl LinkMeasurement {
-    pub fn note_source(&mut self, now: Time, source: Incarnation) {
-        if self.subscribers.len() < MAX_SUBSCRIBERS {
-            self.subscribers.insert(source, now);
-        }
-    }
-
-    pub fn report_soon(&mut self) {
-        self.broadcast_period = self.broadcast_period.min(BUSY_REPORTS);
-    }
 }
 
 impl Router {
     pub(super) fn measure(&mut self, now: Time, elapsed: Duration) {
-        let mine = |edge: &&Edge| edge.incarnations.0 == self.incarnation;
-        let links: Vec<Edge> = self.topology.links().filter(mine).copied().collect();
+        let links: Vec<Edge> = self.topology.own_links().copied().collect();
         self.read_meters(now, &links);
         let first: Vec<Edge> = links.iter().copied().filter(|edge| edge.is_first).collect();
         self.find_uplink(elapsed, &first);
         self.probe(now, &first);
-        self.report(now, &links);
+        self.send_report(now, &self.write_report(&links), !links.is_empty());
         self.view.check_measured(now, &self.topology, &self.config);
     }
 
@@ -165,44 +133,10 @@ impl Router {
         }
     }
 
-    fn report(&mut self, now: Time, links: &[Edge]) {
-        let report = Arc::new(self.write_report(links));
-        let link_measurement = &mut self.link_measurement;
-        link_measurement.subscribers.retain(|_, last| now - *last < SUBSCRIPTION);
-        let busy =
-            report.links.iter().any(|link| link.used > IDLE_RATE || !link.control_delay.is_zero());
-        if busy {
-            link_measurement.report_soon();
-        }
-        // News of a growing queue must arrive before the timeouts that it lengthens have passed.
-        let delay = report.links.iter().map(|link| link.control_delay).max().unwrap_or_default();
-        let is_urgent = delay > link_measurement.broadcast_delay.mul_f64(URGENT_GROWTH);
-        let period = if is_urgent { Duration::ZERO } else { link_measurement.broadcast_period };
-        let to_all = link_measurement.broadcast.fires(now, period) && !links.is_empty();
-        if to_all {
-            link_measurement.broadcast_delay = delay;
-        }
-        if to_all && !busy {
-            link_measurement.broadcast_period = IDLE_REPORTS;
-        }
-        // The site's other gateways share the links, and must know at once how much of them is
-        // taken.
-        let shares = |peer: Peer| busy && (peer.site, peer.role) == (self.me.site, Role::Gateway);
-        let wanted = |incarnation| {
-            to_all
-                || incarnation == self.incarnation
-                || self.link_measurement.subscribers.contains_key(&incarnation)
-        };
-        let members =
-            self.topology.reachable().filter(|it| wanted(it.incarnation) || shares(it.peer));
-        for path in members.filter_map(|member| member.quickest.clone()).collect::<Vec<_>>() {
-            self.originate(now, path, Channel::Control, Body::Report(report.clone()), Bytes::new());
-        }
-    }
-
     fn write_report(&self, links: &[Edge]) -> Report {
         let carries_bulk = |neighbour: &&Neighbour| {
-            neighbour.peer.site == self.me.site || leads_to(links, neighbour)
+            (neighbour.peer.site == self.me.site && neighbour.send_queue.bulk_bytes() > 0)
+                || leads_to(links, neighbour)
         };
         let describe = |neighbour: &Neighbour| LinkReport {
             to: neighbour.session.incarnation,

@@ -7,6 +7,7 @@ mod forward;
 mod lanes;
 mod link_measurement;
 mod neighbour;
+mod reports;
 mod send_queue;
 #[cfg(test)]
 mod tests;
@@ -23,8 +24,8 @@ pub use neighbour::Session;
 pub use send_queue::Batch;
 
 use self::{
-    adverts::Rebuilds, link_measurement::LinkMeasurement, neighbour::Neighbour, view::View,
-    vital::VitalNumbers,
+    adverts::Rebuilds, link_measurement::LinkMeasurement, neighbour::Neighbour,
+    reports::ReportSchedule, view::View, vital::VitalNumbers,
 };
 use crate::{
     frame::{Advert, Incarnation, StreamOptions},
@@ -88,6 +89,7 @@ pub struct Router {
     /// The last generation given to a neighbour.
     generation: u64,
     link_measurement: LinkMeasurement,
+    reports: ReportSchedule,
     view: View,
     pub streams: Streams,
     /// By peer: when its small segments will have used up their share of the control connections.
@@ -129,6 +131,7 @@ impl Router {
             draft,
             generation: 0,
             link_measurement: LinkMeasurement::default(),
+            reports: ReportSchedule::default(),
             view: View::default(),
             streams: Streams::new(config.memory()),
             express_free_at: HashMap::default(),

@@ -12,6 +12,9 @@ use gridspan_model::{Priority, Rate, Time};
 use super::{Channel, control_queue::ControlQueue};
 use crate::frame::{Body, Frame, Header, Incarnation, PRIORITIES};
 
+/// A control connection this far behind takes no more messages, reports or segments.
+const MAX_CONTROL_BYTES: u64 = 16 << 20;
+
 /// Small control frames are written together, up to this much.
 const CONTROL_BATCH_BYTES: u64 = 64 << 10;
 
@@ -94,6 +97,21 @@ impl SendQueue {
     ) {
         self.control.push(now, ends, body, frame);
         self.note_control();
+    }
+
+    pub fn push_report(
+        &mut self,
+        now: Time,
+        ends: (Incarnation, Incarnation),
+        beyond: u32,
+        frame: Frame,
+    ) {
+        self.control.push_report(now, ends, beyond, frame);
+        self.note_control();
+    }
+
+    pub fn takes_control(&self) -> bool {
+        self.control.bytes() < MAX_CONTROL_BYTES
     }
 
     fn note_control(&mut self) {

@@ -6,12 +6,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridspan_model::{Peer, Role, Time};
+use gridspan_model::{Peer, Rate, Role, Time, Uplink};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::{Arrival, Channel, Router, Session, control_queue::ControlQueue};
 use crate::{
-    frame::{Body, Feedback, Frame, Header, Incarnation},
+    frame::{Body, Feedback, Frame, Header, Incarnation, Report},
     socket::TcpMonitor,
 };
 
@@ -115,6 +115,20 @@ async fn a_storm_of_adverts_reaches_each_gateway_once_and_all_routes_follow_with
         router.catch_up_with_adverts(NOW);
         assert_eq!(router.topology.edges.len(), edges);
     }
+}
+
+#[tokio::test]
+async fn a_report_to_all_takes_one_frame_for_each_member() {
+    let member = |index: usize| Peer {
+        site: format!("s{}", index / 3).parse().unwrap(),
+        role: if index.is_multiple_of(3) { Role::Gateway } else { Role::Replica },
+        name: format!("m{index}").parse().unwrap(),
+    };
+    let mut routers = connected(&Vec::from_iter((0..12).map(member))).await;
+    let uplink = Uplink { inbound: Some(Rate::from_mbit(30.0)), ..Uplink::default() };
+    routers[0].send_report(NOW, &Report { links: Vec::new(), uplink: Some(uplink) }, true);
+    assert_eq!(exchange(&mut routers, None), routers.len() - 1);
+    assert!(routers.iter().all(|router| router.view.uplink(member(0).site) == uplink));
 }
 
 /// Five gateways are each sent 8 kB every 100 ms, over a link that carries a sixth of that.

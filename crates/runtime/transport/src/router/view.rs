@@ -11,7 +11,7 @@ use gridspan_model::{
     Link, Network, Peer, Priority, Rate, Role, Site, Time, Uplink, config::Config,
 };
 
-use super::{Router, link_measurement::BUSY_REPORTS};
+use super::{Router, reports::BUSY_REPORTS};
 use crate::{
     frame::{Incarnation, PRIORITIES, Report},
     measure::{self, CROWDED, LinkUsage, Siblings, SiteUsage, control_delay, scaled, share},
@@ -115,6 +115,11 @@ impl View {
         let Some(member) = topology.living(from) else { return };
         for edge in topology.edges[member.edges.clone()].iter().filter(|edge| edge.carries_bulk) {
             let Some(link) = report.links.iter().find(|link| link.to == edge.incarnations.1) else {
+                if let Some(forecast) = self.forecasts.get_mut(&edge.incarnations)
+                    && !edge.is_wide()
+                {
+                    forecast.reported(now, member.delay, <_>::default(), INSIDE_SITE);
+                }
                 continue;
             };
             if edge.is_wide() {

@@ -225,6 +225,38 @@ impl Probed {
 }
 
 #[test]
+fn forty_links_are_measured_as_soon_as_eight_which_are_probed_alone() {
+    let measure = |count: u64| {
+        let mut benches =
+            Vec::from_iter((0..count).map(|to| (Incarnation(to), Link::unmeasured(100.0, 20, 1))));
+        let mut prober = Prober::default();
+        let mut most_at_once = 0;
+        while !benches.iter().all(|(to, _)| prober.has_probed(*to)) {
+            let filled = benches.iter().filter(|(to, _)| prober.fills(*to) && !prober.fills_all());
+            most_at_once = most_at_once.max(filled.count());
+            for (to, bench) in &mut benches {
+                bench.pairs[0].demand_mbit = if prober.fills(*to) { f64::INFINITY } else { 0.0 };
+                bench.run(TICK.as_secs_f64());
+            }
+            let now = benches[0].1.now;
+            assert!(now.0.as_secs() < 120, "the measurement never ends");
+            let targets = benches.iter_mut().map(|(to, bench)| ProbeTarget {
+                to: *to,
+                meter: &mut bench.pairs[0].meter,
+                lanes: 1,
+                reverse: Some(Rate::from_mbit(100.0)),
+            });
+            prober.advance(now, &mut Vec::from_iter(targets));
+        }
+        assert!(benches.iter().all(|(_, bench)| (90.0..110.0).contains(&bench.estimate_mbit())));
+        (benches[0].1.now.0, most_at_once)
+    };
+    let (time, most_at_once) = measure(8);
+    assert_eq!(most_at_once, 1);
+    assert_eq!(measure(40), (time, 5));
+}
+
+#[test]
 fn a_second_probe_is_part_of_the_first_measurement() {
     let mut link = Probed::new(None);
     assert_eq!(link.run(5, 0.0), 1);
