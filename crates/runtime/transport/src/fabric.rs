@@ -85,6 +85,11 @@ impl Fabric {
         Ok((Self(Arc::new(running)), Inbox { messages, streams, applicants }))
     }
 
+    #[cfg(test)]
+    pub(crate) fn overlay(&self) -> &Arc<Overlay> {
+        self.0.overlay.as_ref().unwrap()
+    }
+
     pub fn peer(&self) -> Peer {
         self.0.credentials.peer()
     }

@@ -27,7 +27,7 @@ const INITIAL_RATE: Rate = Rate { bytes_per_second: 1e6 };
 /// The least that all of a link's pairs of gateways have in flight together. A pair whose part is
 /// less than a packet keeps to it by its pace.
 const LEAST_WINDOW_PACKETS: f64 = 2.0;
-/// 3 Gb/s for a round trip of 150 ms. Bounds what a relay holds for resending.
+/// 3 Gb/s for a round trip of 150 ms. Bounds what QUIC holds for resending.
 pub const MOST_WINDOW_BYTES: u64 = 64 << 20;
 
 /// A round is a round trip, or this if it is longer. The least delay over this span is the queue,
@@ -118,6 +118,8 @@ pub struct LinkContext {
     pub crowded: bool,
     /// How late this process has lately been woken. Round trips mean less on a busy machine.
     pub lateness: Duration,
+    /// How far the window may exceed [`MOST_WINDOW_BYTES`], while TCP carries the bulk.
+    pub extra_window_bytes: u64,
 }
 
 /// Decides how much one pair of gateways sends, from what became of the bytes sent so far.
@@ -132,6 +134,7 @@ pub struct Controller {
     returning_bytes: u64,
     has_queue: bool,
     window_bytes: f64,
+    most_window_bytes: u64,
     growth: f64,
     hold_until: Time,
     loss_seen: bool,
@@ -150,6 +153,7 @@ impl Controller {
             returning_bytes: 0,
             has_queue: false,
             window_bytes: INITIAL_WINDOW_BYTES.max(INITIAL_RATE.bytes_in(round_trip)) as f64,
+            most_window_bytes: MOST_WINDOW_BYTES,
             growth: 1.0,
             hold_until: now,
             loss_seen: false,
@@ -180,7 +184,7 @@ impl Controller {
     pub fn allowance(&self, yields: bool) -> Allowance {
         let window =
             self.window_bytes.max(if yields { 0.0 } else { self.competition.window_bytes() });
-        let window_bytes = (window as u64 + self.returning_bytes).min(MOST_WINDOW_BYTES);
+        let window_bytes = (window as u64 + self.returning_bytes).min(self.most_window_bytes);
         let pace = scaled(Rate::of(window_bytes, self.delay() + self.queue_back), PACING_GAIN);
         let ceiling = self.headroom.ceiling().filter(|_| !self.competition.is_on_trial());
         Allowance { window_bytes, pace: slower(pace, ceiling.unwrap_or(pace)) }
@@ -202,6 +206,7 @@ impl Controller {
         available: Option<Rate>,
         context: LinkContext,
     ) {
+        self.most_window_bytes = MOST_WINDOW_BYTES + context.extra_window_bytes;
         let Some(least) = history.least_round_trip(SHORTEST_ROUND) else { return };
         let (previous, sample) = history.last_step();
         self.queue_back = sample.queue_back.min(LONGEST_QUEUE_BACK);
@@ -256,7 +261,7 @@ impl Controller {
             self.window_bytes = self.window_bytes.max(known_bytes as f64);
         }
         let least_bytes = LEAST_WINDOW_PACKETS * sample.packet_bytes as f64 * part;
-        self.window_bytes = self.window_bytes.clamp(least_bytes, MOST_WINDOW_BYTES as f64);
+        self.window_bytes = self.window_bytes.clamp(least_bytes, self.most_window_bytes as f64);
 
         let share = scaled(best, share::part(rate, context.siblings, best));
         if fine_scale >= HEADROOM_SCALE {

@@ -1,5 +1,6 @@
 //! How fast to send on each link and how much it carries, from counters that the caller supplies.
 
+pub mod carrier;
 mod competition;
 pub mod control_delay;
 mod controller;

@@ -14,7 +14,7 @@ use crate::{
 };
 
 impl Overlay {
-    /// Serves the connection until the session ends, and ends the session if the connection does.
+    /// Serves the connection until it is stopped, and tells the router if it breaks first.
     pub(super) fn serve(
         self: &Arc<Self>,
         session: Session,
@@ -28,10 +28,13 @@ impl Overlay {
             let reading = overlay.read_frames(session, channel, reader);
             let writing = overlay.write_frames(session, channel, writer);
             let both = async { tokio::try_join!(reading, writing) };
-            if let Some(Err(error)) = stop.run_until_cancelled(both).await {
-                tracing::debug!(%error, "a connection to a neighbour ended");
-            }
-            overlay.with(|router, now| router.end_session(now, session));
+            let Some(Err(error)) = stop.run_until_cancelled(both).await else { return };
+            tracing::debug!(%error, "a connection to a neighbour ended");
+            overlay.with(|router, now| match channel {
+                Channel::Control => router.end_session(now, session),
+                Channel::Bulk if stop.is_cancelled() => {}
+                Channel::Bulk => router.lose_lanes(now, session),
+            });
         });
     }
 

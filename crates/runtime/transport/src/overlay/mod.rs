@@ -4,6 +4,8 @@ mod connection;
 mod handle;
 mod messages;
 mod session;
+#[cfg(test)]
+mod tests;
 mod udp_trouble;
 mod upgrade;
 

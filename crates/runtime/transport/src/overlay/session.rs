@@ -1,6 +1,14 @@
 //! Dials neighbours, answers them, and finds out whether one that left has died.
 
-use std::{collections::BTreeSet, future::pending, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use gridspan_model::{Peer, Role, config::Config};
 use serde::{Deserialize, Serialize};
@@ -107,13 +115,15 @@ impl Overlay {
         let session = Session { incarnation: answer.incarnation, number };
         let [control, bulk] = Upgrade::both(peer, session, &tls)?;
         let stop = self.begin(peer, session, Some(address.to_owned()), true, tls)?;
-        let lanes = Box::pin(self.keep_lanes(peer, address, session));
+        let lacks_udp = AtomicBool::new(self.quic_for(peer).is_none());
+        let lanes = Box::pin(self.keep_lanes(peer, address, session, &lacks_udp));
         let outcome = match self.quic_for(peer) {
             Some(_) => {
                 let both = async {
                     tokio::try_join!(
-                        Box::pin(self.dial_quic(control, pending())),
-                        Box::pin(self.dial_quic(bulk, lanes))
+                        Box::pin(self.dial_quic(control, || {})),
+                        Box::pin(self.dial_quic(bulk, || lacks_udp.store(true, Relaxed))),
+                        lanes
                     )
                     .map(drop)
                 };
@@ -136,10 +146,12 @@ impl Overlay {
         peer: Peer,
         address: &str,
         session: Session,
+        lacks_udp: &AtomicBool,
     ) -> io::Result<()> {
         loop {
             let mut lanes = JoinSet::new();
-            for _ in 0..self.with(|router, _| router.lanes_missing(session)) {
+            let lacks_udp = lacks_udp.load(Relaxed);
+            for _ in 0..self.with(|router, now| router.lanes_missing(now, session, lacks_udp)) {
                 let (overlay, address) = (self.clone(), address.to_owned());
                 lanes.spawn(async move {
                     let tls = overlay.connect(peer, &address, session.number, true).await?;
@@ -147,7 +159,11 @@ impl Overlay {
                 });
             }
             while let Some(outcome) = lanes.join_next().await {
-                outcome??;
+                if let Err(error) = outcome? {
+                    tracing::debug!(%peer, %error, "cannot open a lane");
+                    lanes.shutdown().await;
+                    self.with(|router, now| router.lose_lanes(now, session));
+                }
             }
             sleep(REDIAL).await;
         }

@@ -109,11 +109,11 @@ impl Overlay {
         self.udp_troubles.lock().get(&peer).is_some_and(|it| it.is_resting(Instant::now()))
     }
 
-    /// Serves the session for as long as it lasts. `meanwhile` runs once the first try has failed.
+    /// Serves the session for as long as it lasts. `fall_back` is called if the first try fails.
     pub(super) async fn dial_quic(
         self: &Arc<Self>,
         upgrade: Upgrade,
-        meanwhile: impl Future<Output = io::Result<()>>,
+        fall_back: impl FnOnce(),
     ) -> io::Result<()> {
         let Upgrade { peer, local, remote, round_trip, .. } = upgrade;
         let dial = || async {
@@ -128,17 +128,15 @@ impl Overlay {
             Ok(connection) => return self.serve_quic(upgrade, connection).await,
             Err(error) => tracing::info!(%peer, %error, "UDP does not get through, so TCP is used"),
         }
-        let retry = async {
-            let mut pause = FIRST_RETRY;
-            loop {
-                sleep(pause).await;
-                if let Ok(connection) = dial().await {
-                    return self.serve_quic(upgrade, connection).await;
-                }
-                pause = LONGEST_RETRY.min(pause * 2);
+        fall_back();
+        let mut pause = FIRST_RETRY;
+        loop {
+            sleep(pause).await;
+            if let Ok(connection) = dial().await {
+                return self.serve_quic(upgrade, connection).await;
             }
-        };
-        tokio::try_join!(retry, meanwhile).map(drop)
+            pause = LONGEST_RETRY.min(pause * 2);
+        }
     }
 
     /// Serves the session for as long as it lasts, once an initial packet has led to a connection.

@@ -10,7 +10,11 @@ use std::{cell::LazyCell, time::Duration};
 
 use gridspan_model::{Priority, Rate};
 
-use super::{Topology, shortest_paths::ShortestPaths, topology::RAIL_CHANGE_SECONDS};
+use super::{
+    Topology,
+    shortest_paths::ShortestPaths,
+    topology::{ME, RAIL_CHANGE_SECONDS},
+};
 use crate::frame::MAX_PAYLOAD_BYTES;
 
 /// A segment takes about this long on its path's slowest link, since relays store and forward.
@@ -35,6 +39,10 @@ fn queue_limit_seconds(priority: Priority) -> f64 {
         Priority::Background => 0.015,
     }
 }
+
+/// This member's own links also close at this much, since it refills them within milliseconds. A
+/// fast link's queue would otherwise outgrow the memory for it, and segments would be dropped.
+const MOST_OWN_QUEUE_BYTES: u64 = 16 << 20;
 
 /// An edge, as one priority sees it.
 #[derive(Clone, Copy)]
@@ -127,8 +135,10 @@ impl Chooser<'_> {
     }
 
     fn is_open(&self, edge: usize) -> bool {
-        self.loads[edge].wait_seconds()
-            < queue_limit_seconds(self.priority) + self.lateness.as_secs_f64()
+        let load = &self.loads[edge];
+        (load.ahead_bytes < MOST_OWN_QUEUE_BYTES || self.topology.edges[edge].from != ME)
+            && load.wait_seconds()
+                < queue_limit_seconds(self.priority) + self.lateness.as_secs_f64()
     }
 
     fn price(&self, index: usize) -> f64 {

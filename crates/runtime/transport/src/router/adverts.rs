@@ -117,6 +117,8 @@ impl Router {
             stop,
             control,
             lanes: Lanes::default(),
+            carrier: Default::default(),
+            carried_bytes: 0,
             quic: None,
             quic_control: None,
         };
@@ -146,10 +148,18 @@ impl Router {
             lane.suit_wide_area_bulk();
         }
         let neighbour = self.neighbour(session)?;
-        (neighbour.peer == peer && neighbour.lanes.count() < MAX_LANES).then(|| {
-            neighbour.lanes.add(lane);
-            neighbour.stop.clone()
-        })
+        (neighbour.peer == peer && neighbour.lanes.count() < MAX_LANES)
+            .then(|| neighbour.lanes.add(lane, &neighbour.stop))
+    }
+
+    /// A lane has broken, or could not be opened. Only a session that has QUIC outlives that.
+    pub fn lose_lanes(&mut self, now: Time, session: Session) {
+        self.generation += 1;
+        let generation = self.generation;
+        match self.neighbour(session) {
+            Some(neighbour) if neighbour.quic.is_some() => neighbour.close_lanes(now, generation),
+            _ => self.end_session(now, session),
+        }
     }
 
     pub fn end_session(&mut self, now: Time, session: Session) {

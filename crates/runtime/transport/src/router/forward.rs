@@ -45,6 +45,7 @@ impl Router {
         header: Header,
         frame: Frame,
     ) {
+        let here = self.me.site;
         let Some(neighbour) = self.neighbour(session) else { return };
         neighbour.heard_at = now;
         match channel {
@@ -52,7 +53,8 @@ impl Router {
             Channel::Bulk => neighbour.control_delay.note_bulk(now),
         }
         let from = neighbour.peer.site;
-        if from != self.me.site && matches!(header, Header::Routed(_, Body::Segment(_))) {
+        if from != here && matches!(header, Header::Routed(_, Body::Segment(_))) {
+            neighbour.carried_bytes += frame.bytes();
             let traffic = self.link_measurement.traffic.entry(from).or_default();
             traffic.payload_received_bytes += frame.payload.len() as u64;
         }
@@ -141,6 +143,7 @@ impl Router {
                 neighbour.send_queue.push_routed(now, (path[0], path[path.len() - 1]), body, frame);
             }
             (Channel::Bulk, Body::Segment(segment)) if has_room => {
+                neighbour.carried_bytes += frame.bytes();
                 neighbour.send_queue.push_bulk(segment.options.priority, frame);
             }
             (_, Body::Segment(_)) => {
@@ -165,7 +168,7 @@ impl Router {
         }
     }
 
-    /// From the first turn on, the channel's frames leave by QUIC. None once the session is over.
+    /// From the first turn on, the channel's frames may leave by QUIC. None once the session is over.
     pub fn begin_turn(
         &mut self,
         (session, channel): (Session, Channel),
@@ -181,12 +184,20 @@ impl Router {
             neighbour.control_delay.note_bulk(now);
             neighbour.heard_at = now;
         }
+        if channel == Channel::Bulk && neighbour.quic.is_none() {
+            neighbour.send_queue.change_carrier();
+        }
         let latest = neighbour.quic_for(channel);
         sample.note_round_trip(latest.and_then(|earlier| earlier.round_trip));
         *latest = Some(sample);
-        let (allowance, send_queue) = (neighbour.allowance(channel), &mut neighbour.send_queue);
-        send_queue.serve_from(channel, waker);
         let is_control = channel == Channel::Control;
+        let takes_bulk = !is_control && !neighbour.sends_bulk_by_tcp();
+        let (allowance, send_queue) = (neighbour.allowance(channel), &mut neighbour.send_queue);
+        if is_control || takes_bulk {
+            send_queue.serve_from(channel, waker);
+        } else {
+            send_queue.stand_by(waker);
+        }
         Some(Turn {
             control: if is_control && takes_control {
                 send_queue.take_control(allowance.pace.bytes_in(CONTROL_AHEAD).max(PACKET_BYTES))
@@ -194,13 +205,15 @@ impl Router {
                 Vec::new()
             },
             has_more_control: is_control && send_queue.control_bytes() > 0,
-            has_bulk: !is_control && send_queue.is_backlogged(),
+            has_bulk: takes_bulk && send_queue.is_backlogged(),
             allowance,
         })
     }
 
     pub fn next_bulk(&mut self, session: Session, waker: &Waker) -> Option<Frame> {
-        let send_queue = &mut self.neighbour(session)?.send_queue;
+        let neighbour =
+            self.neighbour(session).filter(|neighbour| !neighbour.sends_bulk_by_tcp())?;
+        let send_queue = &mut neighbour.send_queue;
         let frame = send_queue.take_bulk();
         send_queue.serve_from(Channel::Bulk, waker);
         frame
@@ -218,8 +231,13 @@ impl Router {
         match (channel, neighbour.quic_for(channel).is_some()) {
             (Channel::Control, false) => neighbour.send_queue.poll_control(waker),
             (Channel::Control, true) => neighbour.send_queue.poll_trial(waker),
-            (Channel::Bulk, false) => neighbour.send_queue.poll_bulk(now, waker),
-            (Channel::Bulk, true) => Poll::Pending,
+            (Channel::Bulk, _) if neighbour.sends_bulk_by_tcp() => {
+                neighbour.send_queue.poll_bulk(now, waker)
+            }
+            (Channel::Bulk, _) => {
+                neighbour.send_queue.stand_by(waker);
+                Poll::Pending
+            }
         }
     }
 }

@@ -12,7 +12,11 @@ use super::{
 };
 use crate::{
     frame::{LinkReport, PRIORITIES, Report},
-    measure::{LinkContext, ProbeTarget, Prober, UplinkFinder},
+    measure::{
+        LinkContext, MOST_WINDOW_BYTES, ProbeTarget, Prober, UplinkFinder,
+        carrier::{FAST_LINK, WORTH_LANES_BYTES},
+        faster,
+    },
     route::Edge,
 };
 
@@ -48,6 +52,8 @@ impl Router {
             unreported.entry(neighbour.peer.site).or_default().bytes_per_second +=
                 neighbour.meter.rate_over(USE_WINDOW).bytes_per_second;
         }
+        let extra_window_bytes = self.extra_window_bytes();
+        let mut leaving_lanes = Vec::new();
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
             neighbour.lanes.tune(self.view.capacity(sites), self.lateness);
@@ -73,8 +79,14 @@ impl Router {
                 cap: policy.cap,
                 crowded: self.view.is_congested(sites) || self.link_measurement.prober.fills_all(),
                 lateness: self.lateness,
+                extra_window_bytes: if neighbour.sends_bulk_by_tcp() {
+                    extra_window_bytes
+                } else {
+                    0
+                },
             };
             neighbour.measure(now, context, unreported.get(&sites.1).copied().unwrap_or_default());
+            leaving_lanes.extend(neighbour.choose_carrier().then_some(neighbour.session));
             if neighbour.is_udp_throttled() {
                 self.arrivals.push(Arrival::UdpThrottled(neighbour.peer, neighbour.session));
             }
@@ -85,6 +97,16 @@ impl Router {
             traffic.delivered_bytes += after.delivered_bytes - before.delivered_bytes;
             traffic.resent_bytes += after.lost_bytes - before.lost_bytes;
         }
+        leaving_lanes.into_iter().for_each(|session| self.lose_lanes(now, session));
+    }
+
+    /// A source keeps what is in flight, so the links that are sending share its memory for that.
+    fn extra_window_bytes(&self) -> u64 {
+        let is_sending = |neighbour: &&Neighbour| neighbour.meter.sent() >= FAST_LINK;
+        let links = self.neighbours.values().filter(is_sending).count().max(1) as u64;
+        let memory = self.config.memory();
+        ((memory.sending_bytes() + memory.relaying_bytes()) / links)
+            .saturating_sub(MOST_WINDOW_BYTES)
     }
 
     pub fn traffic(&self) -> BTreeMap<Site, LinkTraffic> {
@@ -160,17 +182,20 @@ impl Router {
     }
 
     /// How many more lanes a session needs for the faster of its link's two directions.
-    pub fn lanes_missing(&self, session: Session) -> usize {
-        let neighbour = self.neighbours.get(&session.incarnation);
-        let Some(neighbour) = neighbour.filter(|it| it.quic.is_none()) else { return 0 };
+    /// `lacks_udp` says that QUIC has been tried in vain, or may not be.
+    pub fn lanes_missing(&self, now: Time, session: Session, lacks_udp: bool) -> usize {
+        let Some(neighbour) = self.neighbours.get(&session.incarnation) else { return 0 };
         let (here, there) = (self.me.site, neighbour.peer.site);
-        let wanted = |sites| {
-            Lanes::needed_for(
-                self.view.measured_capacity(sites).unwrap_or_default(),
-                neighbour.round_trip,
-            )
-        };
-        wanted((here, there)).max(wanted((there, here))).saturating_sub(neighbour.lanes.count())
+        let capacity = |sites| self.view.measured_capacity(sites).unwrap_or_default();
+        let capacity = faster(capacity((here, there)), capacity((there, here)));
+        let gains = capacity >= FAST_LINK
+            && neighbour.carried_bytes >= WORTH_LANES_BYTES
+            && !neighbour.carrier.is_resting(now)
+            && self.topology.own_links().any(|edge| edge.incarnations.1 == session.incarnation);
+        if !(if neighbour.quic.is_some() { gains } else { lacks_udp }) {
+            return 0;
+        }
+        Lanes::needed_for(capacity, neighbour.round_trip).saturating_sub(neighbour.lanes.count())
     }
 }
 

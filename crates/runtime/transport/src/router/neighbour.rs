@@ -1,5 +1,5 @@
 //! A session with one neighbour. It has one connection for control frames. Bulk takes one QUIC
-//! connection, or else several TCP connections, which are called lanes.
+//! connection, or several TCP connections, which are called lanes.
 
 use std::time::Duration;
 
@@ -7,11 +7,16 @@ use bytes::Bytes;
 use gridspan_model::{Peer, Priority, Rate, Time, caps::LinkPolicy};
 use tokio_util::sync::CancellationToken;
 
-use super::{Channel, HEARTBEAT, TICK, lanes::Lanes, send_queue::SendQueue};
+use super::{
+    Channel, HEARTBEAT, TICK,
+    lanes::{Lanes, MIN_LANES},
+    send_queue::SendQueue,
+};
 use crate::{
     frame::{Frame, Header, Incarnation},
     measure::{
         Allowance, History, LinkContext, Meter, Sample,
+        carrier::{Carrier, LaneObservation},
         control_delay::{BUSY_HEARTBEAT, ControlDelay},
         faster, scaled, share, slower,
         throttle::{ThrottleFinder, Verdict},
@@ -80,6 +85,9 @@ pub struct Neighbour {
     pub stop: CancellationToken,
     pub control: TcpMonitor,
     pub lanes: Lanes,
+    pub carrier: Carrier,
+    /// The streams' bulk so far, both ways.
+    pub carried_bytes: u64,
     /// What the QUIC connections for bulk and for control last reported, once they are up.
     pub quic: Option<Sample>,
     pub quic_control: Option<Sample>,
@@ -88,6 +96,39 @@ pub struct Neighbour {
 impl Neighbour {
     pub fn quic_for(&mut self, channel: Channel) -> &mut Option<Sample> {
         if channel == Channel::Bulk { &mut self.quic } else { &mut self.quic_control }
+    }
+
+    pub fn sends_bulk_by_tcp(&self) -> bool {
+        self.quic.is_none() || self.carrier.uses_lanes()
+    }
+
+    /// Called every tick. Returns whether the lanes are to be closed.
+    pub fn choose_carrier(&mut self) -> bool {
+        let used_lanes = self.carrier.uses_lanes();
+        let seen = LaneObservation {
+            capacity: self.meter.capacity().unwrap_or_default(),
+            round_trip: self.round_trip,
+            has_lanes: self.quic.is_some() && self.lanes.count() >= MIN_LANES,
+            has_unsent: self.lanes.has_unsent(),
+        };
+        let closes = self.carrier.observe(self.meter.history(), seen);
+        if self.carrier.uses_lanes() && !used_lanes {
+            tracing::info!(peer = %self.peer, mbit = seen.capacity.mbit(), "bulk moves to TCP on a fast link");
+            self.send_queue.change_carrier();
+        }
+        closes
+    }
+
+    /// The new `generation` makes the sources resend what the lanes held.
+    pub fn close_lanes(&mut self, now: Time, generation: u64) {
+        if self.lanes.count() > 0 {
+            let mbit = self.meter.rate_over(HEARTBEAT).mbit();
+            tracing::info!(peer = %self.peer, mbit, "bulk moves back to QUIC");
+            self.generation = generation;
+        }
+        self.lanes.close();
+        self.carrier.note_closed(now);
+        self.send_queue.change_carrier();
     }
 
     /// How long either direction has been dead. `absent` is how long this process itself did not
@@ -163,7 +204,7 @@ impl Neighbour {
 
     /// Called every tick, and tries TCP if need be. A trial keeps within the operator's cap.
     pub fn is_udp_throttled(&mut self) -> bool {
-        if self.quic_control.is_none() {
+        if self.quic_control.is_none() || self.carrier.uses_lanes() {
             return false;
         }
         let delays = (self.round_trip, self.meter.controller.queue());
@@ -230,7 +271,15 @@ impl Neighbour {
         self.quic_control.iter_mut().for_each(|control| control.round_trip = None);
         sample.delivered_bytes += control.delivered_bytes;
         sample.lost_bytes += control.lost_bytes;
+        sample.held_back = self.send_queue.is_backlogged() && !sample.blocked;
         match &mut self.quic {
+            Some(quic) if self.carrier.uses_lanes() => {
+                quic.round_trip = None;
+                sample.delivered_bytes += quic.delivered_bytes;
+                sample.lost_bytes += quic.lost_bytes;
+                sample.round_trip = sample.round_trip.or(control.round_trip);
+                sample
+            }
             Some(quic) => Sample {
                 delivered_bytes: sample.delivered_bytes + quic.delivered_bytes,
                 lost_bytes: sample.lost_bytes + quic.lost_bytes,
@@ -245,10 +294,7 @@ impl Neighbour {
                 held_back: quic.held_back || control.held_back,
                 ..*quic
             },
-            None => {
-                sample.held_back = self.send_queue.is_backlogged() && !sample.blocked;
-                sample
-            }
+            None => sample,
         }
     }
 }

@@ -68,6 +68,8 @@ pub struct SendQueue {
     /// The writers that wait for bulk. They take turns, which keeps every connection's congestion
     /// window warm.
     idle_lanes: VecDeque<Waker>,
+    /// The writers of the transport that is not carrying the bulk.
+    standing_by: Vec<Waker>,
     /// A probe is running, so lanes send padding when nothing else waits.
     filling: bool,
     /// The priority of the frame that was last taken, which may not have left yet.
@@ -197,6 +199,17 @@ impl SendQueue {
             self.idle_lanes.clear();
             self.idle_lanes.extend((!self.is_backlogged()).then(|| waker.clone()));
         }
+    }
+
+    pub fn stand_by(&mut self, waker: &Waker) {
+        if !self.standing_by.iter().any(|known| known.will_wake(waker)) {
+            self.standing_by.push(waker.clone());
+        }
+    }
+
+    /// Has every writer of bulk look again whose turn it is.
+    pub fn change_carrier(&mut self) {
+        self.standing_by.drain(..).chain(self.idle_lanes.drain(..)).for_each(Waker::wake);
     }
 
     pub fn set_trial(&mut self, bytes: u64) {

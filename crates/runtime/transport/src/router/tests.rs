@@ -17,6 +17,19 @@ use crate::{
 
 const NOW: Time = Time(Duration::from_millis(30));
 
+impl Router {
+    /// Makes its only link seem fast and much used. Returns the session, once that is on lanes.
+    pub fn feign_fast_link(&mut self) -> Option<Session> {
+        let neighbour = self.neighbours.values_mut().next()?;
+        neighbour.meter.raise(Rate::from_mbit(3000.0));
+        neighbour.carried_bytes = 1 << 40;
+        if !neighbour.carrier.uses_lanes() {
+            neighbour.carrier = <_>::default();
+        }
+        neighbour.carrier.uses_lanes().then_some(neighbour.session)
+    }
+}
+
 fn session(member: usize) -> Session {
     Session { incarnation: Incarnation(member as u64), number: 0 }
 }
