@@ -19,8 +19,17 @@ use tokio::{
 };
 use tracing_subscriber::EnvFilter;
 
-/// Enough for several Gb/s, and few enough that many gateways share one machine.
-const MAX_WORKER_THREADS: usize = 4;
+/// Enough for several Gb/s. A gateway gets one thread for each so much of its memory bound if that is
+/// more, since higher rates need both.
+const WORKER_THREADS: usize = 4;
+const MEMORY_BYTES_A_THREAD: u64 = 128 << 20;
+
+/// Smaller blocks of memory come from the heap, which covers all that bulk passes through.
+const MAPPED_FROM_BYTES: i32 = 8 << 20;
+
+/// The free memory that a node's heap keeps, and the part of its bound that a gateway's does.
+const NODE_KEEPS_BYTES: u64 = 8 << 20;
+const GATEWAY_KEEPS_PARTS: u64 = 32;
 
 /// How often a gateway or a replica looks whether its home has been given another key.
 const KEY_POLL: Duration = Duration::from_secs(2);
@@ -148,16 +157,20 @@ impl Command {
                 let home = folders.load(Role::Store)?;
                 let options = stores::Options { data: folders.data, replica };
                 until_stopped(
-                    many_threads(),
+                    many_threads(WORKER_THREADS),
                     until_replaced(home.credentials.clone(), stores::run(home, options)),
                 )
             }
             Self::Gateway(folders) => {
                 let home = folders.load(Role::Gateway)?;
                 folders.require_unshown(&home, None)?;
+                let memory_bytes = home.config.memory().bytes;
                 share_one_heap();
+                keep_freed_memory(memory_bytes / GATEWAY_KEEPS_PARTS);
                 until_stopped(
-                    many_threads(),
+                    many_threads(
+                        WORKER_THREADS.max((memory_bytes / MEMORY_BYTES_A_THREAD) as usize),
+                    ),
                     until_replaced(home.credentials.clone(), gateway::run(home, folders.data)),
                 )
             }
@@ -186,6 +199,7 @@ impl Command {
                     time_limit,
                     leave_early,
                 };
+                keep_freed_memory(NODE_KEEPS_BYTES);
                 let mut file_lister = None;
                 let mut runtime = one_thread();
                 runtime.max_blocking_threads(node::blocking_threads(&home.config.node));
@@ -206,7 +220,7 @@ impl ReplicaArguments {
         } else {
             let options = replica::Options { data, trust_disk: self.trust_disk };
             until_stopped(
-                many_threads(),
+                many_threads(WORKER_THREADS),
                 until_replaced(home.credentials.clone(), replica::run(home, options)),
             )
         }
@@ -264,10 +278,21 @@ fn share_one_heap() {
     }
 }
 
-fn many_threads() -> Builder {
+/// By default the heap gives pages back as soon as a few blocks are free, and the next blocks pay for
+/// having them cleared and mapped again.
+fn keep_freed_memory(bytes: u64) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: they only set parameters, and no other thread runs yet.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_FROM_BYTES);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, bytes.try_into().unwrap_or(i32::MAX));
+    }
+}
+
+fn many_threads(most: usize) -> Builder {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(cores.clamp(2, MAX_WORKER_THREADS));
+    builder.worker_threads(cores.clamp(2, most));
     builder
 }
 

@@ -9,12 +9,12 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use gridspan_model::blocks::{Block, Blocks};
 use rustix::fs::{FallocateFlags, fallocate};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
-use crate::{Allotment, Reservation, Store};
+use crate::{Allotment, Reservation, Store, append_from};
 
 /// Some or all of the blocks of one chunk or file.
 ///
@@ -23,24 +23,29 @@ use crate::{Allotment, Reservation, Store};
 pub struct Blob {
     store: Store,
     blocks: Blocks,
-    /// `None` only while the blob is dropped.
-    place: Option<Place>,
+    /// If blocks may stay in memory: what those that do have taken, and what the others will be
+    /// charged to.
+    memory: Option<(Mutex<Reservation>, Allotment)>,
+    /// Empty until a block needs it.
+    file: OnceCell<OnDisk>,
     contents: watch::Sender<Contents>,
 }
 
-/// Where a blob's bytes are.
-pub(crate) enum Place {
-    Memory {
-        _reservation: Reservation,
-    },
-    File {
-        reader: Arc<File>,
-        writer: Mutex<Option<Arc<File>>>,
-        /// Where the blob begins in the file.
-        offset: u64,
-        /// `None` for a file that has a name.
-        charge: Option<Mutex<Charge>>,
-    },
+/// A blob's place in a file.
+pub(crate) struct OnDisk {
+    pub reader: Arc<File>,
+    pub writer: Mutex<Option<Arc<File>>>,
+    /// Where the blob begins in the file.
+    pub offset: u64,
+    /// `None` for a file that has a name.
+    pub charge: Option<Mutex<Charge>>,
+}
+
+impl OnDisk {
+    pub(crate) fn unnamed((file, offset): (Arc<File>, u64), charge: Charge) -> Self {
+        let writer = Mutex::new(Some(file.clone()));
+        Self { reader: file, writer, offset, charge: Some(Mutex::new(charge)) }
+    }
 }
 
 /// What a blob has paid for. A block is paid for once, however often its write is begun.
@@ -110,11 +115,29 @@ impl Contents {
 }
 
 impl Blob {
-    pub(crate) fn new(store: &Store, blocks: Blocks, place: Place) -> Arc<Self> {
+    pub(crate) fn in_memory(
+        store: &Store,
+        blocks: Blocks,
+        nothing: Reservation,
+        overflow: Allotment,
+    ) -> Arc<Self> {
+        Self::new(store, blocks, Some((Mutex::new(nothing), overflow)), OnceCell::new())
+    }
+
+    pub(crate) fn on_disk(store: &Store, blocks: Blocks, place: OnDisk) -> Arc<Self> {
+        Self::new(store, blocks, None, place.into())
+    }
+
+    fn new(
+        store: &Store,
+        blocks: Blocks,
+        memory: Option<(Mutex<Reservation>, Allotment)>,
+        file: OnceCell<OnDisk>,
+    ) -> Arc<Self> {
         let slots = vec![Slot::Absent; blocks.count()];
         let contents = Contents { slots, held_count: 0, arrivals: Vec::new(), was_damaged: false };
         let contents = watch::Sender::new(contents);
-        let blob = Self { store: store.clone(), blocks, place: Some(place), contents };
+        let blob = Self { store: store.clone(), blocks, memory, file, contents };
         if blob.is_whole() {
             blob.close();
         }
@@ -139,10 +162,11 @@ impl Blob {
         let range = self.blocks.range(block);
         assert_eq!(bytes.len() as u64, range.end - range.start, "the length of block {block}");
         let before = self.contents.borrow().slots[block].clone();
-        let slot = match (self.place(), before) {
-            (_, Slot::InMemory(_) | Slot::InFile { .. }) => return Ok(()),
-            (Place::Memory { .. }, _) => Slot::InMemory(bytes),
-            (Place::File { writer, offset, charge, .. }, before) => {
+        let slot = match before {
+            Slot::InMemory(_) | Slot::InFile { .. } => return Ok(()),
+            Slot::Absent if self.takes_memory(bytes.len() as u64) => Slot::InMemory(bytes),
+            before => {
+                let OnDisk { writer, offset, charge, .. } = self.place_on_disk().await?;
                 let checksum = crc32fast::hash(&bytes);
                 if matches!(before, Slot::Lost { checksum: old } if old != checksum) {
                     return Err(invalid("a block differs from its earlier copy"));
@@ -173,17 +197,17 @@ impl Blob {
     /// Fails with `NotFound` if the block is not held, and with `InvalidData` if it is damaged.
     pub async fn read(&self, block: Block) -> io::Result<Bytes> {
         let slot = self.contents.borrow().slots[block].clone();
-        let (file, offset, checksum) = match (slot, self.place()) {
+        let (file, offset, checksum) = match (slot, self.file.get()) {
             (Slot::InMemory(bytes), _) => return Ok(bytes),
-            (Slot::InFile { checksum }, Place::File { reader, offset, .. }) => {
+            (Slot::InFile { checksum }, Some(OnDisk { reader, offset, .. })) => {
                 (reader.clone(), *offset, checksum)
             }
             _ => return Err(io::ErrorKind::NotFound.into()),
         };
         let range = self.blocks.range(block);
         let read = self.store.io(move || {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            file.read_exact_at(&mut bytes, offset + range.start)?;
+            let mut bytes = BytesMut::new();
+            append_from(&file, offset + range.start..offset + range.end, &mut bytes)?;
             let is_sound = crc32fast::hash(&bytes) == checksum;
             is_sound.then_some(bytes).ok_or_else(|| invalid("a block fails its checksum"))
         });
@@ -202,14 +226,16 @@ impl Blob {
     /// Gives the budget back the older half of the blocks that are on the disk, and returns whether
     /// there were any. They can be written again.
     pub async fn evict_older_half(&self) -> bool {
-        let Place::File { reader, offset, charge: Some(charge), .. } = self.place() else {
+        let Some(OnDisk { reader, offset, charge: Some(charge), .. }) = self.file.get() else {
             return false;
         };
         let mut holes = Vec::new();
         self.contents.send_modify(|contents| {
             let (mut seen, mut held) = (HashSet::new(), contents.arrivals.clone());
             held.reverse();
-            held.retain(|&block| contents.slots[block].is_held() && seen.insert(block));
+            held.retain(|&block| {
+                matches!(contents.slots[block], Slot::InFile { .. }) && seen.insert(block)
+            });
             for &block in &held[held.len() / 2..] {
                 contents.lose(block);
                 charge.lock().unwrap().refund(block);
@@ -272,13 +298,22 @@ impl Blob {
         self.contents.subscribe().wait_for(is_met).await.expect("the sender is here");
     }
 
-    fn place(&self) -> &Place {
-        self.place.as_ref().expect("it is not being dropped")
+    fn takes_memory(&self, bytes: u64) -> bool {
+        self.memory.as_ref().is_some_and(|(taken, _)| taken.lock().unwrap().grow(bytes).is_ok())
+    }
+
+    async fn place_on_disk(&self) -> io::Result<&OnDisk> {
+        let overflow = || async {
+            let (_, allotment) = self.memory.as_ref().expect("any other blob begins with a file");
+            let place = self.store.share_file(self.blocks.bytes()).await?;
+            Ok(OnDisk::unnamed(place, Charge::new(allotment.clone(), self.blocks)))
+        };
+        self.file.get_or_try_init(overflow).await
     }
 
     /// A file with no name stays open, so that a damaged block can be replaced.
     fn close(&self) {
-        if let Place::File { writer, charge: None, .. } = self.place() {
+        if let Some(OnDisk { writer, charge: None, .. }) = self.file.get() {
             *writer.lock().unwrap() = None;
         }
     }
@@ -287,7 +322,7 @@ impl Blob {
 impl Drop for Blob {
     /// Freeing a large file's pages would hold up every other task.
     fn drop(&mut self) {
-        let Some(Place::File { reader, offset, charge, .. }) = self.place.take() else { return };
+        let Some(OnDisk { reader, offset, charge, .. }) = self.file.take() else { return };
         let bytes = self.blocks.bytes();
         drop(self.store.threads.run(move || {
             if charge.is_some() {
@@ -326,8 +361,7 @@ mod tests {
         blob.write(1, "last".into()).await.unwrap();
         blob.write(0, "good".into()).await.unwrap();
         assert_eq!(blob.checksum(), (8, crc32fast::hash(b"goodlast")));
-        let Place::File { reader, .. } = blob.place() else { panic!("no memory was offered") };
-        reader.write_all_at(b"f", 0).unwrap();
+        blob.file.get().unwrap().reader.write_all_at(b"f", 0).unwrap();
 
         assert_eq!(blob.read(0).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
         blob.damaged().await;
@@ -352,6 +386,18 @@ mod tests {
             tokio::task::yield_now().await;
         }
         assert_eq!([store.memory.free_bytes(), store.disk.free_bytes()], [4, 4]);
+    }
+
+    #[tokio::test]
+    async fn only_blocks_that_have_come_take_memory_and_the_rest_of_a_blob_goes_to_the_disk() {
+        let store = store(4, 4);
+        let _empty = store.create(Blocks::new(4, 4), Medium::Any).await.unwrap();
+        let blob = store.create(Blocks::new(8, 4), Medium::Any).await.unwrap();
+        blob.write(1, "fits".into()).await.unwrap();
+        assert_eq!([store.memory.free_bytes(), store.disk.free_bytes()], [0, 4]);
+        blob.write(0, "over".into()).await.unwrap();
+        assert_eq!(store.disk.free_bytes(), 0);
+        assert_eq!([blob.read(0).await.unwrap(), blob.read(1).await.unwrap()], ["over", "fits"]);
     }
 
     #[tokio::test]

@@ -66,7 +66,7 @@ impl Budget {
 }
 
 impl Reservation {
-    fn grow(&mut self, bytes: u64) -> io::Result<()> {
+    pub(crate) fn grow(&mut self, bytes: u64) -> io::Result<()> {
         if let Err(free) =
             self.budget.free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))
         {

@@ -2,11 +2,15 @@
 
 use std::{
     collections::BTreeMap,
+    fs::File,
     io,
+    ops::Range,
+    os::fd::AsRawFd,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
+use bytes::BytesMut;
 use tokio::runtime::{Builder, Runtime};
 
 /// Enough to keep a fast disk busy. They start only when there is work, and end when there is none.
@@ -63,4 +67,28 @@ impl Drop for DiskThreads {
             pool.shutdown_background();
         }
     }
+}
+
+/// Reads all of the range onto the end of `buffer`, which need not be cleared first. It blocks.
+pub fn append_from(file: &File, mut range: Range<u64>, buffer: &mut BytesMut) -> io::Result<()> {
+    while !range.is_empty() {
+        let wanted = (range.end - range.start) as usize;
+        buffer.reserve(wanted);
+        let room = buffer.spare_capacity_mut().as_mut_ptr().cast();
+        let start = range.start.try_into().map_err(|_| io::ErrorKind::InvalidInput)?;
+        // SAFETY: the kernel writes at most `wanted` bytes, for which there is room.
+        match usize::try_from(unsafe { libc::pread64(file.as_raw_fd(), room, wanted, start) }) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(count) => {
+                // SAFETY: the kernel has just written so many bytes there.
+                unsafe { buffer.set_len(buffer.len() + count) };
+                range.start += count as u64;
+            }
+            Err(_) => match io::Error::last_os_error() {
+                error if error.kind() == io::ErrorKind::Interrupted => {}
+                error => return Err(error),
+            },
+        }
+    }
+    Ok(())
 }

@@ -22,9 +22,10 @@ use gridspan_model::blocks::Blocks;
 pub use self::{
     blob::Blob,
     budget::{Allotment, Budget, Reservation},
+    disk::append_from,
 };
 use self::{
-    blob::{Charge, Place},
+    blob::{Charge, OnDisk},
     disk::DiskThreads,
 };
 
@@ -46,7 +47,7 @@ pub struct Store {
 /// Where a new blob may lie.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Medium {
-    /// In memory if the budget has room for all of it, and otherwise on the disk.
+    /// Each block in memory if the budget has room when it comes, and otherwise in a shared file.
     Any,
     /// In a file that small blobs share.
     SharedFile,
@@ -78,18 +79,14 @@ impl Store {
         blocks: Blocks,
         medium: Medium,
     ) -> io::Result<Arc<Blob>> {
-        if medium == Medium::Any
-            && let Ok(reservation) = self.memory.reserve(blocks.bytes())
-        {
-            return Ok(Blob::new(self, blocks, Place::Memory { _reservation: reservation }));
-        }
-        let (file, offset) = match medium {
-            Medium::Any | Medium::SharedFile => self.share_file(blocks.bytes()).await?,
+        let place = match medium {
+            Medium::Any => {
+                return Ok(Blob::in_memory(self, blocks, self.memory.reserve(0)?, allotment));
+            }
+            Medium::SharedFile => self.share_file(blocks.bytes()).await?,
             Medium::Disk => (self.new_file().await?, 0),
         };
-        let charge = Some(Mutex::new(Charge::new(allotment, blocks)));
-        let writer = Mutex::new(Some(file.clone()));
-        Ok(Blob::new(self, blocks, Place::File { reader: file, writer, offset, charge }))
+        Ok(Blob::on_disk(self, blocks, OnDisk::unnamed(place, Charge::new(allotment, blocks))))
     }
 
     async fn new_file(&self) -> io::Result<Arc<File>> {
@@ -114,8 +111,8 @@ impl Store {
         let open = move || io::Result::Ok((File::create(&path)?, File::open(&path)?));
         let (writer, reader) = self.io(open).await?;
         let writer = Mutex::new(Some(Arc::new(writer)));
-        let place = Place::File { reader: Arc::new(reader), writer, offset: 0, charge: None };
-        Ok(Blob::new(self, blocks, place))
+        let place = OnDisk { reader: Arc::new(reader), writer, offset: 0, charge: None };
+        Ok(Blob::on_disk(self, blocks, place))
     }
 
     /// Runs work that waits for the disk, on the store's own threads.

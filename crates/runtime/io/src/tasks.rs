@@ -99,6 +99,23 @@ pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     }
 }
 
+/// Runs a future that is mostly computing on a thread for blocking work, so that a runtime with one
+/// thread can use several cores. It is dropped when this is.
+pub async fn on_another_core<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let (_wanted, unwanted) = oneshot::channel::<()>();
+    let until_unwanted = async {
+        tokio::select! {
+            // A runtime that stops drops its tasks before its timers, which may not be polled then.
+            biased;
+            _ = unwanted => None,
+            outcome = work => Some(outcome),
+        }
+    };
+    blocking(|| Handle::current().block_on(until_unwanted)).await.expect("it is still wanted")
+}
+
 /// Runs `work`, which may wait for a disk, on this thread. A gateway's or a replica's other tasks,
 /// which carry its heartbeats, first move to another. A node's heartbeats have a thread of their own.
 pub fn in_place<T>(work: impl FnOnce() -> T) -> T {

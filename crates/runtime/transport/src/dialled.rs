@@ -1,7 +1,7 @@
 //! Plain connections inside a site.
 
 use std::{
-    io,
+    io::{self, IoSlice},
     pin::Pin,
     task::{Context, Poll, ready},
     time::Duration,
@@ -25,11 +25,6 @@ use crate::{
 const LINGER: Duration = Duration::from_secs(60);
 const LINGER_BYTES: u64 = 1 << 20;
 
-/// What a node hands to Linux at once, with TLS's own bytes. Each write wakes the reader, which
-/// costs more than encrypting the usual 64 KiB. A gateway keeps to that, since it has thousands of
-/// streams.
-const NODE_WRITE_BYTES: usize = 260 << 10;
-
 /// The listener's first message. Under TLS 1.3 a caller would otherwise learn of a refusal only
 /// later.
 type Admission = Result<(), String>;
@@ -45,7 +40,7 @@ pub async fn dial(credentials: &Credentials, address: &str) -> io::Result<(Peer,
             return Err(tls::refusal(format!("{peer} answered, and users serve nothing")));
         }
         admit(credentials.peer(), peer).map_err(tls::refusal)?;
-        Ok((peer, Dialled::of_member(credentials, tls)))
+        Ok((peer, Dialled::stream(tls)))
     };
     attempt.await.map_err(|error| explain(address, error))
 }
@@ -81,7 +76,7 @@ pub async fn accept(credentials: &Credentials, mut tls: Tls) -> io::Result<(Peer
     let caller = tls::authenticate(credentials, &mut tls)?;
     let caller = caller.and_then(|caller| admit(credentials.peer(), caller).map(|()| caller));
     wire::write(&mut tls, &caller.as_ref().map(drop)).await?;
-    Ok((caller.map_err(tls::refusal)?, Dialled::of_member(credentials, tls)))
+    Ok((caller.map_err(tls::refusal)?, Dialled::stream(tls)))
 }
 
 fn admit(me: Peer, other: Peer) -> Admission {
@@ -141,16 +136,6 @@ impl Dialled {
         Stream::new(Self { tls: Some(Box::new(tls)), shut_down: false })
     }
 
-    fn of_member(credentials: &Credentials, mut tls: Tls) -> Stream {
-        if credentials.peer().role == Role::Node {
-            match &mut tls {
-                Tls::Client(it) => it.get_mut().1.set_buffer_limit(Some(NODE_WRITE_BYTES)),
-                Tls::Server(it) => it.get_mut().1.set_buffer_limit(Some(NODE_WRITE_BYTES)),
-            }
-        }
-        Self::stream(tls)
-    }
-
     fn tls(&mut self) -> Pin<&mut Tls> {
         Pin::new(self.tls.as_mut().expect("present until dropped"))
     }
@@ -203,6 +188,14 @@ impl AsyncWrite for Dialled {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.tls().poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.tls().poll_write_vectored(context, parts)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

@@ -10,7 +10,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use crate::{measure::LinkUsage, wire};
 
 /// The largest payload. A frame is never interrupted, so this is what urgent bytes may wait behind.
-pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
+/// It holds 256 KiB and their length, which a reader can then keep without copying them.
+pub const MAX_PAYLOAD_BYTES: usize = (256 << 10) + 8;
 
 /// Room for the largest header, which is a full batch of acknowledgements.
 const MAX_HEADER_BYTES: usize = 256 << 10;

@@ -3,13 +3,13 @@
 use std::{
     fmt,
     future::poll_fn,
-    io,
+    io::{self, IoSlice},
     net::IpAddr,
     pin::Pin,
     task::{Context, Poll},
 };
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use gridspan_model::version::ProtocolVersion;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
@@ -31,12 +31,16 @@ pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync {
     }
 
     fn poll_room(&self, _: &mut Context) -> Poll<io::Result<usize>> {
-        Poll::Ready(Ok(MAX_PAYLOAD_BYTES))
+        Poll::Ready(Ok(usize::MAX))
     }
 
     /// Gives back a block that has to be written in the ordinary way.
     fn queue(&self, block: BytesMut) -> Option<BytesMut> {
         Some(block)
+    }
+
+    fn take_whole(self: Pin<&mut Self>, _count: usize) -> Option<Bytes> {
+        None
     }
 }
 
@@ -70,7 +74,17 @@ impl Stream {
     /// Waits until the stream can take a block, and says how large. A writer that makes its bytes
     /// only then, and hands them to [`Self::put`], holds nothing while it waits for the links.
     pub async fn room(&mut self) -> io::Result<usize> {
+        Ok(self.room_for_several().await?.min(MAX_PAYLOAD_BYTES))
+    }
+
+    /// As [`Self::room`], for a writer that makes several blocks at once.
+    pub async fn room_for_several(&mut self) -> io::Result<usize> {
         poll_fn(|context| self.0.poll_room(context)).await
+    }
+
+    /// The next `count` bytes without a copy, if they have arrived as most of one block.
+    pub fn take_whole(&mut self, count: usize) -> Option<Bytes> {
+        self.0.as_mut().take_whole(count)
     }
 
     /// Writes a block for which there was [`Self::room`], without copying it.
@@ -105,6 +119,18 @@ impl AsyncWrite for Stream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.0.as_mut().poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.0.as_mut().poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

@@ -26,6 +26,10 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without a buffer beneath it, rustls makes a system call for every 4 KiB.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
+/// What is handed to Linux at once: a whole block, with TLS's own bytes. Each write wakes the reader,
+/// which costs more than encrypting the usual 64 KiB.
+const WRITE_BUFFER_BYTES: usize = 260 << 10;
+
 /// A TLS connection over TCP.
 pub type Tls = TlsStream<BufReader<Socket>>;
 
@@ -98,7 +102,9 @@ pub async fn connect_to_stranger(credentials: &Credentials, address: &str) -> io
 
 async fn handshake(connector: TlsConnector, address: &str) -> io::Result<Tls> {
     let handshake = connector.connect(server_name(address), buffered(reach(address).await?)?);
-    Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+    let mut tls = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    tls.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+    Ok(tls.into())
 }
 
 pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<Tls> {
@@ -108,7 +114,9 @@ pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<
         let joining = matches!(first.and_then(Protocol::parse), Some((Protocol::Joining, _)));
         begun.into_stream(credentials.server(joining)).await
     };
-    Ok(timeout(HANDSHAKE_TIMEOUT, handshake).await??.into())
+    let mut tls = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    tls.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+    Ok(tls.into())
 }
 
 /// Says who is at the other end, or why they are refused. It is called on every connection,

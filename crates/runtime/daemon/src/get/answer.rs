@@ -175,6 +175,9 @@ async fn read_step(stream: &mut Stream, most_bytes: u64) -> io::Result<Result<St
     if length > true_length || true_length as u64 > most_bytes.min(STEP_BYTES) {
         return Err(ErrorKind::InvalidData.into());
     }
+    if let Some(bytes) = stream.take_whole(length) {
+        return Ok(Ok(Step { bytes, packed_from }));
+    }
     let mut bytes = Vec::with_capacity(length);
     while bytes.len() < length {
         let mut rest = (&mut *stream).take((length - bytes.len()) as u64);

@@ -2,7 +2,7 @@
 
 use std::{io, ops::Range};
 
-use bytes::{BufMut, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use gridspan_blob::Blob;
 use gridspan_protocol::{cache::Terms, get::Get};
 use gridspan_scheduler::gateway::SourceFault;
@@ -43,7 +43,8 @@ pub async fn send_step(stream: &mut Stream, mut bytes: &[u8]) -> io::Result<()> 
     while !bytes.is_empty() {
         let room = within(PATIENCE, stream.room()).await? - LENGTH_BYTES;
         let (step, rest) = bytes.split_at(bytes.len().min(room).min(STEP_BYTES as usize));
-        within(PATIENCE, stream.put(step_frame(step, None))).await?;
+        let length = (step.len() as u32).to_le_bytes();
+        within(PATIENCE, stream.write_all_buf(&mut Buf::chain(&length[..], step))).await?;
         bytes = rest;
     }
     within(PATIENCE, stream.flush()).await

@@ -17,7 +17,7 @@ use gridspan_storage::input::Label;
 use super::{Context, compute::own_fault, input::Input, job::NodeJob, tiles};
 use crate::{
     reading::OpenRange,
-    tasks::blocking,
+    tasks::{blocking, on_another_core},
     transfer::{self, TransferError},
     vitals,
 };
@@ -25,6 +25,9 @@ use crate::{
 /// A few loads at once overlap their round trips. More would only delay the first chunk, and each
 /// takes a connection.
 pub const LOADS_AT_ONCE: usize = 3;
+
+/// Decrypting, hashing and storing take a core for each 8 Gb/s, so a chunk this large gets its own.
+const LARGE_CHUNK_BYTES: u64 = 3 << 20;
 
 pub async fn load(
     context: Arc<Context>,
@@ -80,10 +83,14 @@ async fn read(
     let answer = context.connections.get(holder, Priority::Normal, get).await;
     let mut answer = answer.map_err(source_fault)?;
     let mut input = job.inputs.create(answer.bytes()).map_err(TransferError::Sink)?;
-    while let Some(bytes) = answer.next().await.map_err(source_fault)? {
-        input.write_all(&bytes).map_err(TransferError::Sink)?;
-    }
-    Ok(input)
+    let is_large = answer.bytes() >= LARGE_CHUNK_BYTES;
+    let fill = async move {
+        while let Some(bytes) = answer.next().await.map_err(source_fault)? {
+            input.write_all(&bytes).map_err(TransferError::Sink)?;
+        }
+        Ok(input)
+    };
+    if is_large { on_another_core(fill).await } else { fill.await }
 }
 
 /// `None` if this host does not see the file, or if its mount is slow and a gateway can stand in.

@@ -3,12 +3,14 @@
 use std::{
     fs::File,
     io::{self, ErrorKind},
+    ops::Range,
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::Arc,
 };
 
-use bytes::BytesMut;
+use bytes::{BufMut, BytesMut};
+use gridspan_blob::append_from;
 use gridspan_model::{Digest, Site, export::OnTouch};
 use gridspan_protocol::{
     cache::{Export, Terms, Version},
@@ -35,6 +37,11 @@ static HASHING: Semaphore = Semaphore::const_new(3);
 /// Steps that are compressed at once, at 0.5 GB/s each. One that gets no permit goes as it is, so a
 /// link never waits for the processor.
 static PACKING: Semaphore = Semaphore::const_new(2);
+
+/// Handing a step to a thread and back costs as much as reading it. So a few readers at a time take
+/// this much at once, where their streams have room. More would not fit a gateway's memory.
+static LONG_READS: Semaphore = Semaphore::const_new(8);
+const LONG_READ_BYTES: u64 = 4 * STEP_BYTES;
 
 /// A range of an exported file that has been opened, and may be read.
 pub struct OpenRange {
@@ -86,14 +93,19 @@ impl OpenRange {
         let opened = Arc::new(self);
         let mut left = opened.request.range.clone();
         while !left.is_empty() {
-            let room = (within(PATIENCE, stream.room()).await? - LENGTH_BYTES) as u64;
-            let (opened, start) = (opened.clone(), left.start);
-            let length = room.min(left.end - start).min(STEP_BYTES);
-            left.start += length;
-            match blocking(move || opened.frame(start, length as u32, is_packed)).await {
-                Ok((frame, is_worth_packing)) => {
+            let room = (within(PATIENCE, stream.room_for_several()).await? - LENGTH_BYTES) as u64;
+            let permit = LONG_READS.try_acquire().ok();
+            let most_bytes = if permit.is_some() { LONG_READ_BYTES } else { STEP_BYTES };
+            let length = (most_bytes - opened.place_in_step(left.start)).min(room);
+            let range = left.start..left.end.min(left.start.saturating_add(length));
+            left.start = range.end;
+            let opened = opened.clone();
+            match blocking(move || opened.frames(range, is_packed)).await {
+                Ok((frames, is_worth_packing)) => {
                     is_packed = is_worth_packing;
-                    within(PATIENCE, stream.put(frame)).await?;
+                    for frame in frames {
+                        within(PATIENCE, stream.put(frame)).await?;
+                    }
                 }
                 Err(fault) => return get::send_fault(stream, &fault).await,
             }
@@ -126,22 +138,34 @@ impl OpenRange {
     }
 
     /// Also says whether to compress the next step: once one has not shrunk, the rest are not tried.
-    fn frame(
+    fn frames(
         &self,
-        start: u64,
-        length: u32,
-        is_packed: bool,
-    ) -> Result<(BytesMut, bool), SourceFault> {
-        let mut frame = BytesMut::zeroed(LENGTH_BYTES + length as usize);
-        frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        self.read_at(&mut frame[LENGTH_BYTES..], start)?;
-        if is_packed && let Ok(_permit) = PACKING.try_acquire() {
-            let Some(packed) = packing::pack(&frame[LENGTH_BYTES..]) else {
-                return Ok((frame, false));
-            };
-            frame = get::step_frame(&packed, Some(length as usize));
+        mut range: Range<u64>,
+        mut is_packed: bool,
+    ) -> Result<(Vec<BytesMut>, bool), SourceFault> {
+        let mut frames = Vec::new();
+        while !range.is_empty() {
+            let length =
+                (STEP_BYTES - self.place_in_step(range.start)).min(range.end - range.start);
+            let mut frame = BytesMut::with_capacity(LENGTH_BYTES + length as usize);
+            frame.put_u32_le(length as u32);
+            let read = append_from(&self.file, range.start..range.start + length, &mut frame);
+            self.check_read(read, range.start, length)?;
+            if is_packed && let Ok(_permit) = PACKING.try_acquire() {
+                match packing::pack(&frame[LENGTH_BYTES..]) {
+                    Some(packed) => frame = get::step_frame(&packed, Some(length as usize)),
+                    None => is_packed = false,
+                }
+            }
+            frames.push(frame);
+            range.start += length;
         }
-        Ok((frame, is_packed))
+        Ok((frames, is_packed))
+    }
+
+    /// Steps end where the receiver's blocks do, so that it can keep them as they come.
+    fn place_in_step(&self, place_in_file: u64) -> u64 {
+        (place_in_file - self.request.range.start + self.headers.len() as u64) % STEP_BYTES
     }
 
     /// What comes before the range in a chunk.
@@ -150,8 +174,11 @@ impl OpenRange {
     }
 
     pub fn read_at(&self, bytes: &mut [u8], start: u64) -> Result<(), SourceFault> {
-        let read = self.file.read_exact_at(bytes, start);
-        vitals::note_export_read(&self.request.file.path, start, bytes.len() as u64);
+        self.check_read(self.file.read_exact_at(bytes, start), start, bytes.len() as u64)
+    }
+
+    fn check_read(&self, read: io::Result<()>, start: u64, bytes: u64) -> Result<(), SourceFault> {
+        vitals::note_export_read(&self.request.file.path, start, bytes);
         require_unchanged(&self.file, &self.request)?;
         read.map_err(|error| out_of_reach(&self.request.file, error))
     }

@@ -2,7 +2,7 @@
 
 use std::{
     future::poll_fn,
-    io,
+    io::{self, IoSlice},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -65,7 +65,7 @@ impl Duplex for OverlayStream {
     fn poll_room(&self, context: &mut Context) -> Poll<io::Result<usize>> {
         let (handle, waker) = (self.handle, context.waker());
         let room = self.overlay.with(|router, _| router.streams.poll_room(handle, waker));
-        room.map_ok(|room| MAX_PAYLOAD_BYTES.min(room as usize))
+        room.map_ok(|room| room as usize)
     }
 
     fn queue(&self, block: BytesMut) -> Option<BytesMut> {
@@ -73,6 +73,13 @@ impl Duplex for OverlayStream {
             self.overlay.with(|router, _| router.streams.write(self.handle, block));
         }
         None
+    }
+
+    /// A small part would keep the whole block in memory.
+    fn take_whole(mut self: Pin<&mut Self>, count: usize) -> Option<Bytes> {
+        (MAX_PAYLOAD_BYTES * 7 / 8..=self.unread.len())
+            .contains(&count)
+            .then(|| self.unread.split_to(count))
     }
 }
 
@@ -106,8 +113,21 @@ impl AsyncWrite for OverlayStream {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let count = bytes.len().min(ready!(self.poll_room(context))?);
-        self.queue(BytesMut::from(&bytes[..count]));
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let room = ready!(self.poll_room(context))?.min(MAX_PAYLOAD_BYTES);
+        let count = parts.iter().map(|part| part.len()).sum::<usize>().min(room);
+        let mut block = BytesMut::with_capacity(count);
+        for part in parts {
+            block.extend_from_slice(&part[..part.len().min(count - block.len())]);
+        }
+        self.queue(block);
         Poll::Ready(Ok(count))
     }
 
