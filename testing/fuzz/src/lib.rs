@@ -103,6 +103,7 @@ pub fn work() -> Arc<Divisible> {
         crops: Vec::new(),
         series: None,
         software_essence: Default::default(),
+        chain: Default::default(),
         acceptance: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&[Input { file, header_bytes: 0, runs }]),

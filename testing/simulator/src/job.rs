@@ -79,6 +79,7 @@ pub fn describe(
         crops: Vec::new(),
         series: None,
         software_essence: Default::default(),
+        chain: Default::default(),
         acceptance: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&Vec::from_iter(inputs)),

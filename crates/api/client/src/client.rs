@@ -295,11 +295,25 @@ impl Client {
     /// What is saved, even if it lacks skipped chunks. Once that is written, report
     /// [`result_of`](Self::result_of).
     pub fn output_of(status: &JobStatus) -> Result<Blob, Error> {
+        if matches!(status.outcome, Some(Outcome::Saved(_))) {
+            Self::require_result(status)?;
+        }
         status
             .outcome
             .as_ref()
             .and_then(Outcome::result)
             .map_or_else(|| Self::result_of(status), Ok)
+    }
+
+    /// Refuses a job whose outputs stay at the sites.
+    pub(crate) fn require_result(status: &JobStatus) -> Result<(), Error> {
+        match status.spec.work.divisible().is_some_and(|work| work.chain.keeping.is_some()) {
+            true => Err(Error::Invalid(format!(
+                "job {} saves no result: its outputs are kept at the sites, as an --input for other jobs",
+                status.spec.name
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// The whole saved result, or why there is none.

@@ -1,25 +1,24 @@
 //! Turns a job's paths into files that the sites can read: found where they lie, or sent.
 
-use std::{io::Write, ops::Range, path::Path};
+use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use gridspan_model::{
     Site,
     export::Rules,
     job::{
-        Blob, Crop, Divisible, Listing, ListingWriter, NamedFile, Origin, Selection, SiteFile,
-        Split, Survey, Work,
+        Blob, Crop, Divisible, Earlier, Listing, ListingWriter, NamedFile, Origin, Selection,
+        SiteFile, Split, Survey, Work,
     },
 };
 use gridspan_protocol::client_api::{ApiRequest, Inspected, Inspection};
 use gridspan_storage::input::{self, FileSource};
 
 use crate::{
-    Client, Error, Location, Splitter, ValidJob,
+    Client, Error, Location, ValidJob,
     environment::NO_SOFTWARE,
     globs::Matched,
     installations::{OwnPrograms, own_programs},
-    results,
     survey::WantedInput,
 };
 
@@ -43,6 +42,19 @@ pub(crate) struct Described {
 impl Client {
     /// What the scheduler would be told. Files that the site cannot see are uploaded.
     pub async fn describe(&self, job: &ValidJob) -> Result<Divisible, Error> {
+        let mut job = self.linked(job).await?;
+        if let Some(running) = job
+            .earlier
+            .iter()
+            .chain(job.chain.files.values())
+            .find(|earlier| earlier.made.is_none())
+        {
+            return Err(Error::Invalid(format!(
+                "{running} has not ended, so its size is not known"
+            )));
+        }
+        job.chain.is_waiting = false;
+        let job = &job;
         Ok(self.describe_with(job, &job.wanted_input(self.site)).await?.work)
     }
 
@@ -70,6 +82,9 @@ impl Client {
                 None if job.is_archive(name) || job.temporary_files.contains(name) => {
                     uploaded(self.upload_path(&location.path).await?)
                 }
+                None if let Some(earlier) = job.chain.files.get(name) => {
+                    uploaded(self.place_result(earlier, job.chain.is_waiting).await?)
+                }
                 None => self.place(location).await?,
             };
             if let Origin::Exported(file) = &origin {
@@ -79,13 +94,28 @@ impl Client {
             let file_name = job.file_name(name, location).filter(|_| is_upload);
             Ok((NamedFile { name: name.clone(), origin, file_name }, rules))
         });
+        let survey = async {
+            if !job.chain.is_waiting || job.earlier.is_empty() {
+                return self.survey(wanted, Some(&job.id)).await;
+            }
+            let (stand_in, _) = Survey::new(&Listing::of_tasks(self.site, 1), &wanted.selection)?;
+            Ok((Survey { earlier: job.earlier.clone(), ..stand_in }, Inspected::default()))
+        };
         let ((survey, Inspected { listing, rules, .. }), files) =
-            tokio::try_join!(self.survey(wanted, Some(&job.id)), try_join_all(files))?;
+            tokio::try_join!(survey, try_join_all(files))?;
         let (files, of_files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
         self.record_essences(job, &files, own_files);
         let mut work = job.divisible(survey, files)?;
         let rules = of_files.into_iter().fold(rules, Rules::and);
         rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
+        if let Some(keeping) = &mut work.chain.keeping {
+            if !rules.keep {
+                let why = "an export of the job's files lets nothing be kept of them, as a stage or by --intermediate";
+                return Err(Error::Forbidden(why.into()));
+            }
+            keeping.rules =
+                Rules { sites: rules.sites.clone(), relay: rules.relay, ..Rules::default() };
+        }
         // `--software none` is the user's word that the nodes' programs are meant, and not their own.
         let programs = match means_sites_programs {
             true => OwnPrograms::new(),
@@ -138,6 +168,7 @@ impl Client {
         let Work::Divisible(work) = &earlier.spec.work else { return Ok(None) };
         let sites = Some(work.needs.sites.clone()).filter(|sites| !sites.is_empty());
         let rules = Rules { sites, relay: work.needs.may_relay, ..Rules::default() };
+        let rules = work.chain.keeping.as_ref().map_or(rules, |keeping| keeping.rules.clone());
         let is_same = work.survey.manifest.selection == asked.selection.digest()
             && work.survey.subset.as_ref().map(|it| &it.chosen) == asked.chosen.as_ref();
         Ok(is_same.then(|| (work.survey.clone(), Inspected { rules, ..Inspected::default() })))
@@ -151,6 +182,10 @@ impl Client {
         hashes_chunks: bool,
     ) -> Result<Result<Inspected, Error>, Error> {
         let Selection { patterns, split } = &wanted.selection;
+        if !wanted.earlier.is_empty() {
+            let held = self.list_held(&wanted.earlier, split, hashes_chunks).await?;
+            return Ok(Ok(Inspected { digests: wanted.digests(held.digests), ..held }));
+        }
         let each = patterns.iter().map(|&(site, ref pattern)| {
             let (pattern, split) = (pattern.clone(), split.clone());
             self.inspect(Inspection {
@@ -206,53 +241,26 @@ impl Client {
         Error::Invalid(elsewhere + &input::no_match(pattern))
     }
 
-    /// What the job in `job:ID` or `job:ID/NAME` has saved, and which bytes of it are meant.
-    async fn saved_result(
-        &self,
-        id: &str,
-        name: Option<&str>,
-    ) -> Result<(Blob, Range<u64>), Error> {
-        let status = self.status(id).await?;
-        let advise = |advice: String| Err(Error::Invalid(advice));
-        let bytes = match (&status.spec.work, name, results::output_kind(&status).named().first()) {
-            (Work::Mpi(_), ..) => {
-                advise("the result of an MPI job is a folder: fetch it first".into())
+    /// The blob that the nodes get of another job's result.
+    async fn place_result(&self, earlier: &Earlier, is_waiting: bool) -> Result<Blob, Error> {
+        match &earlier.made {
+            _ if is_waiting => Ok(Blob::STAND_IN),
+            Some(made) if earlier.result.is_none() => Ok(made.blob),
+            // A job that is described here needs the digest of one of several results now.
+            _ => {
+                let folder =
+                    tempfile::TempDir::with_prefix("gridspan-").map_err(Error::in_scratch)?;
+                let copy = folder.path().join("result");
+                self.copy_saved(earlier, &copy).await?;
+                self.upload_path(&copy).await
             }
-            (_, Some(name), _) => results::find_result(&status, name),
-            (_, None, Some((first, _))) => {
-                advise(format!("its results have names: choose one, as in job:{id}/{}", first.name))
-            }
-            (_, None, None) => Ok(0..u64::MAX),
-        };
-        let found = bytes.and_then(|bytes| Ok((Self::result_of(&status)?, bytes)));
-        found.map_err(|why| Error::Invalid(format!("--broadcast job:{id}: {why}")))
-    }
-
-    pub(crate) async fn copy_saved_result(
-        &self,
-        id: &str,
-        name: Option<&str>,
-        sink: &mut impl Write,
-    ) -> Result<(), Error> {
-        let (saved, bytes) = self.saved_result(id, name).await?;
-        self.collect(id, saved, &mut Splitter::of(bytes, sink)).await
+        }
     }
 
     /// Makes one file available to every node: in place if its site exports it, and else by upload.
     async fn place(&self, location: &Location) -> Result<(Origin, Rules), Error> {
         let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
         let exported = |(file, rules)| (Origin::Exported(file), rules);
-        match location.job() {
-            Some((id, None)) => return Ok(uploaded(self.saved_result(id, None).await?.0)),
-            // One of several has no digest of its own, so it is sent like any other file.
-            Some((id, name)) => {
-                let copy = tempfile::NamedTempFile::with_prefix("gridspan-");
-                let mut copy = copy.map_err(Error::in_scratch)?;
-                self.copy_saved_result(id, name, &mut copy).await?;
-                return self.upload_path(copy.path()).await.map(uploaded);
-            }
-            None => {}
-        }
         if location.site.is_some() {
             return self.exported(location, false).await.map(exported);
         }

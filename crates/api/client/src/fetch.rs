@@ -112,6 +112,7 @@ impl Client {
     /// far, and is then always [`Incomplete`](Error::Incomplete).
     pub async fn fetch_partial(&self, id: &str, sink: &mut impl Write) -> Result<Blob, Error> {
         let status = self.salvaged(id).await?;
+        Self::require_result(&status)?;
         let request = ApiRequest::Preview { job: id.into() };
         let begin = || async {
             let mut connection = self.gateways.open(&request).await?;

@@ -14,6 +14,7 @@
 //! # }
 //! ```
 
+mod chain;
 mod client;
 mod describe;
 mod environment;
@@ -26,6 +27,7 @@ mod identities;
 mod installations;
 pub mod local;
 mod mpi;
+mod named_stage;
 mod one_chunk;
 mod options;
 mod output;

@@ -153,7 +153,12 @@ impl Client {
     }
 
     /// Returns the path of the exported file that the bytes are from.
-    async fn copy(&self, request: &ApiRequest, sink: &File, offset: u64) -> Result<PathBuf, Error> {
+    pub(crate) async fn copy(
+        &self,
+        request: &ApiRequest,
+        sink: &File,
+        offset: u64,
+    ) -> Result<PathBuf, Error> {
         let copy = || async move {
             let (mut sink, mut connection) = (sink, self.gateways.open(request).await?);
             let (path, bytes) = connection.answer().await?;

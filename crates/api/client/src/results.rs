@@ -138,15 +138,7 @@ pub fn output_kind(status: &JobStatus) -> &Output {
 
 /// Where the result of this name is in what the job saves.
 pub fn find_result(status: &JobStatus, name: &str) -> Result<Range<u64>, Error> {
-    let (id, named) = (&status.spec.name, output_kind(status).named());
-    if let Some((_, bytes)) = named.iter().find(|(result, _)| result.name == name) {
-        return Ok(bytes.clone());
-    }
-    let names = Vec::from_iter(named.iter().map(|(result, _)| result.name.as_str())).join(", ");
-    Err(Error::Invalid(match names.as_str() {
-        "" => format!("job {id} has a single result, with no name: leave out `{name}`"),
-        _ => format!("job {id} has no result `{name}`: name one of {names}"),
-    }))
+    output_kind(status).find(&status.spec.name, name).map_err(Error::Invalid)
 }
 
 /// Where these bytes of the result of this name, or else of all that the job saves, are in that.

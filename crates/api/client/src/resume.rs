@@ -82,6 +82,10 @@ impl Client {
             }
         }
         let (files, rules) = self.same_files(&status, earlier).await?;
+        if earlier.chain.is_waiting {
+            let work = Divisible { files, skip_failed, acceptance, ..Divisible::clone(earlier) };
+            return self.wait_again(&status, work).await;
+        }
         let mut kept = self.kept_work(id).await?;
         if kept.job != status.job {
             return Ok(Submitted::new(self.status(id).await?, true));
@@ -135,6 +139,21 @@ impl Client {
         Ok(Submitted::new(self.identities.require_same(status)?, false))
     }
 
+    /// Resumes a job that stopped while it waited for others, and so has no work to carry on from.
+    async fn wait_again(&self, status: &JobStatus, work: Divisible) -> Result<Submitted, Error> {
+        for earlier in work.earlier().filter(|earlier| earlier.made.is_none()) {
+            let now = self.status(&earlier.job).await?;
+            earlier.look_at(now.job, &now.spec, now.outcome.as_ref()).map_err(Error::Invalid)?;
+        }
+        let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let work = Work::Divisible(Arc::new(work));
+        let spec = Arc::new(JobSpec { submitted_at, work, ..JobSpec::clone(&status.spec) });
+        let inheritance = Arc::new(Inheritance { from: status.job, partials: Vec::new() });
+        self.confirm().await?;
+        let resumed = self.change(Request::Resume(Resumption { spec, inheritance })).await?;
+        Ok(Submitted::new(job_in(resumed, &status.spec.name)?, false))
+    }
+
     /// Refuses unless a job that is done would read the same bytes if it ran now. Its user means
     /// to have the result of the files as they are.
     async fn require_current(&self, status: &JobStatus, work: &Divisible) -> Result<(), Error> {
@@ -154,7 +173,7 @@ impl Client {
             Comparison::Unknown(why) => return Err(unconfirmed(id, &why)),
             Comparison::Changed(what) => return Err(stale(&format_args!("{what} has changed"))),
         }
-        if *work.survey.has_no_input {
+        if !work.survey.is_exported() {
             return Ok(());
         }
         let (earlier, selection) = self.manifest(id, work).await.map_err(|error| {

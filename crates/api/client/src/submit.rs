@@ -68,6 +68,7 @@ impl Client {
     /// Returns once the job is committed. If the same job has this id already, it is returned
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
+        let job = &Box::pin(self.linked(job)).await?;
         let submit = || again_if_files_are_wanted(|| self.submit_once(job));
         match submit().await {
             // Another job may have matched a file that came after this one's listing.
@@ -181,8 +182,8 @@ impl Client {
                 return Err(differs(&format!("the file `{name}`")));
             }
         }
-        let (Some(Outcome::Saved(_)), Some(inputs), None) =
-            (&status.outcome, status.job_record.progress.inputs, job.tasks)
+        let (Some(Outcome::Saved(_)), Some(inputs), true) =
+            (&status.outcome, status.job_record.progress.inputs, work.survey.is_exported())
         else {
             return Ok(());
         };

@@ -5,7 +5,7 @@ use std::{collections::HashMap, path::PathBuf, sync::Mutex};
 use gridspan_model::{
     ChunkSet, Digest, Tree,
     job::{
-        GatherKeys, Input, Listing, MAX_CHUNK_BYTES, Malformed, Segment, Selection, Split, Subset,
+        Earlier, GatherKeys, Input, Listing, MAX_CHUNK_BYTES, Malformed, Segment, Selection, Split,
         Survey,
     },
 };
@@ -25,6 +25,8 @@ pub struct WantedInput {
     pub globs: Mutex<Vec<Matched>>,
     /// It is that of an existing job, which may be older than the check for gathers in two files.
     pub was_accepted: bool,
+    /// The jobs that have made it, in place of patterns.
+    pub earlier: Vec<Earlier>,
 }
 
 impl WantedInput {
@@ -36,6 +38,7 @@ impl WantedInput {
             replaced: Replaced::default(),
             globs: Mutex::default(),
             was_accepted: false,
+            earlier: Vec::new(),
         }
     }
 
@@ -43,27 +46,24 @@ impl WantedInput {
     pub fn of(survey: &Survey, selection: Selection) -> Self {
         let tasks = survey.has_no_input.then(|| survey.input_chunks());
         let chosen = survey.subset.as_ref().map(|subset| subset.chosen.clone());
-        Self { tasks, chosen, was_accepted: true, ..Self::whole(selection) }
+        Self {
+            tasks,
+            chosen,
+            was_accepted: true,
+            earlier: survey.earlier.clone(),
+            ..Self::whole(selection)
+        }
     }
 
     /// The survey and its manifest's bytes, unless a file would contribute nothing or too much.
     /// `listing` has the whole input.
     pub fn summarise(&self, listing: &Listing) -> Result<(Survey, Vec<u8>), Error> {
-        require_sound_files(listing, &self.replaced)?;
-        let (mut survey, manifest) = match self.chosen.clone() {
-            None => Survey::new(listing, &self.selection)?,
-            Some(chosen) => {
-                let (listing, of) = listing.only(&chosen)?;
-                if let Some(beyond) = chosen.within(of..u64::MAX).next() {
-                    let (number, last) = (beyond.start, of.saturating_sub(1));
-                    let why = format!("--chunks: there is no chunk {number}; choose from 0-{last}");
-                    return Err(Error::Invalid(why));
-                }
-                let (mut survey, manifest) = Survey::new(&listing, &self.selection)?;
-                *survey.subset = Some(Subset { chosen, of });
-                (survey, manifest)
-            }
-        };
+        if self.earlier.is_empty() {
+            require_sound_files(listing, &self.replaced)?;
+        }
+        let summary = Survey::choosing(listing, &self.selection, self.chosen.as_ref());
+        let (mut survey, manifest) = summary.map_err(Error::Invalid)?;
+        survey.earlier.clone_from(&self.earlier);
         *survey.has_no_input = self.tasks.is_some();
         match survey.chunks() {
             ..=Tree::MAX_CHUNKS => Ok((survey, manifest)),

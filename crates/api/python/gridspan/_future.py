@@ -108,6 +108,15 @@ class Future(concurrent.futures.Future[Any]):
         """Frees the id of a job that has ended, and drops its result or its kept work."""
         self._client("removed").remove([self.id])
 
+    def _as_input(self) -> str:
+        """How another job names this one's result."""
+        if not isinstance(self._job, _native.LocalJob):
+            return f"job:{self.id}"
+        if self._layout.output is None:
+            raise InvalidJob("a local job keeps nothing: give it an output=, so that another job can read it")
+        self.result()
+        return self._layout.output
+
     def _client(self, done: str) -> _native.Client:
         if isinstance(self._job, _native.LocalJob):
             raise InvalidJob(f"a local job keeps nothing, so it cannot be {done}: submit it again")

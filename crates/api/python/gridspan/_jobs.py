@@ -37,7 +37,7 @@ _MOST_NAMED = 20
 def submit(
     function: Callable[[Chunk], Any],
     *,
-    input: PathName | Iterable[PathName] = (),
+    input: PathName | Future | Iterable[PathName | Future] = (),
     split: str | None = None,
     tasks: int | None = None,
     chunks: Iterable[int] | None = None,
@@ -46,7 +46,8 @@ def submit(
     shape: Shape | None = None,
     reduce: Literal["sum", "min", "max", "concat", "concat:su", "concat:segy"] = "sum",
     windows: bool = False,
-    broadcast: Mapping[str, PathName | NDArray[Any]] | None = None,
+    intermediate: bool = False,
+    broadcast: Mapping[str, PathName | Future | NDArray[Any]] | None = None,
     crop: Mapping[str, _crop.Crop | Iterable[_crop.Box] | PathName] | None = None,
     incremental: str | None = None,
     modules: str | Iterable[str] = (),
@@ -94,6 +95,9 @@ def submit(
     The function then returns a dictionary of them, and so does the future; `output` is a folder.
     In place of `input` and `split`, `tasks` runs so many empty chunks. `chunks` runs only those.
 
+    An input or a broadcast value may be another job's future. This job then waits for that one, and reads its
+    result where it lies. With `intermediate`, the outputs stay at the sites for such jobs, and the result is `None`.
+
     A broadcast value is an array, a path, `"job:ID"` or `"job:ID/RESULT"`. A result of 64 MiB or more is
     mapped from a file: a temporary one, or `output`. `progress_bar` is on in terminals and notebooks by default.
     The other arguments are the options of `gridspan run`.
@@ -122,13 +126,20 @@ def submit(
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
     if optional["software"] not in (None, _NO_SOFTWARE) and python == sys.executable:
         python = "python3"
+    with argument("input", "give a string or a future, or a list of them"):
+        several = [input] if isinstance(input, (str, os.PathLike, Future)) else input
+        inputs = [each._as_input() if isinstance(each, Future) else os.fsdecode(each) for each in several]
+    with argument("broadcast", "give a dictionary of names, each with a path or an array"):
+        given = (broadcast or {}).items()
+        values = {name: value._as_input() if isinstance(value, Future) else value for name, value in given}
     options = [
         *(f"--{name}={value}" for name, value in optional.items() if value is not None),
-        *(f"--input={path}" for path in _words("input", input)),
+        *(f"--input={path}" for path in inputs),
         *(f"--sites={site}" for site in _words("sites", sites)),
         *(f"--require={tag}" for tag in _words("require", require)),
         *output_options,
         *(["--windows"] if windows else []),
+        *(["--intermediate"] if intermediate else []),
         f"--skip-failed={skip_failed}",
         *_future.allowances(allow_empty, allow_missing_programs, site_builds),
         *(["--accept-lost-files"] if accept_lost_files else []),
@@ -140,9 +151,9 @@ def submit(
 
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gridspan-")))
-        crop_options, cropped = _crop.describe(crop or {}, broadcast or {}, folder)
+        crop_options, cropped = _crop.describe(crop or {}, values, folder)
         options += crop_options
-        files, arrays = _broadcast_files(broadcast or {}, cropped, folder)
+        files, arrays = _broadcast_files(values, cropped, folder)
         whole = tuple(name for name in arrays if name not in cropped)
         task = Task(function, arrays_out, windows, whole, cropped, reduce.startswith("concat"), initializer)
         code, changed = _code_files(task, _words("modules", modules), env or {}, folder, id is not None)
@@ -159,7 +170,7 @@ def submit(
             with argument(ascii(option), "use names and values in UTF-8"):
                 option.encode()
         if local:
-            needs_client = any(path.startswith("job:") for path in files.values())
+            needs_client = any(path.startswith(("job:", "stage:")) for path in [*files.values(), *inputs])
             job = _native.LocalJob(options, connect(home) if needs_client else None)
             return Future(id or "local", job, layout, progress_bar, cleanup.pop_all().close)
         client = connect(home)

@@ -67,7 +67,9 @@ class Layout:
         return f"{reduce}:{self.dtype.kind}{self.dtype.itemsize * 8}"
 
     def whole(self, output: "_native.Output") -> Any:
-        """The result, or `IncompleteResult` if the job has skipped chunks."""
+        """The result, or `IncompleteResult` if the job has skipped chunks. An intermediate job has none."""
+        if not output[0]:
+            return None
         result = self.arrays(output)
         if shortfall := output[1]:
             raise IncompleteResult(shortfall[0], result, shortfall[1])

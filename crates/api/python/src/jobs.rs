@@ -79,6 +79,9 @@ impl Client {
             self.unless_gone(self.client.watch(id, |it| self.observe(it))).await
         })?;
         self.observe(Ok(&status));
+        if status.job_record.progress.is_kept {
+            return Client::result_of(&status).map(|_| (Vec::new(), None)).map_err(raise);
+        }
         let saved = Client::output_of(&status).map_err(raise)?;
         warn(py, id, &status.job_record.progress)?;
         block_on(py, async || {
@@ -173,13 +176,13 @@ pub struct LocalJob {
 
 #[pymethods]
 impl LocalJob {
-    /// `client` is needed only to broadcast the result of a job that ran on the consortium.
+    /// `client` is needed only to read the result of a job that ran on the consortium.
     #[new]
     fn new(py: Python, options: Vec<String>, client: Option<&Client>) -> PyResult<Self> {
         let mut job = job(options)?;
         block_on(py, async move || {
             let connect = || {
-                let why = "a broadcast of job:ID needs a home: set GRIDSPAN_HOME, or pass home=";
+                let why = "job:ID and stage:NAME need a home: set GRIDSPAN_HOME, or pass home=";
                 client.map(|it| &it.client).ok_or_else(|| Error::Invalid(why.into()))
             };
             let results = local::fetch_results(&mut job, connect).await?;

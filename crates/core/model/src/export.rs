@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Needs, Route, Site, User, UserName};
+use crate::{Needs, Route, Site, User, UserName, job::Held};
 
 /// The rules lie in the export itself, so that all the hosts that share it obey the same ones.
 pub const FILE_NAME: &str = "gridspan-export.toml";
@@ -39,6 +39,8 @@ pub struct Access {
     pub sites: BTreeSet<Site>,
     pub may_relay: bool,
     pub on_touch: OnTouch,
+    /// The file is in no export: it is this one, which the user's own job has made.
+    pub held: Option<Held>,
 }
 
 /// What becomes of a read of a file that has been touched: its inode has changed since it was listed,
@@ -57,7 +59,7 @@ pub enum OnTouch {
 impl Access {
     pub fn new(user: User, needs: &Needs) -> Self {
         let on_touch = if needs.verifies_input { OnTouch::Read } else { OnTouch::Fail };
-        Self { user, sites: needs.sites.clone(), may_relay: needs.may_relay, on_touch }
+        Self { user, sites: needs.sites.clone(), may_relay: needs.may_relay, on_touch, held: None }
     }
 
     /// `route`, unless the bytes may not be relayed.

@@ -70,6 +70,9 @@ pub struct Progress {
     /// Of those that are computed: the chunks whose partials were taken over from an earlier job.
     #[serde(default)]
     pub reused: u64,
+    /// Its outputs stay at the sites, and only their digests are saved.
+    #[serde(default)]
+    pub is_kept: bool,
 }
 
 /// Why a job fails when a chunk is condemned and may not be skipped.

@@ -6,7 +6,7 @@ use gridspan_model::{
     Chunk, FileId, JobId, PartialId, Peer, Priority, Role, Route, Site,
     blocks::Blocks,
     export::Access,
-    job::{Blob, ChunkLocation, Output, Survey},
+    job::{Blob, ChunkLocation, Keeping, Output, Split, Survey},
     version::Requires,
 };
 use serde::{Deserialize, Serialize};
@@ -144,6 +144,14 @@ pub enum Call {
     StoreSession,
     /// Requests from one of a replica's hosts to another.
     StoreRequests,
+    /// Asks a gateway for the chunks in a file that its site holds. Answered in bulk with a
+    /// `Result<(Divided, Vec<Digest>), ApiError>`.
+    DivideHeld { whole: Read, split: Split, hashes_chunks: bool },
+    /// Hands the site's leader a chunk's output to keep. Its bytes follow, and are answered with a
+    /// `Result<Receipt, SourceFault>`.
+    Keep { job: JobId, chunk: Chunk, output: Blob },
+    /// The same for another site that holds a stage. Answered with a `Result<(), SourceFault>`.
+    KeepCopy { user: gridspan_model::User, keeping: Box<Keeping>, output: Blob },
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -275,6 +283,9 @@ impl Call {
                 is_same_site
             }
             (Self::KeepLog { .. }, Node, Gateway) => is_same_site,
+            (Self::Keep { .. }, Node, Gateway) => is_same_site,
+            (Self::KeepCopy { .. }, Gateway, Gateway) => true,
+            (Self::DivideHeld { .. }, Gateway | Replica, Gateway) => true,
             (Self::ChunkLogs { .. }, Gateway, Gateway) => true,
             (Self::Get(get), ..) => get.name.may_get(caller, callee),
             (Self::Echo, Gateway, Gateway | Node) => is_same_site,
@@ -309,7 +320,7 @@ impl Call {
             (Self::SiteCache { clear }, Gateway, Gateway) => match clear {
                 None | Some(Filter::User(_)) => true,
                 Some(Filter::Export(export)) => export.site == caller.site,
-                Some(Filter::All) => is_same_site,
+                Some(Filter::All | Filter::Dataset(_)) => is_same_site,
             },
             (Self::Caches { clear: None }, _, Gateway)
             | (Self::Caches { .. }, Gateway, Gateway) => is_same_site,

@@ -11,7 +11,9 @@ use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, Needs, PartialId, Peer, Site,
     base::Query,
     export::Rules,
-    job::{Blob, GatherKeys, Input, Listing, Run, Segment, SiteFile, Split, Survey, Tiling},
+    job::{
+        Blob, Earlier, GatherKeys, Input, Listing, Run, Segment, SiteFile, Split, Survey, Tiling,
+    },
     mpi::Printer,
     version::Requires,
 };
@@ -83,6 +85,10 @@ pub enum ApiRequest {
     /// What the user's kernel would find on each site's nodes now. Answered in bulk with
     /// [`PresentEverywhere`](crate::reads::PresentEverywhere).
     Present(gridspan_model::job::Kernel, Vec<crate::reads::Use>),
+    /// As `Inspect`, for what these jobs have made.
+    ListHeld { earlier: Vec<Earlier>, split: Split, hashes_chunks: bool },
+    /// As `Chunk`, for the whole of one file in such a listing of this job alone.
+    Held(Box<Earlier>, SiteFile),
 }
 
 /// An input with more chunks is not hashed, so that its digests fit an answer and a gateway's memory.

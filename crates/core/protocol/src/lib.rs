@@ -7,6 +7,7 @@ pub mod allowance;
 pub mod cache;
 pub mod call;
 pub mod carried;
+pub mod chain;
 pub mod client_api;
 pub mod estimate;
 pub mod exports;

@@ -96,6 +96,7 @@ pub enum Request {
     LastGlob(String),
     /// As `Submit`, with those of the job's uploads that have not been sent to the replicas.
     SubmitWithFiles(Arc<JobSpec>, Carried),
+    Chain(crate::chain::ChainRequest),
 }
 
 /// What an operator asks about all users' jobs.

@@ -4,6 +4,7 @@
 //! Shares are not here. The combine tree makes any share safe, so a new scheduler takes them back
 //! from the sites, and consensus stays off the path of chunks.
 
+mod chains;
 mod expiry;
 mod globs;
 mod reads;
@@ -131,6 +132,7 @@ pub enum Command {
     Carry(Carried),
     /// A majority's stores have these, so the log need not carry them, nor any that no job names.
     Release(BTreeSet<Blob>),
+    Chain(gridspan_protocol::chain::ChainStep),
 }
 
 impl Command {
@@ -202,7 +204,10 @@ impl Entry {
         self.gang.saved().chain(match &self.ending {
             // An MPI job's result is only a summary of its files, and is not stored.
             Some(ending) if self.resumable().is_none() => {
-                Vec::from_iter(self.divisible().and(ending.outcome.result()))
+                // Kept outputs may have to be computed again.
+                let uploads =
+                    self.is_kept().then(|| self.spec.work.uploads()).into_iter().flatten();
+                uploads.chain(self.divisible().and(ending.outcome.result())).collect()
             }
             _ => self.spec.work.uploads(),
         })
@@ -291,6 +296,7 @@ impl Catalog {
     }
 
     pub(crate) fn apply(&mut self, command: Command) {
+        let jobs_before = (self.submitted, self.count_open_jobs());
         match command {
             Command::Submit(spec) => {
                 if self.named(spec.owner, &spec.name).is_none() {
@@ -371,8 +377,12 @@ impl Catalog {
             }
             Command::Remove(job) => self.remove(job),
             Command::SkipNumbers(count) => self.submitted += count,
+            Command::Chain(step) => self.take_step(step),
         }
         self.jobs.reindex();
+        if jobs_before != (self.submitted, self.count_open_jobs()) {
+            self.settle_chains();
+        }
     }
 
     fn change(&mut self, job: JobId, change: impl FnOnce(&mut Entry)) {
@@ -416,9 +426,9 @@ impl Catalog {
         if !spec.globs.all.is_empty() {
             self.remember_globs(Arc::make_mut(&mut spec));
         }
+        let is_queued = spec.work.divisible().is_some_and(|work| work.chain.is_waiting);
         let (gang, credits) = Default::default();
-        let entry =
-            Entry { spec, ending: None, gang, credits, kept, is_queued: false, expiry: None };
+        let entry = Entry { spec, ending: None, gang, credits, kept, is_queued, expiry: None };
         self.jobs.insert(self.next_job(), entry);
         self.submitted += 1;
     }

@@ -11,6 +11,7 @@ mod file_lister;
 pub mod gateway;
 mod get;
 pub mod health;
+mod held;
 mod metrics;
 pub mod node;
 mod packing;

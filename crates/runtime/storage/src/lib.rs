@@ -28,7 +28,7 @@ pub fn create_synced_folder(folder: &Path) -> io::Result<()> {
     readable.take(3).try_for_each(|above| above.sync_all())
 }
 
-fn seismic_format(format: TraceFormat) -> Format {
+pub fn seismic_format(format: TraceFormat) -> Format {
     match format {
         TraceFormat::Segy => Format::Segy,
         TraceFormat::Su => Format::Su,

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod c_library;
+mod chains;
 mod crop;
 mod faults;
 mod incremental;

@@ -57,7 +57,7 @@ impl Kind {
     }
 
     /// Each gather begins one cdp after the last, as a moving spread's do.
-    fn moving_survey(self) -> Vec<u8> {
+    pub fn moving_survey(self) -> Vec<u8> {
         let mut file = self.survey();
         let first = if self == Self::Su { 0 } else { 3600 };
         for (number, trace) in (0..).zip(file[first..].chunks_mut(TRACE_BYTES)) {
@@ -67,7 +67,7 @@ impl Kind {
         file
     }
 
-    fn stack(self) -> Vec<u8> {
+    pub fn stack(self) -> Vec<u8> {
         self.file(1, |_, at| (0..GATHERS).map(|gather| 16 + gather + at).sum())
     }
 }

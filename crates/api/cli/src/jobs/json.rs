@@ -10,8 +10,9 @@ use gridspan_model::{
 };
 use serde_json::{Value, json};
 
-pub fn state(outcome: Option<&Outcome>) -> &'static str {
+pub fn state(outcome: Option<&Outcome>, progress: &Progress) -> &'static str {
     match outcome {
+        Some(Outcome::Saved(_)) if progress.is_kept => "kept",
         None => "running",
         Some(Outcome::Saved(_) | Outcome::Incomplete { .. }) => "done",
         Some(Outcome::Failed(_)) => "failed",
@@ -134,12 +135,12 @@ pub fn cluster(cluster: &ClusterStatus) -> Value {
 }
 
 fn summary(id: &str, outcome: Option<&Outcome>, progress: &Progress) -> Value {
-    let result = outcome.and_then(Outcome::result);
+    let result = outcome.and_then(Outcome::result).filter(|_| !progress.is_kept);
     let mut job = json!(progress);
     job.as_object_mut().and_then(|fields| fields.remove("inputs"));
     job["id"] = json!(id);
     job["skipped"] = numbers(&progress.skipped);
-    job["state"] = json!(state(outcome));
+    job["state"] = json!(state(outcome, progress));
     job["error"] = json!(error(outcome));
     job["result_digest"] = json!(result.map(|result| result.digest.to_string()));
     job["result_bytes"] = json!(result.map(|result| result.bytes));

@@ -344,7 +344,7 @@ async fn chunk_logs(job: &JobArguments, chunk: u64) -> Result<(), Error> {
 
 async fn cancel(job: &JobArguments) -> Result<(), Error> {
     let status = job.common.client()?.cancel(&job.id).await?;
-    let state = json::state(status.outcome.as_ref());
+    let state = json::state(status.outcome.as_ref(), &status.job_record.progress);
     job.common.report(json::job(&status), || match state {
         "cancelled" => {
             let lost = status.job_record.progress.mpi.as_ref().and_then(|it| it.shortfall.as_ref());

@@ -30,7 +30,10 @@ pub async fn submit(job: ValidJob, common: &CommonOptions) -> Result<(), Error> 
 pub async fn resume(id: &str, options: ResumeOptions, common: &CommonOptions) -> Result<(), Error> {
     let outcome = common.client()?.resume(id, options).await;
     if let Ok(Submitted { attached: true, status, .. }) = &outcome {
-        eprintln!("Job {id} is {} already.", json::state(status.outcome.as_ref()));
+        eprintln!(
+            "Job {id} is {} already.",
+            json::state(status.outcome.as_ref(), &status.job_record.progress)
+        );
     }
     for warning in outcome.iter().flat_map(|it| &it.warnings) {
         eprintln!("warning: {warning}");
@@ -84,6 +87,10 @@ async fn run_and_say(
     eprintln!("Job {} is running, and {fate} if this command is stopped.", job.id);
     let (status, delivery) = follow(client, &job.id).await?;
     delivery?;
+    if job.chain.keeping.is_some() {
+        report_end(&status, common);
+        return Client::result_of(&status).map(drop);
+    }
     let result = Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
     write_output(client, &job, result).await.map_err(|error| not_written(&job.id, error))?;
     if let Some(path) = &job.output_path {
@@ -217,6 +224,12 @@ fn report_end(status: &JobStatus, common: &CommonOptions) {
     eprint!("{}", text::left_out(status));
     if let Ok(result) = Client::output_of(status) {
         eprintln!("{}{}", text::sites(progress), text::done(progress, result));
+    } else if Client::result_of(status).is_ok() {
+        eprintln!(
+            "{}The {} outputs of {id} are kept for later jobs, until `gridspan remove {id}`.",
+            text::sites(progress),
+            progress.chunks
+        );
     } else if progress.computed > 0 {
         eprintln!(
             "Finished chunks are kept: see `gridspan resume {id}` and `gridspan fetch {id} --partial`."

@@ -1,6 +1,6 @@
 //! `gridspan stage`: fills the sites' caches ahead of a job.
 
-use std::path::PathBuf;
+use std::{num::NonZeroUsize, path::PathBuf};
 
 use gridspan_client::{Error, JobOptions};
 use gridspan_model::Site;
@@ -15,9 +15,13 @@ pub const EXAMPLES: &str = "\
 It uses only what the links have to spare. If it is interrupted, what it has staged stays, and the
 same command carries on. It exits with 5 if the caches have no room for all of the survey.
 
+With --name it makes a snapshot instead, of which two sites each hold all. A job with
+`--input stage:NAME` does not need the exporting site. `gridspan remove stage:NAME` frees it.
+
 Examples:
   gridspan stage --input 'bergen:survey/*.sgy' --split segy:fldr
-  gridspan stage night.toml";
+  gridspan stage night.toml
+  gridspan stage --name survey night.toml";
 
 /// The arguments of `gridspan stage`. Only a job that splits the survey in the same way finds the
 /// staged chunks.
@@ -32,15 +36,30 @@ pub struct Stage {
     /// Where chunks end, as in the job
     #[arg(long, value_name = "HOW")]
     split: Option<String>,
-    /// Only these sites will compute it
+    /// Make a snapshot, which jobs read as `--input stage:NAME`
+    #[arg(long)]
+    name: Option<String>,
+    /// How many sites hold the snapshot [default: 2]
+    #[arg(long, value_name = "N", requires = "name")]
+    copies: Option<NonZeroUsize>,
+    /// Only these sites will compute it, or may hold the snapshot
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     sites: Vec<Site>,
     #[command(flatten)]
     common: CommonOptions,
 }
 
-pub async fn run(Stage { file, input, split, sites, common }: Stage) -> Result<(), Error> {
+pub async fn run(
+    Stage { file, input, split, name, copies, sites, common }: Stage,
+) -> Result<(), Error> {
     let inputs = JobOptions { file, input, split, ..JobOptions::default() }.check_inputs()?;
+    if let Some(name) = name {
+        let job = common
+            .client()?
+            .named_stage(&name, inputs, sites.into_iter().collect(), copies)
+            .await?;
+        return super::run::run(job, &common).await;
+    }
     let bar = ProgressBar::new(0);
     let show = |staging: &Staging| {
         let sum = |figure: fn(&Staged) -> u64| staging.sites.values().map(figure).sum::<u64>();

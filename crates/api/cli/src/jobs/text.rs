@@ -22,7 +22,8 @@ pub fn job(status: &JobStatus) -> String {
         Some(Outcome::Failed(why)) => vec![why.clone()],
         Some(Outcome::Cancelled) => vec![],
     };
-    let (id, state) = (&status.spec.name, state(status.outcome.as_ref()));
+    let (id, state) =
+        (&status.spec.name, state(status.outcome.as_ref(), &status.job_record.progress));
     let Progress { computed, chunks, saved, .. } = progress;
     let skipped = &progress.skipped;
     let skipped =
@@ -208,7 +209,12 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
     });
     let jobs = cluster.jobs.iter().map(|job| {
         let chunks = format!("{}/{}", job.progress.computed, job.progress.chunks);
-        [job.name.clone(), state(job.outcome.as_ref()).into(), chunks, time(job.progress.elapsed_s)]
+        [
+            job.name.clone(),
+            state(job.outcome.as_ref(), &job.progress).into(),
+            chunks,
+            time(job.progress.elapsed_s),
+        ]
     });
     let stalls = cluster.jobs.iter().filter_map(|job| {
         Some(format!("job {}: {}\n", job.name, stall(job.progress.stall.as_ref()?)))

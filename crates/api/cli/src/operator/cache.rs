@@ -113,6 +113,7 @@ fn kind(usage: &DatasetUsage) -> &'static str {
     match usage.dataset.kind {
         Kind::Survey => "survey",
         Kind::File => "file",
+        Kind::Kept => "kept",
     }
 }
 

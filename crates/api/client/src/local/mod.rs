@@ -48,7 +48,7 @@ use tempfile::TempDir;
 
 use self::protection::Protection;
 use self::runners::Runners;
-use crate::{Client, Error, Location, OutputFile, ValidJob};
+use crate::{Client, Error, ValidJob};
 
 /// As many as the nodes on which a cluster tries a chunk.
 const ATTEMPTS: usize = 3;
@@ -95,19 +95,15 @@ pub struct LocalJob {
     scratch: TempDir,
 }
 
-/// Fetches the saved results that a local job is to broadcast, into a folder that must outlive it.
+/// Fetches what a local job reads of other jobs, into a folder that must outlive it.
 pub async fn fetch_results<C: Borrow<Client>>(
     job: &mut ValidJob,
     connect: impl Fn() -> Result<C, Error>,
 ) -> Result<TempDir, Error> {
     let folder = TempDir::with_prefix("gridspan-").map_err(scratch_failed)?;
-    for (name, location) in &mut job.files {
-        let Some((id, result)) = location.job() else { continue };
-        let (client, path) = (connect()?, folder.path().join(name));
-        let (client, mut output) = (client.borrow(), OutputFile::create(&path)?);
-        client.copy_saved_result(id, result, &mut output).await?;
-        output.keep()?;
-        *location = Location { site: None, path };
+    let files = job.files.iter().map(|(_, location)| location);
+    if files.chain(&job.inputs).any(|location| location.job().is_some()) {
+        connect()?.borrow().bring_earlier(job, folder.path()).await?;
     }
     Ok(folder)
 }
@@ -115,6 +111,10 @@ pub async fn fetch_results<C: Borrow<Client>>(
 impl LocalJob {
     /// Blocks while it reads the inputs' headers.
     pub fn new(job: &ValidJob) -> Result<Arc<Self>, Error> {
+        if job.chain.keeping.is_some() {
+            let why = "--intermediate: a local job keeps nothing: give it an --output, and the next job that file";
+            return Err(Error::Invalid(why.into()));
+        }
         for location in job.inputs.iter().chain(job.files.iter().map(|(_, location)| location)) {
             if let Some(site) = location.site {
                 return Err(Error::Invalid(format!(

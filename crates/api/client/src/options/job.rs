@@ -11,8 +11,8 @@ use gridspan_model::{
     ChunkSet, Digest, Needs, Site,
     cost::Costs,
     job::{
-        Acceptance, Divisible, Kernel, NamedFile, NamedResult, Output, Program, Selection, Split,
-        Survey,
+        Acceptance, Chain, Divisible, Earlier, Kernel, NamedFile, NamedResult, Output, Program,
+        Selection, Split, Survey,
     },
     version::{Requires, Since},
 };
@@ -62,6 +62,11 @@ pub struct ValidJob {
     pub costs: Option<Vec<f64>>,
     /// The job file and the file of costs, which have been read already.
     pub option_files: Vec<PathBuf>,
+    /// False if it is to be split as its stage was.
+    pub has_split: bool,
+    /// The jobs that make its input. Known once they have been looked up.
+    pub earlier: Vec<Earlier>,
+    pub chain: Chain,
 }
 
 impl ValidJob {
@@ -97,8 +102,15 @@ impl ValidJob {
         let crops = crops.collect::<Result<_, _>>()?;
         let series = options.incremental.as_deref();
         let id = options.id.as_deref().map(Self::checked_id).transpose()?;
+        let id = id.unwrap_or_else(Self::new_id);
+        let keeping = super::intermediate::keeping(&options, &id, &output)?;
+        // All that such a job combines is its outputs' receipts.
+        let output = if keeping.is_some() { Output::Concat } else { output };
         Ok(Self {
-            id: id.unwrap_or_else(Self::new_id),
+            id,
+            has_split: options.split.is_some(),
+            earlier: Vec::new(),
+            chain: Chain { keeping, ..Chain::default() },
             is_named: options.id.is_some(),
             priority,
             keep: keep.map_err(|why| Error::Invalid(format!("--keep: {why}")))?,
@@ -135,11 +147,15 @@ impl ValidJob {
 
     /// `site` is the user's own.
     pub(crate) fn wanted_input(&self, site: Site) -> WantedInput {
-        let selection = selection(&self.inputs, &self.split, site);
+        let selection = match self.earlier.is_empty() {
+            true => selection(&self.inputs, &self.split, site),
+            false => Selection::of_held(self.split.clone()),
+        };
         let replaced = self.replaced(site);
         WantedInput {
             tasks: self.tasks,
             chosen: self.chosen.clone(),
+            earlier: self.earlier.clone(),
             replaced,
             ..WantedInput::whole(selection)
         }
@@ -166,9 +182,13 @@ impl ValidJob {
         files: Vec<NamedFile>,
     ) -> Result<Divisible, Error> {
         let chunks = survey.input_chunks();
-        if let Some(expected) = self.expected_chunks.filter(|&expected| expected != chunks) {
-            let why = format!("--expect-chunks {expected}: the input has {chunks}");
-            return Err(Error::Invalid(why));
+        if !self.chain.is_waiting || self.earlier.is_empty() {
+            survey.require_chunks(self.expected_chunks).map_err(Error::Invalid)?;
+        }
+        let mut chain = self.chain.clone();
+        if !self.crops.is_empty() || self.costs.is_some() {
+            // They would not fit an input that has been computed again, and has other chunks.
+            chain.division.iter_mut().for_each(|division| division.expected_chunks = Some(chunks));
         }
         if let Some(numbers) = self.costs.as_ref().map(Vec::len).filter(|&it| it as u64 != chunks) {
             let why = format!("--costs: it has {numbers} numbers, and the job has {chunks} chunks");
@@ -178,6 +198,7 @@ impl ValidJob {
         let chosen = |all| Vec::from_iter((0..).zip(all).filter(is_chosen).map(|(_, it)| it));
         let crops = self.crops.iter().map(|crop| crop.describe(&survey, &files));
         let work = Divisible {
+            chain,
             crops: crops.collect::<Result<_, _>>()?,
             series: self.series.clone(),
             costs: self.costs.clone().map(|all| Costs::from_figures(&chosen(all))),
@@ -220,8 +241,11 @@ pub(super) fn inputs(options: &JobOptions) -> Result<(Vec<Location>, Split), Err
     if options.input.is_empty() {
         return Err(missing("--input"));
     }
-    let split = options.split.as_deref().ok_or_else(|| missing("--split"))?;
-    Ok((each("--input", &options.input, Location::parse)?, one("--split", split, values::split)?))
+    let inputs = each("--input", &options.input, Location::parse)?;
+    let is_staged = |input: &Location| input.site.is_some_and(|site| site.0.as_str() == "stage");
+    let stand_in = inputs.iter().all(is_staged).then_some("file");
+    let split = options.split.as_deref().or(stand_in).ok_or_else(|| missing("--split"))?;
+    Ok((inputs, one("--split", split, values::split)?))
 }
 
 pub(crate) fn selection(inputs: &[Location], split: &Split, own: Site) -> Selection {

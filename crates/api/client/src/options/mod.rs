@@ -3,6 +3,7 @@
 mod acceptance;
 mod crop;
 mod file;
+mod intermediate;
 mod job;
 mod needs;
 mod packing;
@@ -19,7 +20,7 @@ pub(crate) use job::{one, selection};
 pub use needs::NeedsOptions;
 pub(crate) use packing::software_error;
 pub use values::Location;
-pub(crate) use values::{site_prefix, variable};
+pub(crate) use values::{site_prefix, variable, word};
 
 use crate::Error;
 
@@ -29,7 +30,8 @@ pub struct JobOptions {
     /// A TOML file with these same options; those given here take precedence
     #[arg(value_name = "JOB.toml")]
     pub file: Option<PathBuf>,
-    /// Files to divide, in order; globs are expanded at the site, which is yours by default
+    /// Files to divide, in order; globs are expanded at the site, which is yours by default.
+    /// Or job:ID, job:ID/RESULT or stage:NAME, which is waited for and read where it lies
     #[arg(short, long, value_name = "[SITE:]PATH", num_args = 1..)]
     pub input: Vec<String>,
     /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather; KEY,KEY for several), traces:N, or file
@@ -73,6 +75,9 @@ pub struct JobOptions {
     /// The kernel writes windows (u64 first cell, u64 count, the cells) instead of a whole array
     #[arg(long)]
     pub windows: bool,
+    /// With concat: leave the outputs at the sites that made them, for jobs with --input job:ID
+    #[arg(long)]
+    pub intermediate: bool,
     /// Where to write the result; with --result, a folder that gets a file for each
     #[arg(short, long, value_name = "PATH")]
     pub output: Option<PathBuf>,
@@ -191,6 +196,7 @@ impl JobOptions {
             cells: other.cells.or(self.cells),
             result: either(self.result, other.result),
             windows: other.windows || self.windows,
+            intermediate: other.intermediate || self.intermediate,
             output: other.output.or(self.output),
             id: other.id.or(self.id),
             chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),

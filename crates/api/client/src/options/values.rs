@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, path::PathBuf, time::Duration};
 
 use gridspan_model::{
     ChunkSet, Site,
-    job::{Cell, NamedResult, Operator, Output, Split, TraceFormat},
+    job::{Cell, NamedResult, Operator, Output, STAGE_PREFIX, Split, TraceFormat},
 };
 
 /// A path or a glob at a site.
@@ -17,11 +17,16 @@ pub struct Location {
 }
 
 impl Location {
-    /// The id in `job:ID` or `job:ID/RESULT`, which name a saved result, and the result's name.
-    pub fn job(&self) -> Option<(&str, Option<&str>)> {
-        let text =
-            self.path.to_str().filter(|_| self.site.is_some_and(|it| it.to_string() == "job"))?;
-        Some(text.split_once('/').map_or((text, None), |(id, name)| (id, Some(name))))
+    /// The id in `job:ID` or `job:ID/RESULT`, which name what a job has made, and the result's name.
+    /// The id of `stage:NAME` is all of that.
+    pub fn job(&self) -> Option<(String, Option<&str>)> {
+        let text = self.path.to_str()?;
+        let (id, name) = text.split_once('/').map_or((text, None), |(id, name)| (id, Some(name)));
+        match self.site?.0.as_str() {
+            "job" => Some((id.into(), name)),
+            "stage" => Some((format!("{STAGE_PREFIX}{id}"), name)),
+            _ => None,
+        }
     }
 
     /// From `[SITE:]PATH`. A file here whose name has a colon in it is still a file.

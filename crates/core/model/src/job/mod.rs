@@ -1,6 +1,7 @@
 //! What a user asks for. A job's description is fixed when it is submitted.
 
 mod acceptance;
+mod chain;
 mod crop;
 mod gather_keys;
 mod growth;
@@ -12,6 +13,7 @@ mod survey;
 use std::{collections::BTreeMap, num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
 pub use acceptance::*;
+pub use chain::*;
 pub use crop::*;
 pub use gather_keys::GatherKeys;
 pub use growth::Growth;
@@ -92,6 +94,8 @@ pub struct Divisible {
     pub software_essence: Ignorable<Option<Digest>>,
     #[serde(default)]
     pub acceptance: Acceptance,
+    #[serde(default)]
+    pub chain: Chain,
 }
 
 /// Bytes in the replicas' blob store, named by their hash.
@@ -417,7 +421,14 @@ impl Divisible {
             Origin::Uploaded(blob) => Some(blob),
             Origin::Exported(_) => None,
         });
-        uploaded.chain(self.survey.manifest.stored())
+        let made = self
+            .survey
+            .earlier
+            .iter()
+            .chain(self.chain.files.values().filter(|_| self.chain.is_waiting));
+        let made = made.filter_map(|earlier| Some(earlier.made.as_ref()?.blob));
+        let uploaded = uploaded.filter(|&blob| !(self.chain.is_waiting && blob == Blob::STAND_IN));
+        uploaded.chain(self.survey.manifest.stored()).chain(made)
     }
 
     pub fn sources(&self) -> Vec<Source> {

@@ -85,6 +85,19 @@ impl Output {
         matches!(self, Self::Cells { windows: true, .. } | Self::Named { windows: true, .. })
     }
 
+    /// Where the result of this name is in what the job `id` saves.
+    pub fn find(&self, id: &str, name: &str) -> Result<Range<u64>, String> {
+        let named = self.named();
+        if let Some((_, bytes)) = named.iter().find(|(result, _)| result.name == name) {
+            return Ok(bytes.clone());
+        }
+        let names = Vec::from_iter(named.iter().map(|(result, _)| result.name.as_str())).join(", ");
+        Err(match names.as_str() {
+            "" => format!("job {id} has a single result, with no name: leave out `{name}`"),
+            _ => format!("job {id} has no result `{name}`: name one of {names}"),
+        })
+    }
+
     /// Each named result, and where its bytes are in what the job saves. Other jobs have none.
     pub fn named(&self) -> Vec<(&NamedResult, Range<u64>)> {
         let Self::Named { results, .. } = self else { return Vec::new() };

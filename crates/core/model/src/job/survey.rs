@@ -8,7 +8,7 @@ use std::{ops::Range, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Input, Listing, Malformed, Page, Source, Split, TraceFormat};
+use super::{Blob, Earlier, Input, Listing, Malformed, Page, Source, Split, TraceFormat};
 use crate::{Chunk, ChunkSet, Digest, Site, version::Since};
 
 /// A manifest this small, of about a hundred files, is put in the job's description. That saves
@@ -34,6 +34,10 @@ pub struct Survey {
     /// The key of [`Split::Gathers`], so that a node can tell which gather a chunk is.
     #[serde(default)]
     pub gathers: Option<(TraceFormat, String)>,
+    /// The jobs that have made the input, in order. The sites of its stretches are then only where
+    /// the plan expects it to be read.
+    #[serde(default)]
+    pub earlier: Vec<Earlier>,
 }
 
 /// Chosen chunks of an input. The scheduler and the combine tree count them from 0, while kernels
@@ -120,6 +124,7 @@ impl Survey {
                 manifest: Manifest { blob, table, selection: selection.digest(), inline },
                 subset: Since(None),
                 has_no_input: Since(false),
+                earlier: Vec::new(),
                 gathers: match &selection.split {
                     Split::Gathers(format, key) => Some((*format, key.clone())),
                     _ => None,
@@ -127,6 +132,41 @@ impl Survey {
             },
             bytes,
         ))
+    }
+
+    /// As [`new`](Self::new), for a job that may run on only some `chosen` chunks of the `listing`.
+    pub fn choosing(
+        listing: &Listing,
+        selection: &Selection,
+        chosen: Option<&ChunkSet>,
+    ) -> Result<(Self, Vec<u8>), String> {
+        let malformed = |error: Malformed| error.to_string();
+        let Some(chosen) = chosen else { return Self::new(listing, selection).map_err(malformed) };
+        let (listing, of) = listing.only(chosen).map_err(malformed)?;
+        if let Some(beyond) = chosen.within(of..u64::MAX).next() {
+            let last = of.saturating_sub(1);
+            return Err(format!(
+                "--chunks: there is no chunk {}; choose from 0-{last}",
+                beyond.start
+            ));
+        }
+        let (mut survey, manifest) = Self::new(&listing, selection).map_err(malformed)?;
+        *survey.subset = Some(Subset { chosen: chosen.clone(), of });
+        Ok((survey, manifest))
+    }
+
+    /// Holds the input to `--expect-chunks`.
+    pub fn require_chunks(&self, expected: Option<u64>) -> Result<(), String> {
+        let chunks = self.input_chunks();
+        match expected.filter(|&expected| expected != chunks) {
+            Some(expected) => Err(format!("--expect-chunks {expected}: the input has {chunks}")),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the input is files that only their own sites can read, and that may change.
+    pub fn is_exported(&self) -> bool {
+        !*self.has_no_input && self.earlier.is_empty()
     }
 
     /// A survey of these files, named one by one, for tests and simulations.
@@ -146,7 +186,7 @@ impl Survey {
 
     /// The sites whose files are read. One may come several times.
     pub fn holders(&self) -> impl Iterator<Item = Site> {
-        self.stretches.iter().filter(|_| !*self.has_no_input).map(|stretch| stretch.site)
+        self.stretches.iter().filter(|_| self.is_exported()).map(|stretch| stretch.site)
     }
 
     /// The number by which kernels and users know a chunk of the job.
@@ -202,6 +242,11 @@ impl Survey {
 }
 
 impl Selection {
+    /// For an input that other jobs have made. It has no patterns, since its survey names those jobs.
+    pub fn of_held(split: Split) -> Self {
+        Self { patterns: Vec::new(), split }
+    }
+
     /// `bytes` are those after a manifest's table.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         postcard::from_bytes(bytes).map_err(|_| Malformed)

@@ -103,6 +103,8 @@ pub struct Dataset {
 pub enum Kind {
     Survey,
     File,
+    /// The outputs of an intermediate job or a stage. They are synced, and are never evicted.
+    Kept,
 }
 
 /// Where something that is being fetched is to be kept.
@@ -136,10 +138,11 @@ pub struct Warming {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
     All,
-    /// Those that this user's jobs used last.
+    /// Those that this user's jobs used last, but for kept outputs.
     User(User),
     /// Those that came from under this folder.
     Export(Export),
+    Dataset(DatasetId),
 }
 
 /// What one site's cache holds.

@@ -46,6 +46,12 @@ struct Members {
     bytes: u64,
 }
 
+impl Members {
+    fn may_go(&self, in_use: &[DatasetId]) -> bool {
+        self.dataset.kind != Kind::Kept && !in_use.contains(&self.dataset.id)
+    }
+}
+
 impl Index {
     /// `most_entries` bounds its memory.
     pub fn new(quota_bytes: u64, most_entries: usize) -> Self {
@@ -120,7 +126,7 @@ impl Index {
     }
 
     pub fn room(&self, in_use: &[DatasetId]) -> Room {
-        let idle = self.datasets.iter().filter(|(id, _)| !in_use.contains(id));
+        let idle = self.datasets.iter().filter(|(_, members)| members.may_go(in_use));
         let evictable_bytes = idle.map(|(_, it)| it.bytes).sum::<u64>().min(self.used_bytes);
         let free_bytes = self.quota_bytes.saturating_sub(self.used_bytes + self.reserved_bytes);
         Room { free_bytes, evictable_bytes }
@@ -179,7 +185,8 @@ impl Index {
     pub fn clear(&mut self, filter: &Filter) {
         self.remove_where(|entry, dataset| match filter {
             Filter::All => true,
-            Filter::User(user) => dataset.user == *user,
+            Filter::User(user) => dataset.user == *user && dataset.kind != Kind::Kept,
+            Filter::Dataset(id) => dataset.id == *id,
             Filter::Export(Export { site, folder }) => (entry.export.as_ref())
                 .is_some_and(|it| it.site == *site && it.folder.starts_with(folder)),
         });
@@ -201,7 +208,7 @@ impl Index {
 
     /// Evicts from a file's end, so that what stays is still a few long stretches.
     fn evict_one(&mut self, in_use: &[DatasetId]) -> bool {
-        let idle = self.datasets.iter().filter(|(id, _)| !in_use.contains(id));
+        let idle = self.datasets.iter().filter(|(_, members)| members.may_go(in_use));
         let victim = idle.min_by_key(|(_, it)| it.last_use).and_then(|(_, it)| it.keys.last());
         victim.copied().map(|key| self.apply(Change::Remove(key))).is_some()
     }

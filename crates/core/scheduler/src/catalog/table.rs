@@ -51,6 +51,10 @@ pub(crate) enum Class {
     HasHistory,
     /// It has a result that is to expire, and no time for that yet.
     Undated,
+    /// It waits for an earlier job to end.
+    Waiting,
+    /// Its earlier jobs have ended, and its description has yet to be finished.
+    Due,
 }
 
 /// Queued jobs that are so alike that none need be considered until the one before it has started.
@@ -179,11 +183,14 @@ impl Keys {
         });
         let has_result = ending.as_ref().is_some_and(|ending| ending.outcome.result().is_some());
         let work = entry.divisible();
+        let is_in_line = *is_queued && entry.waiting().is_none();
         let classes = [
             (Class::Of(spec.owner), true),
             (Class::Open, is_open),
             (Class::OpenOf(spec.owner), is_open),
-            (Class::QueuedOf(spec.owner), *is_queued),
+            (Class::QueuedOf(spec.owner), is_in_line),
+            (Class::Waiting, entry.awaited().is_some()),
+            (Class::Due, entry.waiting().is_some() && entry.awaited().is_none()),
             (Class::Started, is_open && work.is_some() && !is_queued),
             (Class::Gang, is_open && work.is_none()),
             (Class::Ended, !is_open),
@@ -194,7 +201,7 @@ impl Keys {
             (Class::HasHistory, has_history),
             (Class::Undated, has_result && spec.keep.is_some() && entry.expiry.is_none()),
         ];
-        let line = work.filter(|_| *is_queued).map(|work| Line {
+        let line = work.filter(|_| is_in_line).map(|work| Line {
             owner: spec.owner,
             parent: spec.parent,
             priority: spec.priority,

@@ -8,7 +8,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range, time::Duration};
 
 use gridspan_model::{
-    Chunk, ChunkSet, Peer, Priority, Rate, Site, Time, first_chunks, job::Source,
+    Chunk, ChunkSet, Peer, Priority, Rate, Site, Time, first_chunks, job::Survey,
 };
 use gridspan_planner::ChunkQueue;
 use gridspan_protocol::estimate::Estimate;
@@ -29,6 +29,8 @@ const LEAST_BUFFERED: u64 = 2;
 /// One job's input at one site.
 pub struct Prefetcher {
     queues: Vec<SourceQueue>,
+    /// Only its own site can give a chunk. Otherwise this site's leader finds another that can.
+    needs_sources: bool,
     knows_cache: bool,
     assigned: ChunkQueue,
     /// Here, whether or not a node has been sent for them.
@@ -92,10 +94,19 @@ impl SlotDemand {
 }
 
 impl Prefetcher {
-    pub fn new(sources: Vec<Source>) -> Self {
+    pub fn new(survey: &Survey, site: Site) -> Self {
+        let sources = survey.sources_for(site);
         let queues = sources.into_iter().map(|it| SourceQueue::new(it.site, it.chunks)).collect();
         let (assigned, kept, ready) = Default::default();
-        Self { queues, knows_cache: false, assigned, kept, ready, room: 0 }
+        Self {
+            queues,
+            needs_sources: survey.is_exported(),
+            knows_cache: false,
+            assigned,
+            kept,
+            ready,
+            room: 0,
+        }
     }
 
     /// Moves the chunks that were cached at the job's start to separate queues.
@@ -210,7 +221,8 @@ impl Prefetcher {
         let mut unwanted: Vec<Chunk> =
             others.ranges().flatten().filter(|&c| !expected(c)).collect();
         for queue in &mut self.queues {
-            let gateway = cx.site.gateway_of(queue.source);
+            let stand_in = (!self.needs_sources).then_some(cx.site.me);
+            let gateway = cx.site.gateway_of(queue.source).or(stand_in);
             let mut stale = queue.needed.clone();
             stale.extend(queue.spare.iter().map(|&chunk| chunk..chunk + 1));
             if std::mem::replace(&mut queue.gateway, gateway) == gateway {

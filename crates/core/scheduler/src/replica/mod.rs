@@ -2,6 +2,7 @@
 //! and on the leader the scheduler and the users' requests.
 
 mod carrying;
+mod chains;
 mod interface;
 mod kept_work;
 mod membership;

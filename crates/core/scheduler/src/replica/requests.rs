@@ -294,6 +294,14 @@ impl Pass<'_> {
                 }));
             }
             Request::Resume(resumption) => return self.resume(open, resumption),
+            Request::Chain(request) => {
+                return match super::chains::advance(&self.known, self.catalog(), open.user, request)
+                {
+                    Some(Next::Propose(command)) => self.propose(command),
+                    Some(Next::Respond(response)) => Step::End(response),
+                    None => Step::Stay,
+                };
+            }
             Request::Operate(operation) => {
                 return match operations::advance(&self.known, self.catalog(), open.user, operation)
                 {

@@ -128,7 +128,7 @@ impl LeaderView<'_> {
     /// For a job that the scheduler has not taken up.
     pub fn unstarted_progress(&self, entry: &Entry) -> Progress {
         Progress {
-            chunks: survey(entry).map_or(0, Survey::chunks),
+            chunks: survey(entry).filter(|_| entry.waiting().is_none()).map_or(0, Survey::chunks),
             elapsed_s: self.wall_clock.saturating_sub(entry.spec.submitted_at).as_secs_f64(),
             ..Progress::default()
         }
@@ -137,7 +137,8 @@ impl LeaderView<'_> {
     fn progress(&self, job: JobId, entry: &Entry) -> Progress {
         let shortage = self.scheduler.shortage_of_room(job).filter(|_| entry.ending.is_none());
         let Some(JobRecord { progress, .. }) = self.job_record(job, entry) else {
-            let waiting_for = shortage.or_else(|| entry.is_queued.then(|| BEHIND_OTHERS.into()));
+            let in_queue = || entry.is_queued.then(|| BEHIND_OTHERS.into());
+            let waiting_for = entry.wait_in_chain().or(shortage).or_else(in_queue);
             return Progress {
                 is_queued: entry.is_queued,
                 waiting_for,

@@ -1,7 +1,7 @@
 //! Tells a retry from a different job under the same name.
 
 use gridspan_model::{
-    job::{Divisible, Work},
+    job::{Divisible, Earlier, Work},
     mpi::{Mpi, SOFTWARE_PATH},
     software::FILE_NAME,
 };
@@ -9,10 +9,57 @@ use gridspan_model::{
 /// What differs, in a user's words, unless the two are the same job.
 pub fn difference(earlier: &Work, now: &Work) -> Option<String> {
     match (earlier, now) {
-        (Work::Divisible(earlier), Work::Divisible(now)) => of_divisible(earlier, now),
+        (Work::Divisible(earlier), Work::Divisible(now)) => match in_same_chain(earlier, now) {
+            Ok(now) => of_divisible(earlier, &now),
+            Err(difference) => Some(difference),
+        },
         (Work::Mpi(earlier), Work::Mpi(now)) => of_mpi(earlier, now),
         _ => Some("only one of the two is an MPI program".into()),
     }
+}
+
+/// Gives `now` all that `earlier` has from other jobs, if both read the same ones. Either may have
+/// been described before those jobs had ended.
+fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, String> {
+    let is_same = |(one, other): (&Earlier, &Earlier)| {
+        let bytes = |job: &Earlier| job.made.clone().map(|made| (made.blob, made.range));
+        (&one.job, &one.result, one.submission) == (&other.job, &other.result, other.submission)
+            || one.keeping().is_none() && bytes(one).is_some() && bytes(one) == bytes(other)
+    };
+    let mut now = now.clone();
+    if !now.survey.earlier.is_empty() {
+        let names =
+            |work: &Divisible| Vec::from_iter(work.survey.earlier.iter().map(Earlier::to_string));
+        let division =
+            |work: &Divisible| work.chain.division.clone().map(|asked| (asked.split, asked.chosen));
+        if (names(earlier), division(earlier)) != (names(&now), division(&now))
+            || !earlier.survey.earlier.iter().zip(&now.survey.earlier).all(is_same)
+        {
+            return Err("its input, --split or --chunks differs".into());
+        }
+        now.survey.clone_from(&earlier.survey);
+        now.chain.division.clone_from(&earlier.chain.division);
+    }
+    for (file, known) in now.files.iter_mut().zip(&earlier.files) {
+        let jobs = earlier.chain.files.get(&file.name).zip(now.chain.files.get(&file.name));
+        if file.name == known.name && jobs.is_some_and(is_same) {
+            file.clone_from(known);
+        }
+    }
+    // The rules of kept outputs narrow a job only as its description is finished.
+    for keeping in
+        earlier.earlier().filter_map(Earlier::keeping).filter(|_| !earlier.chain.is_waiting)
+    {
+        keeping.rules.confine(&mut now.needs)?;
+    }
+    now.chain.files.clone_from(&earlier.chain.files);
+    now.chain.is_waiting = earlier.chain.is_waiting;
+    if let Some((own, known)) = now.chain.keeping.as_mut().zip(earlier.chain.keeping.as_ref()) {
+        own.dataset = known.dataset;
+        own.repeats = known.repeats;
+        own.rules.clone_from(&known.rules);
+    }
+    Ok(now)
 }
 
 fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {

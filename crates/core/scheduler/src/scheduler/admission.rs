@@ -204,7 +204,7 @@ fn queued_job<'a>(view: View<'a>, consortium: Consortium, job: JobId) -> OpenJob
         admitted: false,
         has_work_left: true,
         is_stalled: false,
-        lacks_a_site: !*work.survey.has_no_input
+        lacks_a_site: work.survey.is_exported()
             && sources.any(|site| !consortium.site_cores.contains_key(&site)),
     }
 }

@@ -209,6 +209,7 @@ impl ScheduledJob {
         let sites =
             self.shares.iter().map(|(&site, share)| self.site_progress(site, share, forecast_s));
         let progress = Progress {
+            is_kept: self.work.chain.keeping.is_some(),
             mpi: None,
             reused: self.reused(),
             chunks: self.tree.chunks(),

@@ -42,10 +42,16 @@ impl ScheduledJob {
                 && sites.have_nodes_for(view, &self.work.needs)
     }
 
-    /// The plan wants a source for every chunk. For tasks with no input, any site will do.
+    /// The plan wants a source for every chunk. For tasks with no input any site will do, and a site
+    /// finds another holder of a held input by itself.
     fn move_tasks_to_a_live_site(&mut self, site_cores: &BTreeMap<Site, u64>) {
-        if *self.work.survey.has_no_input
-            && let Some(&live) = site_cores.keys().next()
+        let holder = self
+            .sources
+            .iter()
+            .map(|source| source.site)
+            .find(|site| site_cores.contains_key(site));
+        if !self.work.survey.is_exported()
+            && let Some(live) = holder.or(site_cores.keys().next().copied())
         {
             let lost = self.sources.iter_mut().filter(|it| !site_cores.contains_key(&it.site));
             lost.for_each(|source| source.site = live);

@@ -51,7 +51,7 @@ pub(super) fn judge(
     if let Some(why) = &kept.misfit {
         return Verdict::Changed(why.clone());
     }
-    if !kept.verifies_input(work) || *work.survey.has_no_input || Bug::StaleCache.is_planted() {
+    if !kept.verifies_input(work) || !work.survey.is_exported() || Bug::StaleCache.is_planted() {
         return Verdict::Sound;
     }
     if let Some(site) = work.survey.holders().find(|site| !kept.verified.contains_key(site)) {
@@ -100,6 +100,7 @@ mod tests {
             crops: Vec::new(),
             series: None,
             software_essence: Default::default(),
+            chain: Default::default(),
             acceptance: Default::default(),
         };
         let of = |chunk, byte| InputDigest::of(chunk, Digest([byte; 32]));

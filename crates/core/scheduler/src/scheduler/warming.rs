@@ -15,7 +15,7 @@ impl ScheduledJob {
         if self.best_caches.is_some()
             || self.elapsed_s(view) < SHORTEST_JOB_S
             || self.has_work_left()
-            || *self.work.survey.has_no_input
+            || !self.work.survey.is_exported()
         {
             return None;
         }

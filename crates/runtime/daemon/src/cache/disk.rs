@@ -12,7 +12,7 @@ use std::{
 };
 
 use gridspan_model::Digest;
-use gridspan_protocol::cache::{Change, DiskUsage, Key, Put, Version};
+use gridspan_protocol::cache::{Change, DiskUsage, Key, Kind, Put, Version};
 use gridspan_scheduler::cache::Index;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
@@ -193,6 +193,10 @@ impl Writer {
         let file = self.file.take().filter(|_| self.hasher.count() == self.put.bytes);
         let file = file.ok_or(io::ErrorKind::UnexpectedEof)?;
         let (put, disk, digest) = (&self.put, &self.disk, Digest(self.hasher.finalize().into()));
+        let is_kept = put.placement.dataset.kind == Kind::Kept;
+        if is_kept {
+            file.as_file().sync_data()?;
+        }
         let outcome = disk.with(|index| {
             index.release(put.bytes);
             file.persist(disk.path(digest))?;
@@ -200,6 +204,11 @@ impl Writer {
             Ok(())
         });
         self.put.bytes = 0;
+        if is_kept {
+            File::open(disk.folder.join(OBJECTS))?.sync_all()?;
+            File::open(disk.folder.join(LOG))?.sync_data()?;
+            File::open(&disk.folder)?.sync_all()?;
+        }
         outcome
     }
 }

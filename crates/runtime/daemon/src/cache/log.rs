@@ -1,6 +1,6 @@
 //! The history of a cache disk's index: a header, and records of a length, a checksum and a [`Change`].
 //!
-//! It is never synced. Whatever follows a damaged record is lost, and so fetched again.
+//! It is synced only for kept outputs. Whatever follows a damaged record is lost, and so fetched again.
 
 use std::{
     fs::File,
@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridspan_model::codec;
-use gridspan_protocol::cache::Change;
+use gridspan_protocol::cache::{Change, Kind};
 use gridspan_transport::wire;
 use tempfile::NamedTempFile;
 
@@ -74,7 +74,12 @@ impl Log {
     ) -> io::Result<Self> {
         let draft = NamedTempFile::new_in(drafts)?;
         draft.as_file().write_all(&MAGIC)?;
-        write(draft.as_file(), history)?;
+        let is_kept = |change: &Change| matches!(change, Change::Add(.., dataset) if dataset.kind == Kind::Kept);
+        let mut has_kept = false;
+        write(draft.as_file(), history.inspect(|change| has_kept |= is_kept(change)))?;
+        if has_kept {
+            draft.as_file().sync_data()?;
+        }
         let file = draft.persist(path)?;
         Ok(Self { path: path.into(), first_bytes: file.metadata()?.len(), file, has_failed: false })
     }

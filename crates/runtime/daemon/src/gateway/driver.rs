@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use futures::FutureExt;
 use gridspan_model::{
-    Chunk, FileId, HostId, JobId, NodeId, PartialId, Peer, Time, status::MemoryUse,
+    Chunk, ChunkSet, FileId, HostId, JobId, NodeId, PartialId, Peer, Time, status::MemoryUse,
 };
 use gridspan_protocol::message::{FromNode, ToNode};
 use gridspan_scheduler::{
@@ -264,8 +264,10 @@ impl Driver {
 }
 
 async fn follow_cache(context: Arc<Context>, job: Arc<GatewayJob>) -> Event {
-    let report =
-        |chunks| context.notifications.send(Notification::Cached(job.id, chunks)).map(drop);
+    let at_home = super::held::chunks_at_home(&context.fabric, &job.work.survey);
+    let report = |chunks: ChunkSet| {
+        context.notifications.send(Notification::Cached(job.id, chunks.with(&at_home))).map(drop)
+    };
     job.cache.follow(&context, &job.manifest, report).await
 }
 

@@ -88,6 +88,10 @@ pub async fn serve(
     mut is_packed: bool,
     stream: &mut Stream,
 ) -> io::Result<()> {
+    if request.access.held.is_some() {
+        let _permit = context.read_limiter.wait(caller, stream.priority()).await;
+        return Box::pin(super::held::serve(context, request, stream)).await;
+    }
     if is_searching(context, caller) {
         return reading::serve_here(&context.home, &request, is_packed, stream).await;
     }

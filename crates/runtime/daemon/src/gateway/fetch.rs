@@ -64,67 +64,81 @@ pub fn fetch(
     tracked.priority.send_replace(priority);
     let raises = tracked.priority.subscribe();
     let me = context.fabric.peer();
+    let is_exported = job.work.survey.is_exported();
     // If a node has failed to read it, the gateway reads it itself, and so learns why.
-    let stays_in_file = from.site == me.site && job.note_fetch(chunk);
-    let is_here = via == me || from.site == me.site;
+    let stays_in_file = is_exported && from.site == me.site && job.note_fetch(chunk);
+    let is_here = move |from: Peer| via == me || from.site == me.site;
     let route = job.manifest.access.route(Route::Any);
-    let open = move |context: &Context| match is_here {
+    let open = move |context: &Context, from| match is_here(from) {
         true => context.fabric.open(from, priority, route),
         false => context.fabric.open(via, Priority::Interactive, Route::Any),
     };
     // Opened here, so that streams are in the order in which the leader wants the chunks.
-    let stream = (!stays_in_file && !is_cached).then(|| open(&context));
+    let stream = (is_exported && !stays_in_file && !is_cached).then(|| open(&context, from));
     let cropped = job.clone();
     let placing = async move {
         let read = job.manifest.locate(&context.fabric, chunk).await?;
         if tracked.place.get().is_some() {
             return Ok(());
         }
-        let (whole, path) = (0..read.bytes(), read.file.path.clone());
-        if !stays_in_file {
-            // A changed chunk is cached on the host that has its old version, and replaces that.
-            // Otherwise a later job might find the old one.
-            job.cache.listed().await;
-            job.cache.host_of(chunk).map(|host| tracked.cached_at.set(host));
-        }
-        let place = if stays_in_file {
-            let reader = exports::find_reader(&context, &read).await?;
-            let holder = reader.unwrap_or(Machine::Gateway(via));
-            ChunkPlace { location: Location { get: read.into(), holder, path }, _pin: None }
-        } else if let Some(Found { host, digest }) =
-            job.cache.find(&context, chunk, &read, from).await?
-        {
-            let get = Get::new(BlobName::Cached(digest), whole);
-            ChunkPlace { location: Location { get, holder: host, path }, _pin: None }
-        } else {
-            let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
-            let room = job.cache.reserve(chunk, &read, host);
-            let placement = room.as_ref().map(|room| room.placement.clone());
-            let is_again = from.site != me.site && job.has_fetched(chunk);
-            if is_again {
-                let number = job.work.survey.number_of(chunk);
-                tracing::info!(job = %job.id, chunk = number, ?reason, "a chunk crosses again");
+        let held = (!is_exported).then(|| read.clone());
+        let (context, job) = (&context, &job);
+        let place_from = |from: Peer| async move {
+            let (whole, path) = (0..read.bytes(), read.file.path.clone());
+            if !stays_in_file {
+                // A changed chunk is cached on the host that has its old version, and replaces that.
+                // Otherwise a later job might find the old one.
+                job.cache.listed().await;
+                job.cache.host_of(chunk).map(|host| tracked.cached_at.set(host));
             }
-            let hold = Hold { id: tracked.id, attempt, read, from, priority, placement, is_again };
-            let stream = stream.unwrap_or_else(|| open(&context));
-            let (pin, holder, arrival): (Box<dyn Send + Sync>, _, _) = if is_here {
-                let (blob, arrival) = receive(&context, stream, hold, raises).await?;
-                (Box::new(context.holds.keep(tracked.id, blob)), me, arrival)
+            let place = if stays_in_file {
+                let reader = exports::find_reader(context, &read).await?;
+                let holder = reader.unwrap_or(Machine::Gateway(via));
+                ChunkPlace { location: Location { get: read.into(), holder, path }, _pin: None }
+            } else if let Some(Found { host, digest }) =
+                job.cache.find(context, chunk, &read, from).await?
+            {
+                let get = Get::new(BlobName::Cached(digest), whole);
+                ChunkPlace { location: Location { get, holder: host, path }, _pin: None }
             } else {
-                let (stream, arrival) = delegate(stream, hold, raises).await?;
-                (Box::new(stream), via, arrival)
+                let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
+                let room = job.cache.reserve(chunk, &read, host);
+                let placement = room.as_ref().map(|room| room.placement.clone());
+                let is_again = from.site != me.site && job.has_fetched(chunk);
+                if is_again {
+                    let number = job.work.survey.number_of(chunk);
+                    tracing::info!(job = %job.id, chunk = number, ?reason, "a chunk crosses again");
+                }
+                let hold =
+                    Hold { id: tracked.id, attempt, read, from, priority, placement, is_again };
+                let stream = stream.unwrap_or_else(|| open(context, from));
+                let (pin, holder, arrival): (Box<dyn Send + Sync>, _, _) = if is_here(from) {
+                    let (blob, arrival) = receive(context, stream, hold, raises).await?;
+                    (Box::new(context.holds.keep(tracked.id, blob)), me, arrival)
+                } else {
+                    let (stream, arrival) = delegate(stream, hold, raises).await?;
+                    (Box::new(stream), via, arrival)
+                };
+                if from.site != me.site {
+                    job.note_compression(arrival.compression_ratio);
+                    job.note_fetch(chunk);
+                }
+                room.filter(|_| arrival.is_cached)
+                    .into_iter()
+                    .for_each(|room| room.fulfil(context));
+                let get = Get::new(BlobName::Chunk(tracked.id), whole);
+                let location = Location { get, holder: Machine::Gateway(holder), path };
+                ChunkPlace { location, _pin: Some(pin) }
             };
-            if from.site != me.site {
-                job.note_compression(arrival.compression_ratio);
-                job.note_fetch(chunk);
-            }
-            room.filter(|_| arrival.is_cached).into_iter().for_each(|room| room.fulfil(&context));
-            let get = Get::new(BlobName::Chunk(tracked.id), whole);
-            let location = Location { get, holder: Machine::Gateway(holder), path };
-            ChunkPlace { location, _pin: Some(pin) }
+            tracked.place.get_or_init(|| place);
+            Ok(())
         };
-        tracked.place.get_or_init(|| place);
-        Ok(())
+        match held {
+            Some(read) => {
+                Box::pin(job.manifest.held.fetch(context, job, &read, from, place_from)).await
+            }
+            None => place_from(from).await,
+        }
     };
     async move { tokio::try_join!(placing, broadcast::fetch_tiles(&cropped, chunk)).map(drop) }
 }

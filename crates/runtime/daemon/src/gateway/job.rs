@@ -90,7 +90,7 @@ impl GatewayJob {
         is_inherited: bool,
     ) -> Self {
         let access = Access::new(owner.user(), &work.needs);
-        let manifest = ManifestReader::new(work.survey.manifest.clone(), access);
+        let manifest = ManifestReader::new(&work.survey, access);
         let cache = SurveyCache::new(context, &work.survey, owner.user());
         let (digests, chunks, fetched, compression_ratio, files) = Default::default();
         let time_left = Mutex::new(Duration::MAX);

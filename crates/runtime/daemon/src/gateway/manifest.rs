@@ -9,7 +9,7 @@ use std::{
 use gridspan_model::{
     Chunk, Priority,
     export::{Access, OnTouch},
-    job::{MAX_CHUNK_BYTES, Malformed, Manifest, Page, PageEntry, PageTable, Selection},
+    job::{MAX_CHUNK_BYTES, Malformed, Manifest, Page, PageEntry, PageTable, Selection, Survey},
 };
 use gridspan_protocol::call::Read;
 use gridspan_scheduler::gateway::SourceFault;
@@ -19,6 +19,7 @@ use tokio::{
     sync::{OnceCell, watch},
 };
 
+use super::held::HeldInputs;
 use crate::blob_store;
 
 /// A site works at a few places of a survey at a time. A decoded page takes about 200 kB.
@@ -29,6 +30,7 @@ type Slot = Arc<OnceCell<Arc<Page>>>;
 /// One job's manifest, as a gateway reads it.
 pub struct ManifestReader {
     manifest: Manifest,
+    pub held: HeldInputs,
     /// Goes with every read of the files that it lists.
     pub access: Arc<Access>,
     /// Whether the job verifies its input, which it may begin to do at any time.
@@ -39,10 +41,11 @@ pub struct ManifestReader {
 }
 
 impl ManifestReader {
-    pub fn new(manifest: Manifest, access: Access) -> Self {
+    pub fn new(survey: &Survey, access: Access) -> Self {
         let is_verified = watch::Sender::new(access.on_touch == OnTouch::Read);
         Self {
-            manifest,
+            manifest: survey.manifest.clone(),
+            held: HeldInputs::new(&survey.earlier),
             is_verified,
             access: Arc::new(access),
             table: OnceCell::new(),
@@ -57,7 +60,7 @@ impl ManifestReader {
         if chunk.header_bytes + (chunk.range.end - chunk.range.start) > MAX_CHUNK_BYTES {
             return Err(malformed());
         }
-        Ok(Read { chunk, access: self.access_to_chunks() })
+        self.held.direct(fabric, Read { chunk, access: self.access_to_chunks() }).await
     }
 
     /// A survey can be verified after it has been touched.

@@ -10,6 +10,7 @@ mod client_api;
 mod driver;
 mod exports;
 mod fetch;
+mod held;
 mod holds;
 mod hosts;
 mod job;
@@ -140,6 +141,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         notifications: sender,
     });
     tokio::spawn(cache::follow_withdrawals(context.clone()));
+    tokio::spawn(cache::kept::follow_removals(context.clone()));
     tokio::spawn(hosts::maintain_export_table(context.clone(), updates));
     tokio::spawn(throughput::measure(context.clone()));
     tokio::spawn(checkups::visit_all(context.clone()));

@@ -14,7 +14,7 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
-    Context, base, broadcast, cache, chunk_logs, client_api, exports, fetch, holds, hosts,
+    Context, base, broadcast, cache, chunk_logs, client_api, exports, fetch, held, holds, hosts,
     overview, programs, relay, session, upload,
 };
 use crate::{
@@ -101,6 +101,17 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             calls::reply_after(stream, cache::usage_everywhere(&context, caller, clear)).await
         }
         Call::Stage { access, survey } => cache::stage_here(&context, access, survey, stream).await,
+        Call::Keep { job, chunk, output } => {
+            held::keep(&context, (job, chunk), output, stream).await
+        }
+        Call::KeepCopy { user, keeping, output } => {
+            held::keep_copy(&context, (user, &keeping), output, stream).await
+        }
+        Call::DivideHeld { whole, split, hashes_chunks } => {
+            let dividing = held::divide(&context, whole, split, hashes_chunks);
+            heartbeat::answer_in_bulk(&mut stream, dividing).await?;
+            stream.shutdown().await
+        }
         Call::Hold(hold) => holds::hold(&context, caller, hold, stream).await,
         Call::Upload { job, partial, from, to } => {
             upload::serve(&context, upload::Upload { job, partial, from, to }, stream).await

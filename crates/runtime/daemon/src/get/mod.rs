@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{
     answer::Answer,
     connections::Connections,
-    send::{accept, refuse, send_blob, send_fault, send_step, step_frame},
+    send::{accept, overlap, refuse, send_blob, send_fault, send_step, step_frame},
 };
 
 /// The first answer to a request.

@@ -68,7 +68,7 @@ pub async fn send_blob(stream: &mut Stream, get: &Get, blob: Option<&Blob>) -> i
 }
 
 /// The part of a block that is `wanted`, counted from the block's start.
-fn overlap(wanted: &Range<u64>, block: Range<u64>) -> Range<usize> {
+pub fn overlap(wanted: &Range<u64>, block: Range<u64>) -> Range<usize> {
     let start = wanted.start.max(block.start) - block.start;
     let end = wanted.end.min(block.end) - block.start;
     start as usize..end as usize

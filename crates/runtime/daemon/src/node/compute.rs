@@ -91,11 +91,27 @@ async fn run(
         true => drop(input),
         false => job.inputs.recycle(input),
     }
+    let (output, bytes) = receipt_if_kept(context, job, chunk, (output, bytes)).await?;
     match adopt(job.clone(), (chunk, digest), output, bytes).await {
         Ok((extent, digest)) => Ok(Computed { extent, took: began.elapsed(), stderr, digest }),
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
     }
+}
+
+async fn receipt_if_kept(
+    context: &Context,
+    job: &Arc<NodeJob>,
+    chunk: Chunk,
+    (output, bytes): (KernelOutput, u64),
+) -> Result<(KernelOutput, u64), ChunkFault> {
+    let Some(keeping) = &job.work.chain.keeping else { return Ok((output, bytes)) };
+    let receipt = super::keeping::hand_over(context, (job, keeping), chunk, output.file()).await?;
+    drop(output);
+    let output = new_output(job).await?;
+    io::Write::write_all(&mut output.file(), &receipt.encode()).map_err(own_fault)?;
+    let (output, bytes) = measure(job, output).await?;
+    Ok((output, bytes.ok_or(ChunkFault::Input)?))
 }
 
 async fn new_output(job: &Arc<NodeJob>) -> Result<KernelOutput, ChunkFault> {

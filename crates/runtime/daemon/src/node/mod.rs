@@ -11,6 +11,7 @@ pub(crate) mod full_disk;
 mod host;
 mod input;
 mod job;
+mod keeping;
 mod leave;
 mod load;
 mod memory;

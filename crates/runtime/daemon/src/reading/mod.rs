@@ -4,6 +4,7 @@
 //! file ever leaves. A site that has the range cached asks for its digest instead.
 
 mod open_range;
+pub mod remote;
 
 use gridspan_model::{Digest, job::SiteFile};
 use gridspan_protocol::{

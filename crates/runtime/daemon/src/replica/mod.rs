@@ -1,6 +1,7 @@
 //! The replica: a copy of the log, a reducer of partials and results, and perhaps the scheduler.
 
 mod blobs;
+mod chains;
 mod disk;
 mod driver;
 mod heartbeats;
@@ -208,6 +209,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     tokio::spawn(vitals.watch(context.fabric.clone(), move || watched.faults()));
     tokio::spawn(pass_on(news, context.clone()));
     tokio::spawn(measure_room(context.clone()));
+    tokio::spawn(chains::describe_due_jobs(context.clone()));
     tokio::spawn(follow_membership(context.clone()));
     tokio::spawn(messages::receive(context.clone(), inbox.messages));
     tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));

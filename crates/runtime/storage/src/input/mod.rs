@@ -1,5 +1,6 @@
 //! Finds a user's input files, and the chunks in them. An error is a message that names the file.
 
+mod bytes;
 mod hashing;
 mod label;
 mod pattern;
@@ -21,12 +22,12 @@ use gridspan_model::{
     job::{GatherKeys, Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
     volume::MARKER,
 };
-use gridspan_seismic::{By, Format};
 
+pub use self::bytes::{divide_bytes, hash_bytes};
 pub use self::label::Label;
 use self::pattern::expand;
 pub use self::pattern::{climbs, is_glob, may_lead_into, no_match};
-use crate::{exports, hidden::Hidden, seismic_format};
+use crate::{exports, hidden::Hidden};
 
 /// Bounds a host's answer. One is enough to refuse a glob.
 const MOST_DEAD_LINKS: usize = 1024;
@@ -268,22 +269,13 @@ impl FileSource {
         file: SiteFile,
         split: &Split,
     ) -> Result<(Input, Option<GatherKeys>), String> {
-        let (format, by) = match split {
-            Split::File | Split::Bytes(_) => {
-                return Ok((divide_by_size(&file, split).expect("it is by size"), None));
-            }
-            Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
-            Split::Gathers(format, key) => (seismic_format(*format), By::key(key)),
-        };
-        let failed = |error| format!("{}: {error}", file.path.display());
-        let by = by.map_err(failed)?;
-        let scan =
-            |opened: &File| gridspan_seismic::scan_with_keys(opened, format, by).map_err(failed);
-        let (layout, values) = self.read_steadily(&file, scan)?;
-        let runs = layout.chunks.iter().map(|run| Run { bytes: run.bytes, repeat: run.repeat });
-        let input = Input { file, header_bytes: layout.header_bytes, runs: runs.collect() };
-        let values = Vec::from_iter(values.iter().map(|value| value.numbers().collect()));
-        Ok((input, GatherKeys::of(&values)))
+        if let Some(input) = divide_by_size(&file, split) {
+            return Ok((input, None));
+        }
+        let failed = |why| format!("{}: {why}", file.path.display());
+        self.read_steadily(&file, |opened| {
+            divide_bytes(file.clone(), opened, split).map_err(failed)
+        })
     }
 
     /// Reads one state of the file, again if it is touched meanwhile. That may be a later state than

@@ -182,7 +182,7 @@ impl SiteJob {
             margins: Margins::new(now),
             health: Health::default(),
             unverified: Unverified::new(work.acceptance.verify),
-            prefetcher: Prefetcher::new(work.survey.sources_for(site.me.site)),
+            prefetcher: Prefetcher::new(&work.survey, site.me.site),
             hosts: Hosts::default(),
             partials: Partials::new(
                 work.tree(),

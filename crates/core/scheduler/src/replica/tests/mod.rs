@@ -39,6 +39,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         crops: Vec::new(),
         series: None,
         software_essence: Default::default(),
+        chain: Default::default(),
         acceptance: Default::default(),
         needs: Default::default(),
         survey: Survey::of(&[Input {

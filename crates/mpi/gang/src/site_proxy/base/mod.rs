@@ -91,8 +91,13 @@ pub fn start(proxy: &Arc<SiteProxy>, earlier: Option<&SiteProxy>) {
     lock(&files).extend(earlier.into_iter().flat_map(|it| lock(&it.base.files).clone()));
     // Blocks that may not be relayed are not, whatever the job's other streams do.
     let sites = launch.parts.iter().map(|part| part.gateway.site).collect();
-    let access =
-        Access { user: launch.owner.user(), sites, may_relay: false, on_touch: <_>::default() };
+    let access = Access {
+        user: launch.owner.user(),
+        sites,
+        may_relay: false,
+        on_touch: <_>::default(),
+        held: None,
+    };
     let (job, directory) = (proxy.gang.job, launch.work.directory.clone());
     *lock(&proxy.base.running) = Some(Arc::new(Running {
         proxy: Arc::downgrade(proxy),

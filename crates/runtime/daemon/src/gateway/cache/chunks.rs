@@ -92,9 +92,8 @@ impl SurveyCache {
             id,
             site: context.fabric.peer().site,
             user,
-            is_cacheable: remote
-                .into_iter()
-                .any(|it| it.bytes >= it.chunks.saturating_mul(LEAST_BYTES)),
+            is_cacheable: survey.is_exported()
+                && remote.into_iter().any(|it| it.bytes >= it.chunks.saturating_mul(LEAST_BYTES)),
             in_use: OnceLock::new(),
             directory: context.cache.new_directory(id),
             listed: CancellationToken::new(),

@@ -4,6 +4,7 @@ mod blocks;
 mod chunks;
 mod copies;
 mod files;
+pub mod kept;
 mod sink;
 mod staging;
 mod usage;

@@ -149,7 +149,7 @@ pub async fn stage_here(
     mut stream: Stream,
 ) -> io::Result<()> {
     let cache = SurveyCache::new(context, &survey, access.user);
-    let manifest = ManifestReader::new(survey.manifest.clone(), access.clone());
+    let manifest = ManifestReader::new(&survey, access.clone());
     let work = async {
         let offer = async {
             cache.listed().await;
@@ -202,7 +202,7 @@ pub async fn stage_here(
 pub async fn warm(context: Arc<Context>, warming: Arc<Warming>) {
     let (context, Warming { survey, access, chunks }) = (&*context, &*warming);
     let cache = SurveyCache::new(context, survey, access.user);
-    let manifest = ManifestReader::new(survey.manifest.clone(), access.clone());
+    let manifest = ManifestReader::new(survey, access.clone());
     let own = survey.sources().into_iter().find(|it| it.site == context.fabric.peer().site);
     let chunks = chunks.clone().without(&own.map(|it| it.chunks).unwrap_or_default());
     let attempt = async || {

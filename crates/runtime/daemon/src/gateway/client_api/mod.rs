@@ -1,6 +1,7 @@
 //! What a gateway does for users. Any gateway will do, whether or not it leads its site.
 
 mod blob_store;
+mod held;
 mod inspect;
 mod listing_merge;
 mod mpi;
@@ -42,6 +43,13 @@ pub async fn serve(
         }
         ApiRequest::Inspect(what) => {
             heartbeat::answer_in_bulk(stream, inspect::for_user(context, user, what)).await
+        }
+        ApiRequest::ListHeld { earlier, split, hashes_chunks } => {
+            let listing = held::list(context, user, earlier, split, hashes_chunks);
+            heartbeat::answer_in_bulk(stream, listing).await
+        }
+        ApiRequest::Held(earlier, file) => {
+            one_chunk::send(held::file(context, user, *earlier, file), stream).await
         }
         ApiRequest::Stage { survey, needs } => {
             super::cache::stage(context, user, survey, needs, stream).await

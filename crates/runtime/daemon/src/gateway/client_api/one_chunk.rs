@@ -46,7 +46,7 @@ pub async fn input(
     chunk: Chunk,
 ) -> Result<Source<'_>, ApiError> {
     let (_, work, _) = look_up(context, user, &job).await?;
-    let manifest = ManifestReader::new(work.survey.manifest.clone(), access(context, user, &work));
+    let manifest = ManifestReader::new(&work.survey, access(context, user, &work));
     export(context, manifest.locate(&context.fabric, chunk).await.map_err(refusal)?).await
 }
 
@@ -78,14 +78,18 @@ fn access(context: &Context, user: Peer, work: &Divisible) -> Access {
     Access { sites, on_touch: OnTouch::Read, ..Access::new(user.user(), &work.needs) }
 }
 
-async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
+pub async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
     let (site, path) = (read.file.site, read.file.path.clone());
     let place = format!("{site}:{}", path.display());
     let from =
         gateway_of(context, site).ok_or_else(|| unavailable(&place, "it is out of reach"))?;
     let stream = context.fabric.open(from, Priority::Urgent, read.access.route(Route::Any));
+    let is_exported = read.access.held.is_none();
     let answer = Answer::ask(stream, read.into()).await.map_err(refusal)?;
-    if site != context.fabric.peer().site && !answer.terms().is_some_and(|terms| terms.may_keep) {
+    if is_exported
+        && site != context.fabric.peer().site
+        && !answer.terms().is_some_and(|terms| terms.may_keep)
+    {
         return Err(ApiError::Forbidden(format!(
             "{place}: its export allows no copy at another site"
         )));
@@ -93,7 +97,7 @@ async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
     Ok(Source::Exported(path, Box::new(answer)))
 }
 
-fn refusal(fault: SourceFault) -> ApiError {
+pub fn refusal(fault: SourceFault) -> ApiError {
     match fault {
         SourceFault::Fatal(why) => ApiError::Forbidden(why),
         other => ApiError::Unavailable(io::Error::from(other).to_string()),

@@ -35,6 +35,7 @@ fn collect(jobs: &[u64]) -> ReducerCommand {
         crops: Vec::new(),
         series: None,
         software_essence: Default::default(),
+        chain: Default::default(),
         acceptance: Default::default(),
         survey,
         files: Vec::new(),

@@ -1,0 +1,217 @@
+//! Looks up the jobs whose results or kept outputs a new job reads.
+
+use std::{fs, path::Path};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridspan_model::job::{Division, Earlier, Output, STAGE_PREFIX, Split, TraceFormat};
+use gridspan_protocol::client_api::{ApiRequest, Inspected};
+
+use crate::{Client, Error, JobStatus, Location, OutputFile, Splitter, ValidJob};
+
+/// Each holds a connection.
+const LOOKUPS_AT_ONCE: usize = 32;
+
+impl Client {
+    /// The job, with all that is known so far of the jobs that it reads.
+    pub(crate) async fn linked(&self, job: &ValidJob) -> Result<ValidJob, Error> {
+        let mut job = job.clone();
+        let made = job.inputs.iter().filter(|input| input.job().is_some()).count();
+        if made != 0 && made != job.inputs.len() {
+            let why = "--input: a job reads either files, or what other jobs and stages hold";
+            return Err(Error::Invalid(format!(
+                "{why}: stage the files with `gridspan stage --name`"
+            )));
+        }
+        // Boxes, costs and a series' keys are worked out here, chunk by chunk.
+        let needs_chunks = !job.crops.is_empty() || job.costs.is_some() || job.series.is_some();
+        let inputs =
+            job.inputs[..made].iter().map(|input| self.earlier(&job.id, input, needs_chunks));
+        let found: Vec<_> =
+            stream::iter(Vec::from_iter(inputs)).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        for (earlier, status) in found {
+            let refusal = |why| Error::Invalid(format!("--input {earlier}: {why}"));
+            if job
+                .earlier
+                .iter()
+                .any(|other| (&other.job, &other.result) == (&earlier.job, &earlier.result))
+            {
+                return Err(refusal(
+                    "it is named twice, so it would count twice: name it once".into(),
+                ));
+            }
+            job.fit_split(&status).map_err(refusal)?;
+            job.earlier.push(earlier);
+        }
+        for (name, location) in job.files.iter().filter(|(_, location)| location.job().is_some()) {
+            let (earlier, status) = self.earlier(&job.id, location, needs_chunks).await?;
+            require_saved(&earlier, &status)?;
+            job.chain.files.insert(name.clone(), earlier);
+        }
+        job.chain.division = (made > 0).then(|| Division {
+            split: job.split.clone(),
+            chosen: job.chosen.clone(),
+            expected_chunks: job.expected_chunks,
+        });
+        job.chain.is_waiting = !needs_chunks && job.is_left_to_the_replicas();
+        Ok(job)
+    }
+
+    /// The job that `location` names, for the job `reader`.
+    async fn earlier(
+        &self,
+        reader: &str,
+        location: &Location,
+        waits: bool,
+    ) -> Result<(Earlier, JobStatus), Error> {
+        let (id, result) = location.job().expect("it names a job");
+        if id == reader {
+            return Err(Error::Invalid(format!(
+                "job:{id}: a job cannot read its own result: that is a cycle"
+            )));
+        }
+        let mut status = self.status(&id).await.map_err(|error| {
+            match (error, id.strip_prefix(STAGE_PREFIX)) {
+                (Error::Invalid(_), Some(name)) => Error::Invalid(format!(
+                    "{id}: you have no such stage: make it with `gridspan stage --name {name}`"
+                )),
+                (error, _) => error,
+            }
+        })?;
+        if waits && status.outcome.is_none() {
+            status = self.watch(&id, |_| {}).await?;
+        }
+        let submission = *status.spec.submission;
+        let mut earlier =
+            Earlier { job: id, result: result.map(Into::into), submission, made: None };
+        let made = earlier.look_at(status.job, &status.spec, status.outcome.as_ref());
+        earlier.made = made.map_err(Error::Invalid)?;
+        Ok((earlier, status))
+    }
+
+    pub(crate) async fn list_held(
+        &self,
+        earlier: &[Earlier],
+        split: &Split,
+        hashes_chunks: bool,
+    ) -> Result<Inspected, Error> {
+        let request =
+            ApiRequest::ListHeld { earlier: earlier.into(), split: split.clone(), hashes_chunks };
+        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+    }
+
+    /// Writes the saved result of a job that has ended to a file on this machine.
+    pub(crate) async fn copy_saved(&self, earlier: &Earlier, path: &Path) -> Result<(), Error> {
+        let made = earlier.made.as_ref().expect("it has ended");
+        let mut output = OutputFile::create(path)?;
+        self.collect(&earlier.job, made.blob, &mut Splitter::of(made.range.clone(), &mut output))
+            .await?;
+        output.keep()
+    }
+
+    /// Brings all that a local job reads of other jobs into `folder`, once those have ended.
+    pub(crate) async fn bring_earlier(
+        &self,
+        job: &mut ValidJob,
+        folder: &Path,
+    ) -> Result<(), Error> {
+        let mut count = 0;
+        // Kernels are told the last part of an input's path.
+        let mut place = |name: &Path| {
+            count += 1;
+            let own = folder.join(count.to_string());
+            fs::create_dir(&own).map_err(Error::in_scratch)?;
+            Ok::<_, Error>(Location {
+                site: None,
+                path: own.join(name.file_name().unwrap_or("file".as_ref())),
+            })
+        };
+        for (name, location) in
+            job.files.iter_mut().filter(|(_, location)| location.job().is_some())
+        {
+            let (earlier, status) = self.earlier("", location, true).await?;
+            require_saved(&earlier, &status)?;
+            *location = place(name.as_ref())?;
+            self.copy_saved(&earlier, &location.path).await?;
+        }
+        for input in std::mem::take(&mut job.inputs) {
+            if input.job().is_none() {
+                job.inputs.push(input);
+                continue;
+            }
+            let (earlier, status) = self.earlier("", &input, true).await?;
+            job.fit_split(&status)
+                .map_err(|why| Error::Invalid(format!("--input {earlier}: {why}")))?;
+            if earlier.keeping().is_none() {
+                let copy = place(&input.path)?;
+                self.copy_saved(&earlier, &copy.path).await?;
+                job.inputs.push(copy);
+                continue;
+            }
+            let listed =
+                self.list_held(std::slice::from_ref(&earlier), &Split::File, false).await?;
+            for segment in Vec::from_iter(listed.listing.segments()) {
+                let file = segment?.input.file;
+                let copy = place(&file.path)?;
+                let sink = fs::File::create(&copy.path).map_err(Error::in_scratch)?;
+                self.copy(&ApiRequest::Held(earlier.clone().into(), file), &sink, 0).await?;
+                job.inputs.push(copy);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ValidJob {
+    /// Whether the leading replica finishes its description. It waits for jobs that have not ended,
+    /// cuts out one of several results where they lie, and has lost outputs computed again before
+    /// their headers are read.
+    fn is_left_to_the_replicas(&self) -> bool {
+        let reads_headers = matches!(self.split, Split::Gathers(..) | Split::Traces(_));
+        self.earlier
+            .iter()
+            .any(|earlier| earlier.made.is_none() || earlier.is_intermediate() && reads_headers)
+            || self
+                .chain
+                .files
+                .values()
+                .any(|earlier| earlier.made.is_none() || earlier.result.is_some())
+    }
+
+    /// Takes a stage's split if the user gave none, and refuses one that cannot fit the earlier job.
+    fn fit_split(&mut self, earlier: &JobStatus) -> Result<(), String> {
+        let work = earlier.spec.work.divisible().expect("it has been looked at");
+        let keeping = work.chain.keeping.as_ref();
+        if let Some(stage) = keeping.and_then(|keeping| keeping.stage.as_ref()) {
+            if !std::mem::replace(&mut self.has_split, true) {
+                self.split = stage.split.clone();
+            }
+            if ![&self.split, &Split::File].contains(&&stage.split) {
+                return Err(
+                    "it was staged with another --split: leave --split out, or stage it again"
+                        .into(),
+                );
+            }
+        }
+        let written = match work.output {
+            Output::Traces { format, .. } | Output::ConcatTraces(format) => Some(format),
+            _ => keeping.and_then(|keeping| keeping.traces),
+        };
+        match (&self.split, written) {
+            (Split::Gathers(..) | Split::Traces(_), _) if work.output.sections().is_some() => {
+                Err("it is an array of cells, and has no traces: use --split bytes:N".into())
+            }
+            (Split::Gathers(TraceFormat::Su, key), Some(TraceFormat::Segy)) => {
+                Err(format!("it is SEG-Y: use --split segy:{key}"))
+            }
+            (Split::Gathers(TraceFormat::Segy, key), Some(TraceFormat::Su)) => {
+                Err(format!("it is SU: use --split su:{key}"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn require_saved(earlier: &Earlier, status: &JobStatus) -> Result<(), Error> {
+    Client::require_result(status)
+        .map_err(|why| Error::Invalid(format!("--broadcast {earlier}: {why}")))
+}

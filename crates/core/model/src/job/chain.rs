@@ -1,0 +1,211 @@
+//! Jobs that read what other jobs have made.
+//!
+//! A saved result lies on the replicas. The outputs of an `--intermediate` job, and the chunks of a
+//! named stage, are **kept** at sites instead, and all that such a job saves is a [`Receipt`] for
+//! each. Either kind of input is **held** by Gridspan itself, under its digest, so it cannot change.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    ops::Range,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Blob, Divisible, JobSpec, Malformed, Split, TraceFormat};
+use crate::{ChunkSet, Digest, JobId, Site, SubmissionId, export::Rules, status::Outcome};
+
+/// A named stage is a job, whose id is its name after this.
+pub const STAGE_PREFIX: &str = "stage:";
+
+/// A job's place among other jobs. Those whose results are its input are in its `Survey`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chain {
+    /// Those of its files that other jobs make, by their names in this one.
+    pub files: BTreeMap<String, Earlier>,
+    /// How its input is divided, if other jobs make it.
+    pub division: Option<Division>,
+    /// Its description is not finished: stand-ins take the place of all that other jobs make.
+    pub is_waiting: bool,
+    /// `None` if its result is saved.
+    pub keeping: Option<Keeping>,
+}
+
+/// What the user has asked of an input that may not exist yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Division {
+    pub split: Split,
+    pub chosen: Option<ChunkSet>,
+    pub expected_chunks: Option<u64>,
+}
+
+/// A job of the same user, whose result or kept outputs a later job reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Earlier {
+    pub job: String,
+    /// One of its named results.
+    pub result: Option<String>,
+    /// Tells it from a later job that has taken its id.
+    pub submission: Option<SubmissionId>,
+    /// `None` until it has ended.
+    pub made: Option<Made>,
+}
+
+/// What an [`Earlier`] job has left on the replicas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Made {
+    /// A job gets another each time that its kept outputs are computed again.
+    pub number: JobId,
+    pub blob: Blob,
+    /// The part of the blob that is meant.
+    pub range: Range<u64>,
+    /// If the blob is a list of receipts.
+    pub keeping: Option<Keeping>,
+}
+
+/// How a job's outputs are kept at sites, in place of being combined and saved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keeping {
+    /// Names the outputs in the sites' caches. Drawn at random.
+    pub dataset: u64,
+    /// The job's id, by which a site finds out that it has been removed.
+    pub job: String,
+    /// Each output must be a file of this format.
+    pub traces: Option<TraceFormat>,
+    /// What the exports of the job's files allow. It binds the jobs that read the outputs.
+    pub rules: Rules,
+    pub stage: Option<Stage>,
+    /// How often the outputs have been computed again.
+    pub repeats: u32,
+}
+
+/// Kept outputs that are copies of a survey's chunks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    /// Each has all the chunks.
+    pub holders: BTreeSet<Site>,
+    pub split: Split,
+}
+
+/// Stands for one kept output in its job's result.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub output: Blob,
+    /// Where it was made.
+    pub site: Site,
+    /// The path that later kernels are told.
+    pub path: String,
+}
+
+/// Names a held file to a gateway that is to read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Held {
+    Saved { blob: Blob, range: Range<u64> },
+    Kept { dataset: u64, output: Blob },
+}
+
+impl Blob {
+    /// Takes the place of a file that another job has yet to make.
+    pub const STAND_IN: Self = Self { digest: Digest([0; 32]), bytes: 0 };
+}
+
+impl Earlier {
+    /// What the job with this description and outcome has made. `None` while it runs, and an error
+    /// if it will never make what is meant.
+    pub fn look_at(
+        &self,
+        number: JobId,
+        spec: &JobSpec,
+        outcome: Option<&Outcome>,
+    ) -> Result<Option<Made>, String> {
+        if *spec.submission != self.submission {
+            return Err(self.removed());
+        }
+        let Some(work) = spec.work.divisible() else {
+            return Err(format!("{self}: the result of an MPI job is a folder: fetch it first"));
+        };
+        let range = self.range_in(work).map_err(|why| format!("{self}: {why}"))?;
+        let why = match outcome {
+            None => return Ok(None),
+            Some(&Outcome::Saved(blob)) => {
+                let range = range.unwrap_or(0..blob.bytes);
+                return Ok(Some(Made { number, blob, range, keeping: work.chain.keeping.clone() }));
+            }
+            Some(Outcome::Incomplete { skipped, .. }) => {
+                format!(
+                    "its result lacks {} of {} chunks, which were skipped",
+                    skipped.count(),
+                    work.chunks()
+                )
+            }
+            // The first cause is passed down a long chain as it is.
+            Some(Outcome::Failed(why)) if work.chain.is_waiting => return Err(why.clone()),
+            Some(Outcome::Failed(why)) => format!("that job failed: {why}"),
+            Some(Outcome::Cancelled) => "that job was cancelled".into(),
+        };
+        Err(format!("{self}: {why}"))
+    }
+
+    pub fn removed(&self) -> String {
+        format!("{self}: it has been removed")
+    }
+
+    /// `None` for all of the result.
+    fn range_in(&self, work: &Divisible) -> Result<Option<Range<u64>>, String> {
+        let named = work.output.named();
+        match (&self.result, named.first()) {
+            (None, None) => Ok(None),
+            (None, Some((first, _))) => {
+                Err(format!("its results have names: choose one, as in {self}/{}", first.name))
+            }
+            (Some(name), _) => work.output.find(&self.job, name).map(Some),
+        }
+    }
+
+    pub fn keeping(&self) -> Option<&Keeping> {
+        self.made.as_ref()?.keeping.as_ref()
+    }
+
+    /// Whether its outputs are computed again if they are lost. A stage's are not, since its survey
+    /// may have changed or gone, and its holders may come back.
+    pub fn is_intermediate(&self) -> bool {
+        self.keeping().is_some_and(|keeping| keeping.stage.is_none())
+    }
+}
+
+/// As the user wrote it.
+impl fmt::Display for Earlier {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let kind = if self.job.starts_with(STAGE_PREFIX) { "" } else { "job:" };
+        write!(formatter, "{kind}{}", self.job)?;
+        self.result.iter().try_for_each(|name| write!(formatter, "/{name}"))
+    }
+}
+
+impl Receipt {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a receipt can be encoded")
+    }
+
+    /// From receipts that lie end to end.
+    pub fn decode_all(mut bytes: &[u8]) -> Result<Vec<Self>, Malformed> {
+        let mut all = Vec::new();
+        while !bytes.is_empty() {
+            let (receipt, rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
+            all.push(receipt);
+            bytes = rest;
+        }
+        Ok(all)
+    }
+}
+
+impl Divisible {
+    /// All the jobs that it reads, as input or as files.
+    pub fn earlier(&self) -> impl Iterator<Item = &Earlier> {
+        self.survey.earlier.iter().chain(self.chain.files.values())
+    }
+
+    pub fn earlier_mut(&mut self) -> impl Iterator<Item = &mut Earlier> {
+        self.survey.earlier.iter_mut().chain(self.chain.files.values_mut())
+    }
+}

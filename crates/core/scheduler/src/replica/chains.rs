@@ -1,0 +1,39 @@
+//! Answers the daemons that move chains on.
+
+use gridspan_model::{Peer, Role};
+use gridspan_protocol::{
+    chain::{ChainRequest, ChainStep},
+    request::Response,
+};
+
+use super::{operations::Next, responses::LeaderView, validate::validate_divisible};
+use crate::catalog::{Catalog, Class, Command};
+
+/// `None` while there is nothing to answer.
+pub(super) fn advance(
+    known: &LeaderView,
+    catalog: &Catalog,
+    caller: Peer,
+    request: &ChainRequest,
+) -> Option<Next> {
+    let step = match (request, caller.role) {
+        (ChainRequest::NextDue(taken), Role::Replica) => {
+            let (job, _) = catalog.of_class(Class::Due).find(|(job, _)| !taken.contains(job))?;
+            return Some(Next::Respond(known.job(catalog, job, false)));
+        }
+        (ChainRequest::Take(ChainStep::Describe(job, described)), Role::Replica) => {
+            let checked =
+                described.clone().and_then(|work| validate_divisible(&work).map(|()| work));
+            ChainStep::Describe(*job, checked)
+        }
+        (
+            ChainRequest::Take(step @ (ChainStep::ComputeAgain { .. } | ChainStep::StartAgain(_))),
+            Role::Replica | Role::Gateway,
+        ) => step.clone(),
+        _ => return Some(Next::Respond(Response::Rejected("only a daemon may ask that".into()))),
+    };
+    Some(match catalog.needs_step(&step) {
+        true => Next::Propose(Command::Chain(step)),
+        false => Next::Respond(Response::Confirmed),
+    })
+}

@@ -1,0 +1,196 @@
+//! Finds a holder for each of a job's held files, and has lost ones computed again.
+//!
+//! A job reads only the digests with which it was described. If an output is computed again and has
+//! its old digest, the job reads it at its new site. If it has another, the job starts again.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use gridspan_model::{
+    ChunkSet, JobId, Peer, Role, Site,
+    export::Access,
+    job::{Earlier, Malformed, Survey},
+};
+use gridspan_protocol::{
+    call::Read,
+    chain::{ChainRequest, ChainStep},
+    request::{Request, Response},
+};
+use gridspan_scheduler::gateway::SourceFault;
+use gridspan_transport::Fabric;
+use tokio::sync::OnceCell;
+
+use super::{fault_of, until_gone};
+use crate::{
+    gateway::{Context, job::GatewayJob, peers::gateway_of, relay},
+    held::{HeldFile, LOST_AFTER, Place, files_of, whole_at},
+    reading::out_of_reach,
+};
+
+/// One job's held inputs, as a gateway reads them. It is empty for any other input.
+#[derive(Default)]
+pub struct HeldInputs {
+    sources: Vec<Source>,
+    /// When each site last failed to give a file.
+    failures: Mutex<HashMap<Site, Instant>>,
+    /// Since when each file has been asked for in vain.
+    missed: Mutex<HashMap<Place, Instant>>,
+}
+
+/// What one earlier job has made.
+struct Source {
+    earlier: Earlier,
+    files: OnceCell<Vec<HeldFile>>,
+    /// Its number and its files when it was last computed again.
+    again: Mutex<Option<(JobId, Vec<HeldFile>)>>,
+    /// Hundreds of fetches fail together, and one of them asks the log.
+    recovering: tokio::sync::Mutex<()>,
+}
+
+/// The chunks of a held input that this site has, besides those that its survey places here.
+pub fn chunks_at_home(fabric: &Fabric, survey: &Survey) -> ChunkSet {
+    let is_here = |earlier| whole_at(fabric, earlier).contains(&fabric.peer().site);
+    match !survey.earlier.is_empty() && survey.earlier.iter().all(is_here) {
+        true => (0..survey.chunks()).into(),
+        false => ChunkSet::default(),
+    }
+}
+
+impl HeldInputs {
+    pub fn new(all: &[Earlier]) -> Self {
+        let source = |earlier: &Earlier| Source {
+            earlier: earlier.clone(),
+            files: OnceCell::new(),
+            again: Mutex::default(),
+            recovering: tokio::sync::Mutex::default(),
+        };
+        Self { sources: all.iter().map(source).collect(), ..Self::default() }
+    }
+
+    /// Names the held file that a listed chunk is in, and the site to ask for it now.
+    pub async fn direct(&self, fabric: &Fabric, mut read: Read) -> Result<Read, SourceFault> {
+        if self.sources.is_empty() {
+            return Ok(read);
+        }
+        let malformed = || SourceFault::Fatal(Malformed.to_string());
+        let place = Place::of_stamp(read.file.stamp);
+        let source = self.sources.get(place.earlier).ok_or_else(malformed)?;
+        let files = source.files.get_or_try_init(|| files_of(fabric, &source.earlier)).await;
+        let file = files.map_err(fault_of)?.get(place.file);
+        let file = file.filter(|file| file.bytes() == read.file.bytes).ok_or_else(malformed)?;
+        let sites = file.sites.iter().copied().chain(source.new_site_of(place.file));
+        read.chunk.file.site = self.best_of(fabric, sites, read.file.site).ok_or_else(malformed)?;
+        read.access =
+            Arc::new(Access { held: Some(file.held.clone()), ..Access::clone(&read.access) });
+        Ok(read)
+    }
+
+    /// Among those in reach that have not lately failed: this site, or else the `planned` one, whose
+    /// links the plan has counted on, or else the nearest.
+    fn best_of(
+        &self,
+        fabric: &Fabric,
+        sites: impl Iterator<Item = Site>,
+        planned: Site,
+    ) -> Option<Site> {
+        let here = fabric.peer().site;
+        let network = fabric.network();
+        let failures = self.failures.lock().unwrap();
+        sites.min_by_key(|&site| {
+            let is_gateway = |peer: &Peer| peer.site == site && peer.role == Role::Gateway;
+            let is_in_reach = site == here || network.reachable.iter().any(is_gateway);
+            let failed_at = failures.get(&site).filter(|at| at.elapsed() < LOST_AFTER);
+            let round_trip = network.link(site, here).map_or(Duration::MAX, |link| link.round_trip);
+            (!is_in_reach, failed_at, site != here, site != planned, round_trip)
+        })
+    }
+
+    /// Runs `fetch` on a gateway of the site that `read` names, for as long as that is in reach.
+    pub async fn fetch<F: Future<Output = Result<(), SourceFault>>>(
+        &self,
+        context: &Context,
+        job: &GatewayJob,
+        read: &Read,
+        planned: Peer,
+        fetch: impl FnOnce(Peer) -> F,
+    ) -> Result<(), SourceFault> {
+        let me = context.fabric.peer();
+        let site = read.file.site;
+        let from = [me, planned].into_iter().find(|gateway| gateway.site == site);
+        let gone = || Err(out_of_reach(&read.file, "its site is out of reach"));
+        let outcome = match from.or_else(|| gateway_of(context, site)) {
+            None => gone(),
+            Some(from) => tokio::select! {
+                outcome = fetch(from) => outcome,
+                () = until_gone(context, from) => gone(),
+            },
+        };
+        let place = Place::of_stamp(read.file.stamp);
+        let Err(SourceFault::OutOfReach(why)) = outcome else {
+            self.missed.lock().unwrap().remove(&place);
+            return outcome;
+        };
+        self.failures.lock().unwrap().insert(site, Instant::now());
+        let since = *self.missed.lock().unwrap().entry(place).or_insert_with(Instant::now);
+        let Source { earlier, recovering, .. } = &self.sources[place.earlier];
+        if !earlier.is_intermediate() || since.elapsed() < LOST_AFTER {
+            return Err(SourceFault::OutOfReach(format!("{earlier}: {why}")));
+        }
+        if let Ok(_alone) = recovering.try_lock() {
+            self.recover(context, job, place).await?;
+        }
+        Err(SourceFault::OutOfReach(format!(
+            "{earlier}: it is computed again, since {site} has lost outputs"
+        )))
+    }
+
+    /// Takes the next step towards a file that is lost. The fetch is tried again in any case.
+    async fn recover(
+        &self,
+        context: &Context,
+        job: &GatewayJob,
+        place: Place,
+    ) -> Result<(), SourceFault> {
+        let source = &self.sources[place.earlier];
+        let earlier = &source.earlier;
+        let now = match relay::ask(context, job.owner, Request::Status(earlier.job.clone())).await {
+            Response::Job(status) => {
+                earlier.look_at(status.job, &status.spec, status.outcome.as_ref())
+            }
+            Response::NoSuchJob => Err(earlier.removed()),
+            _ => Ok(None),
+        };
+        let lost = |why| {
+            SourceFault::Fatal(format!("an output is lost, and cannot be computed again: {why}"))
+        };
+        let Some(made) = now.map_err(lost)? else { return Ok(()) };
+        let number = made.number;
+        let again = source.again.lock().unwrap().as_ref().map(|&(number, _)| number);
+        let step = if again.or(earlier.made.as_ref().map(|first| first.number)) == Some(number) {
+            ChainStep::ComputeAgain { lost: number, reader: job.id }
+        } else {
+            let renewed = Earlier { made: Some(made), ..earlier.clone() };
+            let files = files_of(&context.fabric, &renewed).await.map_err(fault_of)?;
+            let first = source.files.get().into_iter().flatten();
+            if files.iter().map(|file| &file.held).eq(first.map(|file| &file.held)) {
+                *source.again.lock().unwrap() = Some((number, files));
+                self.missed.lock().unwrap().retain(|missed, _| missed.earlier != place.earlier);
+                return Ok(());
+            }
+            ChainStep::StartAgain(job.id)
+        };
+        tracing::info!(job = %job.id, ?step, "a kept output is lost");
+        relay::ask(context, context.fabric.peer(), Request::Chain(ChainRequest::Take(step))).await;
+        Ok(())
+    }
+}
+
+impl Source {
+    fn new_site_of(&self, file: usize) -> Option<Site> {
+        let again = self.again.lock().unwrap();
+        again.as_ref()?.1.get(file)?.sites.first().copied()
+    }
+}

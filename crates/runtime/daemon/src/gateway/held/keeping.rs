@@ -1,0 +1,116 @@
+//! Takes the outputs that this site's nodes have made for later jobs, and a stage's copies.
+
+use std::io;
+
+use bytes::BytesMut;
+use futures::future::try_join_all;
+use gridspan_blob::Medium;
+use gridspan_model::{
+    Chunk, JobId, Priority, Route, Site, User,
+    blocks::Blocks,
+    job::{Blob, Keeping, MAX_CHUNK_BYTES, Receipt},
+};
+use gridspan_protocol::call::Call;
+use gridspan_scheduler::gateway::SourceFault;
+use gridspan_transport::{Stream, heartbeat, wire};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::{
+    calls,
+    gateway::{Context, cache::kept, job::GatewayJob, peers::gateway_of},
+    get::PATIENCE,
+    transfer::{STEP_BYTES, within},
+};
+
+/// An output that waits in this gateway's store until it is kept.
+type Buffered = std::sync::Arc<gridspan_blob::Blob>;
+
+/// Answers [`Call::Keep`].
+pub async fn keep(
+    context: &Context,
+    (job, chunk): (JobId, Chunk),
+    output: Blob,
+    mut stream: Stream,
+) -> io::Result<()> {
+    let job = context.job(job).ok_or(io::ErrorKind::NotFound)?;
+    let keeping = job.work.chain.keeping.as_ref().ok_or(io::ErrorKind::InvalidInput)?;
+    let buffered = receive(context, output, &mut stream).await?;
+    let site = context.fabric.peer().site;
+    let keep_everywhere = async {
+        let (holders, path) = match &keeping.stage {
+            None => ([site].into(), keeping.job.clone()),
+            Some(stage) => {
+                let read = job.manifest.locate(&context.fabric, chunk).await?;
+                (stage.holders.clone(), read.file.path.to_string_lossy().into())
+            }
+        };
+        let keep_at = async |holder| match holder == site {
+            true => kept::put(context, job.owner.user(), keeping, output, &buffered).await,
+            false => send_copy(context, &job, holder, (keeping, output), &buffered).await,
+        };
+        try_join_all(Vec::from_iter(holders.into_iter().map(keep_at))).await?;
+        Ok::<_, SourceFault>(Receipt { output, site, path })
+    };
+    calls::reply_after(stream, keep_everywhere).await
+}
+
+/// Answers [`Call::KeepCopy`].
+pub async fn keep_copy(
+    context: &Context,
+    (user, keeping): (User, &Keeping),
+    output: Blob,
+    mut stream: Stream,
+) -> io::Result<()> {
+    let buffered = receive(context, output, &mut stream).await?;
+    calls::reply_after(stream, kept::put(context, user, keeping, output, &buffered)).await
+}
+
+async fn receive(context: &Context, output: Blob, stream: &mut Stream) -> io::Result<Buffered> {
+    if output.bytes > MAX_CHUNK_BYTES {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    let blocks = Blocks::new(output.bytes, STEP_BYTES);
+    let buffered = context.store.create(blocks, Medium::Any).await?;
+    let mut hasher = blake3::Hasher::new();
+    for block in blocks.all() {
+        let range = blocks.range(block);
+        let mut bytes = BytesMut::zeroed((range.end - range.start) as usize);
+        within(PATIENCE, stream.read_exact(&mut bytes)).await?;
+        hasher.update(&bytes);
+        buffered.write(block, bytes.freeze()).await?;
+    }
+    (hasher.finalize() == output.digest.0)
+        .then_some(buffered)
+        .ok_or(io::ErrorKind::InvalidData.into())
+}
+
+async fn send_copy(
+    context: &Context,
+    job: &GatewayJob,
+    holder: Site,
+    (keeping, output): (&Keeping, Blob),
+    buffered: &Buffered,
+) -> Result<(), SourceFault> {
+    let silent = |why: &dyn std::fmt::Display| SourceFault::OutOfReach(format!("{holder}: {why}"));
+    let gateway = gateway_of(context, holder).ok_or_else(|| silent(&"it is out of reach"))?;
+    let sending = async {
+        let route = job.manifest.access.route(Route::Any);
+        let mut stream = context.fabric.open(gateway, Priority::Normal, route)?;
+        let call =
+            Call::KeepCopy { user: job.owner.user(), keeping: keeping.clone().into(), output };
+        wire::write(&mut stream, &call).await?;
+        for block in buffered.blocks().all() {
+            within(PATIENCE, stream.write_all(&buffered.read(block).await?)).await?;
+        }
+        within(PATIENCE, stream.flush()).await?;
+        // The bytes may queue on the links for long, and heartbeats begin once they have arrived.
+        match within(PATIENCE, wire::read(&mut stream)).await? {
+            Some(answer) => Ok(answer),
+            None => heartbeat::listen(&mut stream).await,
+        }
+    };
+    tokio::select! {
+        answer = sending => answer.map_err(|error| silent(&error))?,
+        () = super::until_gone(context, gateway) => Err(silent(&"it is out of reach")),
+    }
+}

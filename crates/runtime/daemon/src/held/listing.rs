@@ -1,0 +1,149 @@
+//! Lists the chunks in what other jobs have made. Headers are read at a site that holds them.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridspan_model::{
+    Digest, Needs, Priority, User,
+    export::Access,
+    job::{
+        ChunkLocation, Earlier, GatherKeys, ListingWriter, MAX_CHUNK_BYTES, SiteFile, Split, Survey,
+    },
+};
+use gridspan_protocol::{
+    call::{Call, Read},
+    client_api::{ApiError, Divided, Inspected},
+};
+use gridspan_storage::input::divide_by_size;
+use gridspan_transport::{Fabric, heartbeat};
+
+use super::{Held, HeldFile, Place, any_gateway, files_of};
+use crate::calls;
+
+/// Hides the round trips to the sites that hold the files.
+const FILES_AT_ONCE: usize = 32;
+
+/// What is asked of all the files of one earlier job.
+#[derive(Clone, Copy)]
+struct Question<'a> {
+    fabric: &'a Fabric,
+    user: User,
+    earlier: &'a Earlier,
+    split: &'a Split,
+    hashes_chunks: bool,
+}
+
+pub async fn list(
+    fabric: &Fabric,
+    user: User,
+    all: &[Earlier],
+    split: &Split,
+    hashes_chunks: bool,
+) -> Result<Inspected, ApiError> {
+    let mut inspected = Inspected::default();
+    let mut listing = ListingWriter::default();
+    let mut gathers = None;
+    for (index, earlier) in all.iter().enumerate() {
+        let invalid = |why: &str| ApiError::Invalid(format!("{earlier}: {why}"));
+        let stage = earlier.keeping().and_then(|keeping| keeping.stage.as_ref());
+        let is_divided = stage.is_some_and(|stage| stage.split == *split);
+        let split = if is_divided { &Split::File } else { split };
+        let question = Question { fabric, user, earlier, split, hashes_chunks };
+        let files =
+            named(index, files_of(fabric, earlier).await?, Survey::MAX_STRETCHES / all.len());
+        if files.is_empty() {
+            return Err(invalid("it is empty"));
+        }
+        let divisions = files.into_iter().map(move |(file, held)| question.divide(file, held));
+        let mut divisions = stream::iter(divisions).buffered(FILES_AT_ONCE).boxed();
+        while let Some((divided, digests)) = divisions.try_next().await? {
+            let (input, keys) = divided.into_parts();
+            if input.runs.iter().any(|run| run.bytes > MAX_CHUNK_BYTES - input.header_bytes) {
+                return Err(invalid("a chunk has more than 64 GiB: use a finer --split"));
+            }
+            add_gathers(&mut gathers, keys).map_err(|why| invalid(&why))?;
+            listing.push(&input);
+            inspected.digests.extend(digests);
+        }
+        if let Some(keeping) = earlier.keeping() {
+            inspected.rules = inspected.rules.and(keeping.rules.clone());
+        }
+    }
+    Ok(Inspected { listing: listing.finish(), ..inspected })
+}
+
+/// Gives each file that is not empty its entry in the listing. The entries' sites only steer the
+/// plan. They divide the files evenly among several holders, and change at most `stretches` times.
+fn named(earlier: usize, files: Vec<HeldFile>, stretches: usize) -> Vec<(SiteFile, HeldFile)> {
+    let holder =
+        |(number, file): (usize, &HeldFile)| file.sites[number * file.sites.len() / files.len()];
+    let sites = Vec::from_iter(files.iter().enumerate().map(holder));
+    let is_fine = sites.chunk_by(PartialEq::eq).count() <= stretches;
+    let group = if is_fine { 1 } else { sites.len().div_ceil(stretches.max(1)) };
+    let entry = |(file, held): (usize, HeldFile)| {
+        let site = sites[file - file % group];
+        let stamp = Place { earlier, file }.stamp();
+        (SiteFile { site, path: held.path.clone().into(), bytes: held.bytes(), stamp }, held)
+    };
+    files.into_iter().enumerate().filter(|(_, held)| held.bytes() > 0).map(entry).collect()
+}
+
+/// Refuses a gather that lies in two files, since no chunk would have all of it.
+fn add_gathers(seen: &mut Option<GatherKeys>, keys: Option<GatherKeys>) -> Result<(), String> {
+    let Some(keys) = keys else { return Ok(()) };
+    let Some(seen) = seen else {
+        *seen = Some(keys);
+        return Ok(());
+    };
+    if let Some(value) = keys.shared_with(seen) {
+        let value = Vec::from_iter(value.iter().map(i64::to_string)).join(",");
+        return Err(format!(
+            "the gather {value} has traces in two outputs, and would be a chunk in each. Sort them \
+             with --regroup, or if they are two gathers, add `:unsorted` to --split"
+        ));
+    }
+    seen.append(&keys);
+    Ok(())
+}
+
+impl Question<'_> {
+    async fn divide(
+        self,
+        file: SiteFile,
+        held: HeldFile,
+    ) -> Result<(Divided, Vec<Digest>), ApiError> {
+        let Self { fabric, user, earlier, split, hashes_chunks } = self;
+        match (divide_by_size(&file, split), &held.held) {
+            (Some(input), _) if !hashes_chunks => {
+                return Ok((Divided::new(input, None), Vec::new()));
+            }
+            (Some(input), Held::Kept { output, .. }) if input.chunks() == 1 => {
+                return Ok((Divided::new(input, None), vec![output.digest]));
+            }
+            _ => {}
+        }
+        let access =
+            Arc::new(Access { held: Some(held.held), ..Access::new(user, &Needs::default()) });
+        let chunk = ChunkLocation { range: 0..file.bytes, header_bytes: 0, file };
+        let call =
+            Call::DivideHeld { whole: Read { chunk, access }, split: split.clone(), hashes_chunks };
+        let mut trouble = "no site that holds it is in reach".to_owned();
+        for gateway in Vec::from_iter(held.sites.iter().flat_map(|&site| any_gateway(fabric, site)))
+        {
+            let asking = async {
+                let mut stream =
+                    calls::call_member(fabric, gateway, Priority::Interactive, &call).await?;
+                heartbeat::listen_in_bulk(&mut stream).await
+            };
+            match asking.await {
+                Ok(Ok(divided)) => return Ok(divided),
+                Ok(Err(ApiError::Unavailable(why))) => trouble = why,
+                Ok(Err(ApiError::Invalid(why) | ApiError::Forbidden(why))) => {
+                    return Err(ApiError::Invalid(format!("{earlier}: {why}")));
+                }
+                Err(error) => trouble = format!("{gateway}: {error}"),
+            }
+        }
+        Err(ApiError::Unavailable(format!("{earlier}: {trouble}")))
+    }
+}

@@ -1,0 +1,111 @@
+//! Inputs that other jobs have made: where they lie, and which chunks are in them.
+
+mod listing;
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use gridspan_model::{
+    Peer, Priority, Role, Site,
+    job::{Blob, Earlier, Held, Made, Malformed, Receipt},
+};
+use gridspan_protocol::client_api::ApiError;
+use gridspan_transport::Fabric;
+use rand::seq::IteratorRandom;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+pub use self::listing::list;
+use crate::blob_store;
+
+/// An intermediate output that cannot be had for so long is computed again. A gateway that restarts
+/// is back sooner.
+pub const LOST_AFTER: Duration = Duration::from_secs(15);
+
+/// The receipts of a job are read into memory. This is room for a few million.
+const MOST_RECEIPT_BYTES: u64 = 256 << 20;
+
+/// A saved result, or one kept output.
+#[derive(Clone)]
+pub struct HeldFile {
+    pub held: Held,
+    pub path: String,
+    /// The sites that should have it.
+    pub sites: Vec<Site>,
+}
+
+/// Which file of which earlier job a listing means. It takes the place of a stamp.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Place {
+    pub earlier: usize,
+    pub file: usize,
+}
+
+impl Place {
+    pub fn of_stamp(stamp: u64) -> Self {
+        Self { earlier: (stamp >> 32) as usize, file: stamp as u32 as usize }
+    }
+
+    fn stamp(self) -> u64 {
+        (self.earlier as u64) << 32 | self.file as u64
+    }
+}
+
+impl HeldFile {
+    pub fn bytes(&self) -> u64 {
+        match &self.held {
+            Held::Saved { range, .. } => range.end - range.start,
+            Held::Kept { output, .. } => output.bytes,
+        }
+    }
+}
+
+/// The files that a job has made, in order.
+pub async fn files_of(fabric: &Fabric, earlier: &Earlier) -> Result<Vec<HeldFile>, ApiError> {
+    let malformed = || ApiError::Invalid(format!("{earlier}: {Malformed}"));
+    let Made { blob, range, keeping, .. } = earlier.made.clone().ok_or_else(malformed)?;
+    if range.start > range.end || range.end > blob.bytes {
+        return Err(malformed());
+    }
+    let everywhere = Vec::from_iter(whole_at(fabric, earlier));
+    let Some(keeping) = keeping else {
+        let path = earlier.result.clone().unwrap_or_else(|| earlier.job.clone());
+        return Ok(vec![HeldFile { held: Held::Saved { blob, range }, path, sites: everywhere }]);
+    };
+    if blob.bytes > MOST_RECEIPT_BYTES {
+        return Err(ApiError::Invalid(format!(
+            "{earlier}: it has too many chunks: use larger ones"
+        )));
+    }
+    let mut bytes = Vec::new();
+    let loaded = load(fabric, blob, range).read_to_end(&mut bytes).await;
+    loaded.map_err(|error| ApiError::Unavailable(format!("{earlier}: {error}")))?;
+    let file = |Receipt { output, site, path }| HeldFile {
+        held: Held::Kept { dataset: keeping.dataset, output },
+        path,
+        sites: if everywhere.is_empty() { vec![site] } else { everywhere.clone() },
+    };
+    Ok(Receipt::decode_all(&bytes).map_err(|_| malformed())?.into_iter().map(file).collect())
+}
+
+/// The sites that should each have all that the job has made.
+pub fn whole_at(fabric: &Fabric, earlier: &Earlier) -> BTreeSet<Site> {
+    match earlier.keeping() {
+        None => fabric.config().replicas().map(|replica| replica.site).collect(),
+        Some(keeping) => keeping.stage.iter().flat_map(|stage| stage.holders.clone()).collect(),
+    }
+}
+
+/// Part of a saved blob, from the nearest replica that has it.
+pub fn load(
+    fabric: &Fabric,
+    blob: Blob,
+    range: Range<u64>,
+) -> impl AsyncRead + Send + Unpin + use<> {
+    let replicas = Vec::from_iter(fabric.config().replicas());
+    blob_store::load_range(fabric, &replicas, blob, range, Priority::Normal)
+}
+
+fn any_gateway(fabric: &Fabric, site: Site) -> Option<Peer> {
+    let network = fabric.network();
+    let is_there = |peer: &&Peer| peer.site == site && peer.role == Role::Gateway;
+    network.reachable.iter().filter(is_there).choose(&mut rand::rng()).copied()
+}

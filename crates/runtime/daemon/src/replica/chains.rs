@@ -1,0 +1,158 @@
+//! While this replica leads, finishes the descriptions of jobs whose earlier jobs have ended.
+//!
+//! Nothing here is kept. A new leader finds the same jobs due, and begins again.
+
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use gridspan_model::{
+    Digest, JobId, Peer, Priority,
+    job::{Blob, Divisible, Division, Made, Origin, Selection, Survey},
+};
+use gridspan_protocol::{
+    call::Call,
+    chain::{ChainRequest, ChainStep},
+    client_api::ApiError,
+    request::{JobStatus, Request, Response},
+};
+use gridspan_transport::wire;
+use tempfile::NamedTempFile;
+use tokio::{
+    io::AsyncRead,
+    time::{Instant, sleep},
+};
+
+use super::Context;
+use crate::{
+    blob_store, calls,
+    held::{self, LOST_AFTER},
+    tasks::{BackgroundDrop, blocking, in_place},
+    transfer::{self, INTER_SITE_STALL},
+};
+
+/// How soon a replica asks again if it does not lead, or if a job's input is out of reach.
+const RETRY: Duration = Duration::from_millis(500);
+
+/// Each may have a site read a whole result.
+const JOBS_AT_ONCE: usize = 64;
+
+pub async fn describe_due_jobs(context: Arc<Context>) {
+    let mut taken = BTreeSet::new();
+    let mut tasks = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some(job) = tasks.next() => drop(taken.remove(&job)),
+            status = next_due(&context, taken.clone()), if taken.len() < JOBS_AT_ONCE => {
+                taken.insert(status.job);
+                tasks.push(settle(&context, status));
+            }
+        }
+    }
+}
+
+async fn next_due(context: &Context, taken: BTreeSet<JobId>) -> Box<JobStatus> {
+    loop {
+        match ask(context, ChainRequest::NextDue(taken.clone())).await {
+            Ok(Response::Job(status)) => return status,
+            _ => sleep(RETRY).await,
+        }
+    }
+}
+
+/// Asks this replica itself, which refuses unless it leads.
+async fn ask(context: &Context, request: ChainRequest) -> io::Result<Response> {
+    let me = context.fabric.peer();
+    let call = Call::Request { user: me, request: Request::Chain(request) };
+    wire::read(&mut calls::call_member(&context.fabric, me, Priority::Interactive, &call).await?)
+        .await
+}
+
+/// If the log does not take a step, the job is still due afterwards, and is taken up again.
+async fn settle(context: &Context, status: Box<JobStatus>) -> JobId {
+    let job = status.job;
+    let work = status.spec.work.divisible().expect("only divisible jobs wait");
+    let began = Instant::now();
+    let steps = loop {
+        match describe(context, status.spec.owner, Divisible::clone(work)).await {
+            Ok(work) => break vec![ChainStep::Describe(job, Ok(Arc::new(work)))],
+            Err(ApiError::Invalid(why) | ApiError::Forbidden(why)) => {
+                break vec![ChainStep::Describe(job, Err(why))];
+            }
+            Err(ApiError::Unavailable(_)) if began.elapsed() < LOST_AFTER => sleep(RETRY).await,
+            Err(ApiError::Unavailable(why)) => {
+                tracing::warn!(%job, why, "a job's input cannot be divided");
+                break recovery(job, work, &why);
+            }
+        }
+    };
+    for step in steps {
+        if !matches!(ask(context, ChainRequest::Take(step)).await, Ok(Response::Confirmed)) {
+            break;
+        }
+    }
+    job
+}
+
+/// Has the intermediate job that `trouble` names computed again, and `reader` wait for that.
+fn recovery(reader: JobId, work: &Divisible, trouble: &str) -> Vec<ChainStep> {
+    let mut kept = work.earlier().filter(|earlier| earlier.is_intermediate());
+    let lost = kept.find(|earlier| trouble.starts_with(&format!("{earlier}: ")));
+    let steps = |made: &Made| {
+        vec![ChainStep::ComputeAgain { lost: made.number, reader }, ChainStep::StartAgain(reader)]
+    };
+    lost.and_then(|earlier| earlier.made.as_ref()).map(steps).unwrap_or_default()
+}
+
+async fn describe(
+    context: &Context,
+    owner: Peer,
+    mut work: Divisible,
+) -> Result<Divisible, ApiError> {
+    if let Some(Division { split, chosen, expected_chunks }) = work.chain.division.clone() {
+        let earlier = work.survey.earlier;
+        let listed = held::list(&context.fabric, owner.user(), &earlier, &split, false).await?;
+        let selection = Selection::of_held(split);
+        let summary = Survey::choosing(&listed.listing, &selection, chosen.as_ref());
+        let (survey, manifest) = summary.map_err(ApiError::Invalid)?;
+        survey.require_chunks(expected_chunks).map_err(ApiError::Invalid)?;
+        listed.rules.confine(&mut work.needs).map_err(ApiError::Forbidden)?;
+        if let Some(keeping) = &mut work.chain.keeping {
+            keeping.rules = keeping.rules.clone().and(listed.rules);
+        }
+        if let Some(blob) = survey.manifest.stored() {
+            save(context, &manifest[..], blob.bytes).await?;
+        }
+        work.survey = Survey { earlier, ..survey };
+    }
+    for file in &mut work.files {
+        let made = work.chain.files.get(&file.name).and_then(|earlier| earlier.made.clone());
+        let Some(Made { blob, range, .. }) = made else { continue };
+        let bytes = range.end.min(blob.bytes).saturating_sub(range.start);
+        // One of several results has no digest of its own, by which sites could check and cache it.
+        file.origin = Origin::Uploaded(match bytes == blob.bytes {
+            true => blob,
+            false => save(context, held::load(&context.fabric, blob, range), bytes).await?,
+        });
+    }
+    work.chain.is_waiting = false;
+    Ok(work)
+}
+
+/// Saves so many bytes on the replicas, as a client's upload would be.
+async fn save(
+    context: &Context,
+    mut source: impl AsyncRead + Unpin,
+    bytes: u64,
+) -> Result<Blob, ApiError> {
+    let saving = async {
+        let spool = BackgroundDrop::new(in_place(|| NamedTempFile::new_in(&context.data))?);
+        transfer::receive_bytes(&mut source, &mut spool.as_file(), bytes, INTER_SITE_STALL).await?;
+        let file = in_place(|| spool.reopen())?;
+        let hash =
+            move || blake3::Hasher::new().update_reader(file).map(|hasher| hasher.finalize());
+        let blob = Blob { digest: Digest(blocking(hash).await?.into()), bytes };
+        let replicas = Vec::from_iter(context.fabric.config().replicas());
+        blob_store::save(&context.fabric, &replicas, blob, spool.path()).await.map(|()| blob)
+    };
+    saving.await.map_err(|error| ApiError::Unavailable(error.to_string()))
+}
