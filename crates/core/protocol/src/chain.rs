@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gridspan_model::{JobId, job::Divisible};
+use gridspan_model::{JobId, Site, job::Divisible};
 use serde::{Deserialize, Serialize};
 
 /// A daemon's request about a chain. No user may make one.
@@ -20,8 +20,8 @@ pub enum ChainRequest {
 pub enum ChainStep {
     /// A waiting job's finished description, or why it must fail.
     Describe(JobId, Result<Arc<Divisible>, String>),
-    /// The `reader` cannot get one of the outputs that the job `lost` has kept.
-    ComputeAgain { lost: JobId, reader: JobId },
+    /// The `reader` cannot get one of the outputs that the job `lost` has kept at `site`.
+    ComputeAgain { lost: JobId, site: Site, reader: JobId },
     /// An output that this job needs has been computed again, and is not what it was.
     StartAgain(JobId),
 }

@@ -184,3 +184,32 @@ fn intermediate_outputs_stay_at_their_site_and_are_computed_again_if_lost() {
         &["cannot be computed again", "has changed"],
     );
 }
+
+#[test]
+fn only_the_outputs_of_a_lost_site_are_computed_again() {
+    let workstation = Workstation::new();
+    let gate = workstation.gate().display().to_string();
+    let kernel = format!(
+        "until [ -e {gate} ]; do sleep .05; done; echo $GRIDSPAN_CHUNK/$GRIDSPAN_CHUNKS $GRIDSPAN_SITE $(cat /proc/sys/kernel/random/uuid)"
+    );
+    let first = format!(
+        "gridspan submit --id a --intermediate --sites north,east --tasks 12 --reduce concat -- sh -c '{kernel}'"
+    );
+    workstation.run(&first);
+    wait_until("both sites run chunks", || {
+        let status = workstation.json("gridspan status a --json");
+        let sites = status["sites"].as_array().unwrap().iter();
+        sites.filter(|site| site["busy_slots"].as_u64() > Some(0)).count() == 2
+    });
+    workstation.open_gate();
+    let read = "timeout 200 gridspan run --sites north -i job:a --split file --reduce concat -o /dev/stdout -- cat";
+    let before = workstation.run(read);
+    workstation.lab.event(r#"{ do = "kill", what = "site", site = "east" }"#);
+    let after = workstation.run(read);
+    assert_eq!((before.lines().count(), after.lines().count()), (12, 12), "{before}{after}");
+    for (number, (old, new)) in before.lines().zip(after.lines()).enumerate() {
+        assert!(new.starts_with(&format!("{number}/12 north ")), "{after}");
+        assert_eq!(old == new, old.contains("north"), "{before}{after}");
+    }
+    workstation.run(&first);
+}

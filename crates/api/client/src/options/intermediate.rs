@@ -53,6 +53,6 @@ pub(super) fn keeping(
         traces,
         rules: Rules::default(),
         stage: None,
-        repeats: 0,
+        repair: None,
     }))
 }

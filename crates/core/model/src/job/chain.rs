@@ -12,7 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Divisible, JobSpec, Malformed, Split, TraceFormat};
+use super::{Blob, Divisible, JobSpec, Malformed, Split, Survey, TraceFormat};
 use crate::{ChunkSet, Digest, JobId, Site, SubmissionId, export::Rules, status::Outcome};
 
 /// A named stage is a job, whose id is its name after this.
@@ -29,6 +29,8 @@ pub struct Chain {
     pub is_waiting: bool,
     /// `None` if its result is saved.
     pub keeping: Option<Keeping>,
+    /// The survey that it had before a [`Repair`].
+    pub whole: Option<Box<Survey>>,
 }
 
 /// What the user has asked of an input that may not exist yet.
@@ -75,8 +77,17 @@ pub struct Keeping {
     /// What the exports of the job's files allow. It binds the jobs that read the outputs.
     pub rules: Rules,
     pub stage: Option<Stage>,
-    /// How often the outputs have been computed again.
-    pub repeats: u32,
+    /// Set once outputs have been lost.
+    pub repair: Option<Repair>,
+}
+
+/// The state of a job that computes again, or has computed again, the outputs that one site had.
+/// Its survey is then the subset of those chunks, and its result has only their receipts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Repair {
+    pub lost_at: Site,
+    /// The job's earlier results, oldest first. A chunk's latest receipt is the one that counts.
+    pub receipts: Vec<Blob>,
 }
 
 /// Kept outputs that are copies of a survey's chunks.
@@ -90,6 +101,8 @@ pub struct Stage {
 /// Stands for one kept output in its job's result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
+    /// The number by which kernels know the chunk.
+    pub number: u64,
     pub output: Blob,
     /// Where it was made.
     pub site: Site,
@@ -200,6 +213,22 @@ impl Receipt {
 }
 
 impl Divisible {
+    /// Its input as the user asked for it.
+    pub fn whole_survey(&self) -> &Survey {
+        self.chain.whole.as_deref().unwrap_or(&self.survey)
+    }
+
+    /// What the replicas must keep of other jobs' results, and of its own earlier ones.
+    pub(super) fn chained_blobs(&self) -> impl Iterator<Item = Blob> {
+        let files = self.chain.files.values().filter(|_| self.chain.is_waiting);
+        let made = self.survey.earlier.iter().chain(files).flat_map(|earlier| &earlier.made);
+        let keepings = made.clone().flat_map(|made| &made.keeping).chain(&self.chain.keeping);
+        let receipts =
+            keepings.flat_map(|keeping| &keeping.repair).flat_map(|repair| repair.receipts.clone());
+        let manifest = self.chain.whole.as_ref().and_then(|whole| whole.manifest.stored());
+        made.map(|made| made.blob).chain(receipts).chain(manifest)
+    }
+
     /// All the jobs that it reads, as input or as files.
     pub fn earlier(&self) -> impl Iterator<Item = &Earlier> {
         self.survey.earlier.iter().chain(self.chain.files.values())

@@ -421,14 +421,8 @@ impl Divisible {
             Origin::Uploaded(blob) => Some(blob),
             Origin::Exported(_) => None,
         });
-        let made = self
-            .survey
-            .earlier
-            .iter()
-            .chain(self.chain.files.values().filter(|_| self.chain.is_waiting));
-        let made = made.filter_map(|earlier| Some(earlier.made.as_ref()?.blob));
         let uploaded = uploaded.filter(|&blob| !(self.chain.is_waiting && blob == Blob::STAND_IN));
-        uploaded.chain(self.survey.manifest.stored()).chain(made)
+        uploaded.chain(self.survey.manifest.stored()).chain(self.chained_blobs())
     }
 
     pub fn sources(&self) -> Vec<Source> {

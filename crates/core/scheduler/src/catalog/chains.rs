@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use gridspan_model::{
-    JobId,
-    job::{Divisible, Earlier, JobSpec, Made, Work},
+    JobId, Site,
+    job::{Divisible, Earlier, JobSpec, Made, Repair, Work},
     status::{JobRecord, Outcome},
 };
 use gridspan_protocol::{chain::ChainStep, recovery::Record};
@@ -16,7 +16,7 @@ use gridspan_protocol::{chain::ChainStep, recovery::Record};
 use super::{Catalog, Class, Ending, Entry};
 
 /// Outputs that have been lost so often would be lost again, so their readers fail instead.
-const MOST_REPEATS: u32 = 16;
+const MOST_REPAIRS: usize = 32;
 
 impl Entry {
     /// Its work, if it is open and its description is not finished.
@@ -35,10 +35,11 @@ impl Entry {
 
     /// In a user's words, if it is waiting.
     pub(crate) fn wait_in_chain(&self) -> Option<String> {
-        let first = self.waiting()?.earlier().next()?;
-        Some(match self.awaited() {
-            Some(earlier) => format!("{earlier} has not ended"),
-            None => format!("what {first} has made is being read and divided"),
+        let first = self.waiting()?.earlier().next();
+        Some(match (self.awaited(), first) {
+            (Some(earlier), _) => format!("{earlier} has not ended"),
+            (None, Some(first)) => format!("what {first} has made is being read and divided"),
+            (None, None) => "its lost outputs are being listed".into(),
         })
     }
 }
@@ -56,7 +57,7 @@ impl Catalog {
                     described.iter().all(fits)
                 })
             }
-            &ChainStep::ComputeAgain { lost, reader } => {
+            &ChainStep::ComputeAgain { lost, reader, .. } => {
                 let has_kept = |entry: &Entry| {
                     entry.is_kept() && entry.ending.is_some() && entry.resumable().is_none()
                 };
@@ -74,27 +75,40 @@ impl Catalog {
             ChainStep::Describe(job, Ok(work)) => self
                 .change(job, |entry| Arc::make_mut(&mut entry.spec).work = Work::Divisible(work)),
             ChainStep::Describe(job, Err(why)) => self.fail_in_chain(job, why),
-            ChainStep::ComputeAgain { lost, reader } => self.compute_again(lost, reader),
+            ChainStep::ComputeAgain { lost, site, reader } => {
+                self.compute_again(lost, site, reader)
+            }
             ChainStep::StartAgain(job) => self.renumber(job, |work| {
                 work.chain.is_waiting = true;
+                // None of its own outputs fits the new input, so a repair begins again as a whole.
+                work.chain.keeping.iter_mut().for_each(|keeping| keeping.repair = None);
+                if let Some(whole) = work.chain.whole.take() {
+                    work.survey = *whole;
+                }
                 let kept = work.earlier_mut().filter(|earlier| earlier.is_intermediate());
                 kept.for_each(|earlier| earlier.made = None);
             }),
         }
     }
 
-    fn compute_again(&mut self, lost: JobId, reader: JobId) {
+    fn compute_again(&mut self, lost: JobId, site: Site, reader: JobId) {
         let keeping = self.jobs[&lost].divisible().and_then(|work| work.chain.keeping.as_ref());
         let keeping = keeping.expect("the step is needed");
-        if keeping.repeats >= MOST_REPEATS {
+        let mut receipts = keeping.repair.clone().map(|repair| repair.receipts).unwrap_or_default();
+        receipts
+            .extend(self.jobs[&lost].ending.as_ref().and_then(|ending| ending.outcome.result()));
+        if receipts.len() > MOST_REPAIRS {
             let why = format!(
-                "job:{}: its outputs have been lost {MOST_REPEATS} times: run it without --intermediate",
+                "job:{}: its outputs have been lost {MOST_REPAIRS} times: run it without --intermediate",
                 keeping.job
             );
             return self.fail_in_chain(reader, why);
         }
         self.renumber(lost, |work| {
-            work.chain.keeping.iter_mut().for_each(|keeping| keeping.repeats += 1)
+            work.chain.keeping.as_mut().expect("it was just read").repair =
+                Some(Repair { lost_at: site, receipts });
+            work.chain.whole.get_or_insert_with(|| work.survey.clone().into());
+            work.chain.is_waiting = true;
         });
     }
 

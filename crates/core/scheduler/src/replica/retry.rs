@@ -52,11 +52,21 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
     {
         keeping.rules.confine(&mut now.needs)?;
     }
+    if earlier
+        .chain
+        .whole
+        .as_deref()
+        .is_some_and(|whole| *whole == now.survey || !now.survey.earlier.is_empty())
+    {
+        now.survey.clone_from(&earlier.survey);
+        now.costs.clone_from(&earlier.costs);
+        now.chain.whole.clone_from(&earlier.chain.whole);
+    }
     now.chain.files.clone_from(&earlier.chain.files);
     now.chain.is_waiting = earlier.chain.is_waiting;
     if let Some((own, known)) = now.chain.keeping.as_mut().zip(earlier.chain.keeping.as_ref()) {
         own.dataset = known.dataset;
-        own.repeats = known.repeats;
+        own.repair.clone_from(&known.repair);
         own.rules.clone_from(&known.rules);
     }
     Ok(now)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
-    Digest, Needs, Priority, User,
+    Digest, JobId, Needs, Priority, Site, User,
     export::Access,
     job::{
         ChunkLocation, Earlier, GatherKeys, ListingWriter, MAX_CHUNK_BYTES, SiteFile, Split, Survey,
@@ -23,6 +23,19 @@ use crate::calls;
 /// Hides the round trips to the sites that hold the files.
 const FILES_AT_ONCE: usize = 32;
 
+/// Why there is no listing.
+pub struct Trouble {
+    pub error: ApiError,
+    /// An intermediate job, and a site at which one of its outputs cannot be read.
+    pub lost: Option<(JobId, Site)>,
+}
+
+impl From<ApiError> for Trouble {
+    fn from(error: ApiError) -> Self {
+        Self { error, lost: None }
+    }
+}
+
 /// What is asked of all the files of one earlier job.
 #[derive(Clone, Copy)]
 struct Question<'a> {
@@ -39,12 +52,12 @@ pub async fn list(
     all: &[Earlier],
     split: &Split,
     hashes_chunks: bool,
-) -> Result<Inspected, ApiError> {
+) -> Result<Inspected, Trouble> {
     let mut inspected = Inspected::default();
     let mut listing = ListingWriter::default();
     let mut gathers = None;
     for (index, earlier) in all.iter().enumerate() {
-        let invalid = |why: &str| ApiError::Invalid(format!("{earlier}: {why}"));
+        let invalid = |why: &str| Trouble::from(ApiError::Invalid(format!("{earlier}: {why}")));
         let stage = earlier.keeping().and_then(|keeping| keeping.stage.as_ref());
         let is_divided = stage.is_some_and(|stage| stage.split == *split);
         let split = if is_divided { &Split::File } else { split };
@@ -111,7 +124,7 @@ impl Question<'_> {
         self,
         file: SiteFile,
         held: HeldFile,
-    ) -> Result<(Divided, Vec<Digest>), ApiError> {
+    ) -> Result<(Divided, Vec<Digest>), Trouble> {
         let Self { fabric, user, earlier, split, hashes_chunks } = self;
         match (divide_by_size(&file, split), &held.held) {
             (Some(input), _) if !hashes_chunks => {
@@ -139,11 +152,13 @@ impl Question<'_> {
                 Ok(Ok(divided)) => return Ok(divided),
                 Ok(Err(ApiError::Unavailable(why))) => trouble = why,
                 Ok(Err(ApiError::Invalid(why) | ApiError::Forbidden(why))) => {
-                    return Err(ApiError::Invalid(format!("{earlier}: {why}")));
+                    return Err(ApiError::Invalid(format!("{earlier}: {why}")).into());
                 }
                 Err(error) => trouble = format!("{gateway}: {error}"),
             }
         }
-        Err(ApiError::Unavailable(format!("{earlier}: {trouble}")))
+        let made = earlier.made.as_ref().filter(|_| earlier.is_intermediate());
+        let lost = made.map(|made| (made.number, held.sites[0]));
+        Err(Trouble { error: ApiError::Unavailable(format!("{earlier}: {trouble}")), lost })
     }
 }

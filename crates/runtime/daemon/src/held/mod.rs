@@ -2,18 +2,22 @@
 
 mod listing;
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use gridspan_model::{
     Peer, Priority, Role, Site,
-    job::{Blob, Earlier, Held, Made, Malformed, Receipt},
+    job::{Blob, Earlier, Held, Keeping, Made, Malformed, Receipt},
 };
 use gridspan_protocol::client_api::ApiError;
 use gridspan_transport::Fabric;
 use rand::seq::IteratorRandom;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-pub use self::listing::list;
+pub use self::listing::{Trouble, list};
 use crate::blob_store;
 
 /// An intermediate output that cannot be had for so long is computed again. A gateway that restarts
@@ -21,7 +25,7 @@ use crate::blob_store;
 pub const LOST_AFTER: Duration = Duration::from_secs(15);
 
 /// The receipts of a job are read into memory. This is room for a few million.
-const MOST_RECEIPT_BYTES: u64 = 256 << 20;
+const MOST_LIST_BYTES: u64 = 256 << 20;
 
 /// A saved result, or one kept output.
 #[derive(Clone)]
@@ -70,20 +74,40 @@ pub async fn files_of(fabric: &Fabric, earlier: &Earlier) -> Result<Vec<HeldFile
         let path = earlier.result.clone().unwrap_or_else(|| earlier.job.clone());
         return Ok(vec![HeldFile { held: Held::Saved { blob, range }, path, sites: everywhere }]);
     };
-    if blob.bytes > MOST_RECEIPT_BYTES {
-        return Err(ApiError::Invalid(format!(
-            "{earlier}: it has too many chunks: use larger ones"
-        )));
-    }
-    let mut bytes = Vec::new();
-    let loaded = load(fabric, blob, range).read_to_end(&mut bytes).await;
-    loaded.map_err(|error| ApiError::Unavailable(format!("{earlier}: {error}")))?;
-    let file = |Receipt { output, site, path }| HeldFile {
+    let receipts = latest_receipts(fabric, &keeping, Some(blob)).await?;
+    let file = |Receipt { output, site, path, .. }| HeldFile {
         held: Held::Kept { dataset: keeping.dataset, output },
         path,
         sites: if everywhere.is_empty() { vec![site] } else { everywhere.clone() },
     };
-    Ok(Receipt::decode_all(&bytes).map_err(|_| malformed())?.into_iter().map(file).collect())
+    Ok(receipts.into_iter().map(file).collect())
+}
+
+/// A receipt for each chunk of a job, in order, from its earlier results and its `last`.
+pub async fn latest_receipts(
+    fabric: &Fabric,
+    keeping: &Keeping,
+    last: Option<Blob>,
+) -> Result<Vec<Receipt>, ApiError> {
+    let mut latest = BTreeMap::new();
+    for blob in
+        Vec::from_iter(keeping.repair.iter().flat_map(|repair| repair.receipts.clone()).chain(last))
+    {
+        let receipts = Receipt::decode_all(&load_all(fabric, blob).await?);
+        let receipts = receipts.map_err(|error| ApiError::Invalid(error.to_string()))?;
+        latest.extend(receipts.into_iter().map(|receipt| (receipt.number, receipt)));
+    }
+    Ok(latest.into_values().collect())
+}
+
+/// A list of receipts or of files, in memory.
+pub async fn load_all(fabric: &Fabric, blob: Blob) -> Result<Vec<u8>, ApiError> {
+    if blob.bytes > MOST_LIST_BYTES {
+        return Err(ApiError::Invalid("too many outputs are kept: use larger chunks".into()));
+    }
+    let mut bytes = Vec::new();
+    let loaded = load(fabric, blob, 0..blob.bytes).read_to_end(&mut bytes).await;
+    loaded.map(|_| bytes).map_err(|error| ApiError::Unavailable(error.to_string()))
 }
 
 /// The sites that should each have all that the job has made.

@@ -6,8 +6,8 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_model::{
-    Digest, JobId, Peer, Priority,
-    job::{Blob, Divisible, Division, Made, Origin, Selection, Survey},
+    ChunkSet, Digest, JobId, Peer, Priority, Site,
+    job::{Blob, Divisible, Division, Keeping, Made, Origin, Selection, Subset, Survey},
 };
 use gridspan_protocol::{
     call::Call,
@@ -25,7 +25,7 @@ use tokio::{
 use super::Context;
 use crate::{
     blob_store, calls,
-    held::{self, LOST_AFTER},
+    held::{self, LOST_AFTER, Trouble},
     tasks::{BackgroundDrop, blocking, in_place},
     transfer::{self, INTER_SITE_STALL},
 };
@@ -75,13 +75,19 @@ async fn settle(context: &Context, status: Box<JobStatus>) -> JobId {
     let steps = loop {
         match describe(context, status.spec.owner, Divisible::clone(work)).await {
             Ok(work) => break vec![ChainStep::Describe(job, Ok(Arc::new(work)))],
-            Err(ApiError::Invalid(why) | ApiError::Forbidden(why)) => {
+            Err(Trouble { error: ApiError::Invalid(why) | ApiError::Forbidden(why), .. }) => {
                 break vec![ChainStep::Describe(job, Err(why))];
             }
-            Err(ApiError::Unavailable(_)) if began.elapsed() < LOST_AFTER => sleep(RETRY).await,
-            Err(ApiError::Unavailable(why)) => {
-                tracing::warn!(%job, why, "a job's input cannot be divided");
-                break recovery(job, work, &why);
+            Err(_) if began.elapsed() < LOST_AFTER => sleep(RETRY).await,
+            Err(Trouble { lost: Some((lost, site)), .. }) => {
+                break vec![
+                    ChainStep::ComputeAgain { lost, site, reader: job },
+                    ChainStep::StartAgain(job),
+                ];
+            }
+            Err(Trouble { error, lost: None }) => {
+                tracing::warn!(%job, ?error, "a job's input cannot be divided");
+                return job;
             }
         }
     };
@@ -93,38 +99,66 @@ async fn settle(context: &Context, status: Box<JobStatus>) -> JobId {
     job
 }
 
-/// Has the intermediate job that `trouble` names computed again, and `reader` wait for that.
-fn recovery(reader: JobId, work: &Divisible, trouble: &str) -> Vec<ChainStep> {
-    let mut kept = work.earlier().filter(|earlier| earlier.is_intermediate());
-    let lost = kept.find(|earlier| trouble.starts_with(&format!("{earlier}: ")));
-    let steps = |made: &Made| {
-        vec![ChainStep::ComputeAgain { lost: made.number, reader }, ChainStep::StartAgain(reader)]
+/// The subset of a job's chunks whose outputs a site has lost.
+async fn lost_chunks(
+    context: &Context,
+    whole: &Survey,
+    keeping: &Keeping,
+    site: Site,
+) -> Result<Survey, ApiError> {
+    let receipts = held::latest_receipts(&context.fabric, keeping, None).await?;
+    let lost = (0..).zip(receipts).filter(|(_, receipt)| receipt.site == site);
+    let lost = ChunkSet::from_iter(lost.map(|(chunk, _)| chunk..chunk + 1));
+    let bytes = match whole.manifest.inline.clone() {
+        Some(bytes) => bytes,
+        None => held::load_all(&context.fabric, whole.manifest.blob).await?,
     };
-    lost.and_then(|earlier| earlier.made.as_ref()).map(steps).unwrap_or_default()
+    let parsed = whole.manifest.parse(&bytes).map_err(|error| error.to_string());
+    let summary =
+        parsed.and_then(|(listing, selection)| Survey::choosing(&listing, &selection, Some(&lost)));
+    let Survey { stretches, manifest, .. } = saved(context, summary).await?;
+    let mut survey = Survey { stretches, manifest, ..whole.clone() };
+    *survey.subset = Some(Subset { chosen: whole.numbers_of(&lost), of: whole.input_chunks() });
+    Ok(survey)
+}
+
+/// The survey, once its manifest is on the replicas.
+async fn saved(
+    context: &Context,
+    summary: Result<(Survey, Vec<u8>), String>,
+) -> Result<Survey, ApiError> {
+    let (survey, manifest) = summary.map_err(ApiError::Invalid)?;
+    if let Some(blob) = survey.manifest.stored() {
+        save(context, &manifest[..], blob.bytes).await?;
+    }
+    Ok(survey)
 }
 
 async fn describe(
     context: &Context,
     owner: Peer,
     mut work: Divisible,
-) -> Result<Divisible, ApiError> {
-    if let Some(Division { split, chosen, expected_chunks }) = work.chain.division.clone() {
+) -> Result<Divisible, Trouble> {
+    if let Some(keeping) = &work.chain.keeping
+        && let Some(repair) = &keeping.repair
+    {
+        work.survey = lost_chunks(context, work.whole_survey(), keeping, repair.lost_at).await?;
+        work.costs = None;
+    } else if let Some(Division { split, chosen, expected_chunks }) = work.chain.division.clone() {
         let earlier = work.survey.earlier;
         let listed = held::list(&context.fabric, owner.user(), &earlier, &split, false).await?;
         let selection = Selection::of_held(split);
         let summary = Survey::choosing(&listed.listing, &selection, chosen.as_ref());
-        let (survey, manifest) = summary.map_err(ApiError::Invalid)?;
+        let survey = saved(context, summary).await?;
         survey.require_chunks(expected_chunks).map_err(ApiError::Invalid)?;
         listed.rules.confine(&mut work.needs).map_err(ApiError::Forbidden)?;
         if let Some(keeping) = &mut work.chain.keeping {
             keeping.rules = keeping.rules.clone().and(listed.rules);
         }
-        if let Some(blob) = survey.manifest.stored() {
-            save(context, &manifest[..], blob.bytes).await?;
-        }
         work.survey = Survey { earlier, ..survey };
     }
-    for file in &mut work.files {
+    for file in work.files.iter_mut().filter(|file| file.origin == Origin::Uploaded(Blob::STAND_IN))
+    {
         let made = work.chain.files.get(&file.name).and_then(|earlier| earlier.made.clone());
         let Some(Made { blob, range, .. }) = made else { continue };
         let bytes = range.end.min(blob.bytes).saturating_sub(range.start);

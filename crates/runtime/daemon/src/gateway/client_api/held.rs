@@ -22,7 +22,9 @@ pub async fn list(
     hashes_chunks: bool,
 ) -> Result<Inspected, ApiError> {
     require_own(context, user, &earlier).await?;
-    held::list(&context.fabric, user.user(), &earlier, &split, hashes_chunks).await
+    held::list(&context.fabric, user.user(), &earlier, &split, hashes_chunks)
+        .await
+        .map_err(|trouble| trouble.error)
 }
 
 pub async fn file(

@@ -81,7 +81,8 @@ impl HeldInputs {
         let files = source.files.get_or_try_init(|| files_of(fabric, &source.earlier)).await;
         let file = files.map_err(fault_of)?.get(place.file);
         let file = file.filter(|file| file.bytes() == read.file.bytes).ok_or_else(malformed)?;
-        let sites = file.sites.iter().copied().chain(source.new_site_of(place.file));
+        let sites =
+            source.new_sites_of(place.file).unwrap_or_else(|| file.sites.clone()).into_iter();
         read.chunk.file.site = self.best_of(fabric, sites, read.file.site).ok_or_else(malformed)?;
         read.access =
             Arc::new(Access { held: Some(file.held.clone()), ..Access::clone(&read.access) });
@@ -140,7 +141,7 @@ impl HeldInputs {
             return Err(SourceFault::OutOfReach(format!("{earlier}: {why}")));
         }
         if let Ok(_alone) = recovering.try_lock() {
-            self.recover(context, job, place).await?;
+            self.recover(context, job, place, site).await?;
         }
         Err(SourceFault::OutOfReach(format!(
             "{earlier}: it is computed again, since {site} has lost outputs"
@@ -153,6 +154,7 @@ impl HeldInputs {
         context: &Context,
         job: &GatewayJob,
         place: Place,
+        site: Site,
     ) -> Result<(), SourceFault> {
         let source = &self.sources[place.earlier];
         let earlier = &source.earlier;
@@ -170,7 +172,7 @@ impl HeldInputs {
         let number = made.number;
         let again = source.again.lock().unwrap().as_ref().map(|&(number, _)| number);
         let step = if again.or(earlier.made.as_ref().map(|first| first.number)) == Some(number) {
-            ChainStep::ComputeAgain { lost: number, reader: job.id }
+            ChainStep::ComputeAgain { lost: number, site, reader: job.id }
         } else {
             let renewed = Earlier { made: Some(made), ..earlier.clone() };
             let files = files_of(&context.fabric, &renewed).await.map_err(fault_of)?;
@@ -189,8 +191,8 @@ impl HeldInputs {
 }
 
 impl Source {
-    fn new_site_of(&self, file: usize) -> Option<Site> {
+    fn new_sites_of(&self, file: usize) -> Option<Vec<Site>> {
         let again = self.again.lock().unwrap();
-        again.as_ref()?.1.get(file)?.sites.first().copied()
+        Some(again.as_ref()?.1.get(file)?.sites.clone())
     }
 }

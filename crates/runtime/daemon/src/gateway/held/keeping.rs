@@ -49,7 +49,12 @@ pub async fn keep(
             false => send_copy(context, &job, holder, (keeping, output), &buffered).await,
         };
         try_join_all(Vec::from_iter(holders.into_iter().map(keep_at))).await?;
-        Ok::<_, SourceFault>(Receipt { output, site, path })
+        Ok::<_, SourceFault>(Receipt {
+            number: job.work.survey.number_of(chunk),
+            output,
+            site,
+            path,
+        })
     };
     calls::reply_after(stream, keep_everywhere).await
 }
