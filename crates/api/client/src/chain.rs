@@ -193,7 +193,9 @@ impl ValidJob {
             }
         }
         let written = match work.output {
-            Output::Traces { format, .. } | Output::ConcatTraces(format) => Some(format),
+            Output::Traces { format, .. }
+            | Output::ConcatTraces(format)
+            | Output::SortedTraces(format, _) => Some(format),
             _ => keeping.and_then(|keeping| keeping.traces),
         };
         match (&self.split, written) {

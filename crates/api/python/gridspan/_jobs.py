@@ -45,6 +45,7 @@ def submit(
     dtype: DTypeLike | None = None,
     shape: Shape | None = None,
     reduce: Literal["sum", "min", "max", "concat", "concat:su", "concat:segy"] = "sum",
+    regroup: str | Iterable[str] = (),
     windows: bool = False,
     intermediate: bool = False,
     broadcast: Mapping[str, PathName | Future | NDArray[Any]] | None = None,
@@ -121,6 +122,7 @@ def submit(
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
     optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
+    optional.update(regroup=",".join(_words("regroup", regroup)) or None)
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))

@@ -68,6 +68,36 @@ pub fn first_key(file: impl Read + Seek, format: Format, by: By) -> Option<Value
     key.value(order, traces.next().ok()??.headers)
 }
 
+/// Shows `visit` each trace's value of the key, and all its bytes. A file may have no traces.
+pub fn each_trace(
+    file: impl Read + Seek,
+    format: Format,
+    key: Key,
+    mut visit: impl FnMut(Value, &[u8]) -> std::io::Result<()>,
+) -> Result<(), Error> {
+    let walk = || {
+        let mut traces = Traces::open(file, format)?;
+        let order = traces.shape.order;
+        let mut bytes = Vec::new();
+        while let Some(trace) = traces.next()? {
+            let value = value_in(&trace, key, order)?;
+            trace.headers.clone_into(&mut bytes);
+            traces.body().read_to_end(&mut bytes)?;
+            visit(value, &bytes)?;
+        }
+        Ok(())
+    };
+    match walk() {
+        Err(Error::NoTraces) => Ok(()),
+        walked => walked,
+    }
+}
+
+fn value_in(trace: &Trace, key: Key, order: ByteOrder) -> Result<Value, Error> {
+    let beyond = Error::KeyBeyondHeaders { trace: trace.number, header_bytes: trace.headers.len() };
+    key.value(order, trace.headers).ok_or(beyond)
+}
+
 /// Finds a file's chunks in one pass over its trace headers. The file needs no buffer of its own.
 pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Error> {
     Ok(scan_with_keys(file, format, by)?.0)
@@ -91,10 +121,7 @@ pub fn scan_with_keys(
         let starts_chunk = match by {
             By::Traces(count) => (trace.number - 1) % count == 0,
             By::Key(key) | By::UnsortedKey(key) => {
-                let value = key.value(order, trace.headers).ok_or(Error::KeyBeyondHeaders {
-                    trace: trace.number,
-                    header_bytes: trace.headers.len(),
-                })?;
+                let value = value_in(&trace, key, order)?;
                 unset_key.take_if(|_| value.numbers().any(|number| number != 0));
                 unset_key.iter_mut().for_each(|watch| watch.note(order, &trace));
                 let changed = gather.replace(value) != Some(value);

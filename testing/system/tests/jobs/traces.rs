@@ -57,7 +57,7 @@ impl Kind {
     }
 
     /// Each gather begins one cdp after the last, as a moving spread's do.
-    pub fn moving_survey(self) -> Vec<u8> {
+    fn moving_survey(self) -> Vec<u8> {
         let mut file = self.survey();
         let first = if self == Self::Su { 0 } else { 3600 };
         for (number, trace) in (0..).zip(file[first..].chunks_mut(TRACE_BYTES)) {
@@ -223,5 +223,45 @@ fn a_gather_in_two_files_is_refused_but_shots_may_be_numbered_anew_in_each() {
         workstation.fails(&job("tail head", "fldr"), 2, &["fldr 101 is in both ", "/head and "]);
         workstation.run(&job("'shot*'", "cdp:unsorted"));
         workstation.run(&job("shot0 twin line again", "fldr"));
+    }
+}
+
+#[test]
+fn traces_are_regrouped_by_their_headers() {
+    let workstation = Workstation::new();
+    for (kind, format, first) in [(Kind::Su, "su", 0), (Kind::Ibm, "segy", 3600)] {
+        let mut survey = kind.moving_survey();
+        for (number, trace) in (0i32..).zip(survey[first..].chunks_mut(TRACE_BYTES)) {
+            trace[36..40].copy_from_slice(&kind.ordered((100 - number / 5 * 100).to_be_bytes()));
+        }
+        let word = |trace: &[u8], at: usize| {
+            i32::from_be_bytes(kind.ordered(*trace[at..].first_chunk().unwrap()))
+        };
+        let mut traces = Vec::from_iter(survey[first..].chunks(TRACE_BYTES));
+        // The kernel drops the first gather.
+        traces.drain(..TRACES as usize);
+        traces.sort_by_key(|trace| (word(trace, 20), word(trace, 36)));
+        workstation.write("shots", &survey);
+        let job = format!(
+            "--id {format} -i shots --split {format}:fldr --reduce concat:{format} --regroup cdp,offset \
+             --allow-empty -- sh -c '[ $GRIDSPAN_CHUNK = 0 ] || cat'"
+        );
+        workstation.expect(&job, &[&survey[..first], &traces.concat()].concat());
+        let gathers = format!(
+            "-i job:{format} --split {format}:cdp --reduce concat -- sh -c 'printf $GRIDSPAN_KEY'"
+        );
+        workstation.expect(&gathers, b"234567");
+    }
+    for (options, code, words) in [
+        ("--reduce concat:segy --regroup cdp,ofset", 2, "ofset"),
+        ("--reduce concat --regroup cdp", 2, "use --reduce concat:segy"),
+        ("--reduce concat:segy --regroup cdp --intermediate", 2, "must meet"),
+        ("--reduce concat:segy --regroup 300:4 --local", 1, "header"),
+    ] {
+        workstation.fails(
+            &format!("gridspan run -i shots --split file {options} -- cat"),
+            code,
+            &[words],
+        );
     }
 }

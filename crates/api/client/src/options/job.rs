@@ -85,7 +85,10 @@ impl ValidJob {
         };
         let chosen = options.chunks.as_deref().map(values::chunks).transpose();
         let keep = options.keep.as_deref().map(values::duration).transpose();
-        let output = output(&options)?;
+        let output = match (output(&options)?, options.regroup.as_deref()) {
+            (output, Some(key)) => one("--regroup", key, |key| values::regrouped(&output, key))?,
+            (output, None) => output,
+        };
         let priority = options.priority.unwrap_or_default();
         if !PRIORITIES.contains(&priority) {
             return Err(Error::Invalid(format!("--priority {priority}: use -8 to 8")));

@@ -65,6 +65,9 @@ pub struct JobOptions {
     /// or for seismic files concat:su or concat:segy
     #[arg(long, value_name = "OP:TYPE")]
     pub reduce: Option<String>,
+    /// With concat:segy or concat:su: sort the traces by these header words, such as cdp,offset
+    #[arg(long, value_name = "KEY[,KEY]")]
+    pub regroup: Option<String>,
     /// The result's length
     #[arg(long, value_name = "N")]
     pub cells: Option<u64>,
@@ -193,6 +196,7 @@ impl JobOptions {
             software: other.software.or(self.software),
             nodes: other.nodes.or(self.nodes),
             reduce: other.reduce.or(self.reduce),
+            regroup: other.regroup.or(self.regroup),
             cells: other.cells.or(self.cells),
             result: either(self.result, other.result),
             windows: other.windows || self.windows,

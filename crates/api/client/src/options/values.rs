@@ -100,6 +100,14 @@ pub fn output(reduce: &str, cells: Option<u64>, windows: bool) -> Result<Output,
     }
 }
 
+pub fn regrouped(output: &Output, key: &str) -> Result<Output, String> {
+    let &Output::ConcatTraces(format) = output else {
+        return Err("it sorts traces, so use --reduce concat:segy or concat:su".into());
+    };
+    key.parse::<gridspan_seismic::Key>().map_err(|error| error.to_string())?;
+    Ok(Output::SortedTraces(format, key.into()))
+}
+
 /// From `NAME=OP:TYPE[:SHAPE]`.
 pub fn named_result(text: &str) -> Result<NamedResult, String> {
     const ADVICE: &str = "use NAME=OP:TYPE[:SHAPE] with sum, min or max of f32, f64, i32, i64, u32 \

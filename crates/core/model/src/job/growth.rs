@@ -35,7 +35,7 @@ impl Growth {
         let allowance = (work.survey.bytes() / PARTS_OF_SURVEY).max(RESULTS * result_bytes);
         let bytes_a_chunk = match work.output {
             // Putting these together saves no bytes.
-            Output::Concat | Output::ConcatTraces(_) => u64::MAX,
+            Output::Concat | Output::ConcatTraces(_) | Output::SortedTraces(..) => u64::MAX,
             _ => allowance.max(LEAST_ALLOWANCE_BYTES) / work.chunks(),
         };
         Self { least_chunks: Self::chunks_a_block(work.chunks()), bytes_a_chunk }

@@ -219,6 +219,8 @@ pub enum Output {
     },
     /// The chunks' traces in order, as one file.
     ConcatTraces(TraceFormat),
+    /// The same, sorted by these header words. Traces that agree in all of them keep their order.
+    SortedTraces(TraceFormat, String),
 }
 
 /// The operation that combines two cells.

@@ -67,7 +67,9 @@ impl Output {
             Self::Named { results, .. } => {
                 Sections::of(results.iter().map(|it| (it.operator, it.cell, it.cells())))
             }
-            Self::Traces { .. } | Self::Concat | Self::ConcatTraces(_) => None,
+            Self::Traces { .. } | Self::Concat | Self::ConcatTraces(_) | Self::SortedTraces(..) => {
+                None
+            }
         }
     }
 

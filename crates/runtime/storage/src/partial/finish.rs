@@ -11,7 +11,7 @@ use gridspan_model::job::{Cell, Output, Sections};
 
 use super::{
     Error, Partials, Steps, format::Partial, leading_part, leaf::seismic_error, merge::Merge,
-    trace_headers,
+    sorting, trace_headers,
 };
 
 /// One thread's turn. Each stripe re-reads up to a block of every part, which is then 3% more.
@@ -47,6 +47,18 @@ pub fn write_result(
                 .map_err(|error| seismic_error(error, Error::Mismatch))?;
             traces.rewind()?;
             Ok(std::io::copy(&mut traces, &mut result)?)
+        }
+        Output::SortedTraces(..) => {
+            let Some(leading) = leading_part(parts)? else { return Ok(0) };
+            let headers = leading.headers();
+            leading.read(headers.clone(), |bytes| result.write_all(bytes))?;
+            let (scratch, _claim) =
+                partials.scratch_for(parts.iter().map(|part| part.data().end).sum())?;
+            let mut sorter = sorting::Sorter::new(scratch.as_file(), sorting::MEMORY_BYTES);
+            for part in parts {
+                part.read(part.data(), |bytes| sorter.add(bytes))?;
+            }
+            Ok(headers.end - headers.start + sorter.finish(result)?)
         }
         Output::Concat | Output::ConcatTraces(_) => {
             let headers = leading_part(parts)?.map(|part| (part, part.headers()));

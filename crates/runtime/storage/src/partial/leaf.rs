@@ -10,12 +10,13 @@ use gridspan_model::{
     Chunk,
     job::{Cell, Output, Sections, TraceFormat},
 };
-use gridspan_seismic::Body;
+use gridspan_seismic::{Body, Key, Value};
 use tempfile::NamedTempFile;
 
 use super::{
     Error, Partials,
     format::{Contents, WINDOW_HEADER_BYTES},
+    sorting::write_record,
 };
 use crate::seismic_format;
 
@@ -34,7 +35,11 @@ pub fn examine(
         }
         Output::Traces { format, .. } => return traces(&output, format, partials.scratch()?),
         Output::ConcatTraces(format) => {
-            return bare_traces(chunk, output.as_file(), format, partials.scratch()?);
+            return bare_traces(chunk, output.as_file(), format, None, partials.scratch()?);
+        }
+        Output::SortedTraces(format, ref key) => {
+            let key = key.parse().map_err(|error| seismic_error(error, Error::Malformed))?;
+            return bare_traces(chunk, output.as_file(), format, Some(key), partials.scratch()?);
         }
     };
     Ok((output, contents))
@@ -126,18 +131,30 @@ fn traces(
     Ok((leaf, Contents { likeness, ..contents }))
 }
 
-/// The traces are the data, and the file's leading headers follow them.
+/// The traces are the data, and the file's leading headers follow them. With a key to sort by,
+/// each trace is in a record.
 fn bare_traces(
     chunk: Chunk,
     mut output: &File,
     format: TraceFormat,
+    sorted_by: Option<Key>,
     mut leaf: NamedTempFile,
 ) -> Result<(NamedTempFile, Contents), Error> {
     let malformed = |error| seismic_error(error, Error::Malformed);
     let Body { traces, encoding } =
         gridspan_seismic::body(output, seismic_format(format)).map_err(malformed)?;
     output.seek(SeekFrom::Start(traces.start))?;
-    let bytes = io::copy(&mut output.take(traces.end - traces.start), leaf.as_file_mut())?;
+    let bytes = match sorted_by {
+        None => io::copy(&mut output.take(traces.end - traces.start), leaf.as_file_mut())?,
+        Some(key) => {
+            let mut records = io::BufWriter::new(leaf.as_file());
+            let write =
+                |value: Value, trace: &[u8]| write_record(&mut records, value.numbers(), trace);
+            gridspan_seismic::each_trace(output, seismic_format(format), key, write)
+                .map_err(malformed)?;
+            records.stream_position()?
+        }
+    };
     leaf.write_all(&gridspan_seismic::chunk_headers(output, traces.start).map_err(malformed)?)?;
     Ok((leaf, Contents { likeness: encoding, ..Contents::bare(bytes, chunk..chunk + 1) }))
 }

@@ -15,6 +15,7 @@ mod output;
 mod pool;
 mod resident;
 mod set;
+mod sorting;
 mod source;
 mod tiled;
 mod trace_headers;

@@ -45,7 +45,9 @@ pub async fn of(client: &Client, id: &str, choice: &Choice) -> Result<Value, Err
     let Work::Divisible(work) = &status.spec.work else { return Ok(Value::Null) };
     let (mut names, mut name) = (Vec::new(), None);
     let (first_byte, cell, own_shape) = match &work.output {
-        Output::Concat | Output::ConcatTraces(_) => return Ok(Value::Null),
+        Output::Concat | Output::ConcatTraces(_) | Output::SortedTraces(..) => {
+            return Ok(Value::Null);
+        }
         Output::Traces { format, .. } => return of_traces(client, id, *format).await,
         Output::Cells { cell, cells, .. } => (0, *cell, vec![*cells]),
         Output::Named { results, .. } => {
