@@ -213,3 +213,24 @@ fn only_the_outputs_of_a_lost_site_are_computed_again() {
     }
     workstation.run(&first);
 }
+
+#[test]
+fn a_job_whose_chunks_are_cached_ends_without_the_exporting_site() {
+    let workstation = Workstation::new();
+    workstation.write("survey", Vec::from_iter((0..100u8).flat_map(|chunk| [chunk; 5000])));
+    let job = "--sites east -i survey --split bytes:5000";
+    workstation.run(&format!("gridspan stage {job}"));
+    wait_until("east has every chunk", || {
+        let table = workstation.run("gridspan cache");
+        table.lines().any(|line| line.split_whitespace().take(3).eq(["east", "survey", "100"]))
+    });
+    let gate = workstation.gate().display().to_string();
+    let kernel = format!("until [ -e {gate} ]; do sleep .05; done; head -c 1");
+    workstation.run(&format!("gridspan submit --id j {job} --reduce concat -- sh -c '{kernel}'"));
+    wait_until("east has confirmed its chunks", || {
+        !workstation.lab.logged("the cached chunks have been confirmed").is_empty()
+    });
+    workstation.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
+    workstation.open_gate();
+    assert_eq!(result_at(&workstation, "east", "j").into_bytes(), Vec::from_iter(0..100u8));
+}

@@ -189,6 +189,16 @@ impl Survey {
         self.stretches.iter().filter(|_| self.is_exported()).map(|stretch| stretch.site)
     }
 
+    /// The site of the stretch that has this chunk.
+    pub fn site_of(&self, chunk: Chunk) -> Option<Site> {
+        let mut end = 0;
+        let reaches = |stretch: &&Stretch| {
+            end += stretch.chunks;
+            chunk < end
+        };
+        self.stretches.iter().find(reaches).map(|stretch| stretch.site)
+    }
+
     /// The number by which kernels and users know a chunk of the job.
     pub fn number_of(&self, chunk: Chunk) -> u64 {
         let number = |it: &Subset| it.chosen.ranges().flatten().nth(chunk as usize);

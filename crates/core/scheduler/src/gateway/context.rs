@@ -20,6 +20,8 @@ pub struct SiteContext {
     pub reducers: Reducers,
     /// For each open job, once the site's cache has been asked.
     pub cached: BTreeMap<JobId, ChunkSet>,
+    /// Those of them that no longer need their own site.
+    pub confirmed: BTreeMap<JobId, ChunkSet>,
     /// Since the last report, the last chunk of some job's share has started, or chunks have been
     /// taken from it.
     pub has_news: bool,
@@ -37,6 +39,7 @@ impl SiteContext {
             leaders: BTreeMap::new(),
             reducers: Reducers::default(),
             cached: BTreeMap::new(),
+            confirmed: BTreeMap::new(),
             has_news: false,
             stripes: Stripes::default(),
             effects: VecDeque::new(),
@@ -48,6 +51,7 @@ impl SiteContext {
             Effect::Release { job, chunk } => self.stripes.release(job, chunk),
             Effect::Close(job) => {
                 self.cached.remove(&job);
+                self.confirmed.remove(&job);
                 self.stripes.close(job);
             }
             _ => {}

@@ -57,6 +57,11 @@ pub enum Event {
         partial: PartialId,
         outcome: Result<(), UploadFault>,
     },
+    /// These cached chunks can be fetched from the cache even if their own site is lost.
+    Confirmed {
+        job: JobId,
+        chunks: ChunkSet,
+    },
 }
 
 /// Why a chunk or one of a job's files could not be read.

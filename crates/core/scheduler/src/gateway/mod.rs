@@ -181,6 +181,9 @@ impl Gateway {
             Event::Deferred(warming) => self.warmer.add(warming.clone()),
             Event::Warmed => self.warmer.finish(),
             Event::CacheCleared => self.warmer.clear(),
+            Event::Confirmed { job, chunks } => {
+                self.site.confirmed.entry(*job).or_default().extend(chunks.ranges())
+            }
             Event::Cached { job, chunks } => {
                 let is_first = self.site.cached.insert(*job, std::mem::take(chunks)).is_none();
                 self.next_report = if is_first { now } else { self.next_report };

@@ -253,6 +253,13 @@ impl Prefetcher {
             ((total as f64 * (1.0 - TOLERANCE)) as u64).max(demand.slots + demand.idle_slots);
         for queue in self.queues.iter_mut().filter(|it| now >= it.paused_until && it.weight > 0) {
             let is_local = queue.is_cached || queue.source == me.site;
+            if queue.gateway.is_none()
+                && let Some(confirmed) = cx.site.confirmed.get(&cx.job)
+            {
+                let usable = waiting.shared_with(confirmed);
+                let needed = queue.needed_next(&usable, &self.kept, demand.soon(), MOST_FETCHES);
+                queue.start_fetches(cx, me, needed, Priority::Normal);
+            }
             let Some(from) = queue.gateway.filter(|_| demand.slots > 0) else { continue };
             let part = |chunks: u64| (chunks * queue.weight).div_ceil(total).max(LEAST_BUFFERED);
             let (soon, ahead) = (part(demand.soon().min(self.room)), part(ahead.min(self.room)));

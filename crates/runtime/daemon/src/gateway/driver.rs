@@ -141,6 +141,11 @@ impl Driver {
                 self.handle(Event::Cached { job, chunks });
             }
             Notification::Said(..) | Notification::Left(_) | Notification::Cached(..) => {}
+            Notification::Confirmed(job, chunks) => {
+                if self.context.job(job).is_some() {
+                    self.handle(Event::Confirmed { job, chunks })
+                }
+            }
             Notification::Deferred(warming) => self.handle(Event::Deferred(warming)),
             Notification::Gang(gang, status) => self.handle(Event::Gang(gang, status)),
             Notification::BroadcastFailed(job, fault) => {
@@ -268,7 +273,11 @@ async fn follow_cache(context: Arc<Context>, job: Arc<GatewayJob>) -> Event {
     let report = |chunks: ChunkSet| {
         context.notifications.send(Notification::Cached(job.id, chunks.with(&at_home))).map(drop)
     };
-    job.cache.follow(&context, &job.manifest, report).await
+    tokio::join!(
+        job.cache.follow(&context, &job.manifest, report),
+        cache::confirm_ahead(&context, &job)
+    )
+    .0
 }
 
 fn publish<T: PartialEq>(sender: &watch::Sender<T>, value: T) {

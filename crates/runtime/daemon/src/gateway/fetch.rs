@@ -66,7 +66,8 @@ pub fn fetch(
     let me = context.fabric.peer();
     let is_exported = job.work.survey.is_exported();
     // If a node has failed to read it, the gateway reads it itself, and so learns why.
-    let stays_in_file = is_exported && from.site == me.site && job.note_fetch(chunk);
+    let stays_in_file =
+        is_exported && job.work.survey.site_of(chunk) == Some(me.site) && job.note_fetch(chunk);
     let is_here = move |from: Peer| via == me || from.site == me.site;
     let route = job.manifest.access.route(Route::Any);
     let open = move |context: &Context, from| match is_here(from) {
@@ -100,6 +101,8 @@ pub fn fetch(
             {
                 let get = Get::new(BlobName::Cached(digest), whole);
                 ChunkPlace { location: Location { get, holder: host, path }, _pin: None }
+            } else if from.site != read.file.site {
+                return Err(out_of_reach(&read.file, "its site is out of reach"));
             } else {
                 let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
                 let room = job.cache.reserve(chunk, &read, host);

@@ -20,6 +20,7 @@ pub enum Notification {
     Cached(JobId, ChunkSet),
     Deferred(Arc<Warming>),
     Gang(GangId, GangStatus),
+    Confirmed(JobId, ChunkSet),
 }
 
 /// The identity of one session. It differs from that of the same node's earlier session, whose end

@@ -147,7 +147,11 @@ impl Leader {
             Event::Message { message: Message::Directive(directive), .. } => {
                 self.apply_directive(site, directive)
             }
-            Event::Tick(_) | Event::Message { .. } | Event::Gang(..) | Event::Cached { .. } => {}
+            Event::Tick(_)
+            | Event::Message { .. }
+            | Event::Gang(..)
+            | Event::Cached { .. }
+            | Event::Confirmed { .. } => {}
             Event::Deferred(_) | Event::Warmed | Event::CacheCleared => {}
             Event::NodeJoined(hello) => self.request_inventory(site, hello),
             Event::NodeLeft(node) => drop(self.lose(node)),

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, ChunkSet, Digest, Peer, Priority, Route, Site, User, job::Survey};
+use gridspan_model::{Chunk, ChunkSet, Digest, Peer, Site, User, job::Survey};
 use gridspan_protocol::{
     cache::{
         CachedChunk, Dataset, DatasetId, FileKey, Host, Key, Kind, LEAST_BYTES, Placement, Put,
@@ -25,11 +25,12 @@ use gridspan_transport::wire;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::{Context, InUse, PATIENCE, ask, ask_each, call, check, copies, hosts};
+use super::{
+    Context, InUse, PATIENCE, ahead::ConfirmedAhead, ask, ask_each, call, check, copies, hosts,
+};
 use crate::{
     cache::{ENTRIES_A_MESSAGE, receive_list},
     gateway::manifest::ManifestReader,
-    reading,
     transfer::{INTRA_SITE_STALL, within},
 };
 
@@ -53,6 +54,7 @@ pub struct SurveyCache {
     in_use: OnceLock<InUse>,
     directory: Arc<Mutex<Directory>>,
     originals: Mutex<Originals>,
+    pub(super) ahead: ConfirmedAhead,
     listed: CancellationToken,
 }
 
@@ -89,6 +91,7 @@ impl SurveyCache {
             size: (survey.chunks(), survey.bytes()),
             foreign: foreign.fold(ChunkSet::default(), |all, it| all.with(&it.chunks)),
             originals: Mutex::default(),
+            ahead: ConfirmedAhead::default(),
             id,
             site: context.fabric.peer().site,
             user,
@@ -143,6 +146,11 @@ impl SurveyCache {
 
     pub fn host_of(&self, chunk: Chunk) -> Option<Host> {
         Some(self.directory.lock().unwrap().look_up(chunk)?.host)
+    }
+
+    /// As its host has listed it, unless it has been used since.
+    pub(super) fn listed_version(&self, chunk: Chunk) -> Option<Version> {
+        self.directory.lock().unwrap().look_up(chunk)?.version
     }
 
     pub fn room_bytes(&self) -> u64 {
@@ -299,9 +307,8 @@ impl SurveyCache {
             None => check(context, host, Key::of(read)).await,
         };
         if let Ok(Some(version)) = version {
-            let stream = context.fabric.open(from, Priority::Interactive, Route::Any);
-            let told = if version.stamp.is_some() { version } else { Version::UNKNOWN };
-            let (terms, digest) = reading::ask_digest(stream, read.clone(), told).await?;
+            let (terms, digest) =
+                self.ahead.digest_now(context, (chunk, read), from, version).await?;
             if terms.may_keep && digest == version.digest {
                 self.rename(context, (chunk, read), terms, Found { host, digest }).await;
                 return Ok(Some(Found { host, digest }));

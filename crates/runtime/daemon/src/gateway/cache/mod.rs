@@ -1,5 +1,6 @@
 //! The site's cache as a gateway sees it: its hosts, and how to ask them.
 
+mod ahead;
 mod blocks;
 mod chunks;
 mod copies;
@@ -34,6 +35,7 @@ use tokio::{
 };
 
 pub use self::{
+    ahead::confirm_ahead,
     blocks::BlockCache,
     chunks::{Found, SurveyCache},
     files::{FileCache, load_upload},
