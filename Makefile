@@ -11,7 +11,7 @@ FIRST_SEED ?= 0
 CHAOS := target/release/gridspan-faults --side-by-side $(TEST_THREADS)
 PLANTED := --features gridspan/planted,gridspan-openmpi/planted,gridspan-system-tests/planted
 
-.PHONY: build docs demo migrations check test apps chaos chaos-ranks audit fuzz ratios schemas install release
+.PHONY: build docs demo flow migrations check test apps chaos chaos-ranks audit fuzz ratios schemas install release
 # The targets share one package manager and one build folder.
 .NOTPARALLEL:
 
@@ -26,6 +26,10 @@ docs: build
 demo: build
 	@scripts/install-packages demo
 	@scripts/demo
+
+flow: build
+	@scripts/install-packages demo
+	@scripts/flow
 
 migrations: build
 	@scripts/install-packages demo test

@@ -24,6 +24,7 @@ nav:
       - Using:
           - docs/guide/running-jobs.md
           - docs/guide/seismic-files.md
+          - docs/guide/chains.md
           - docs/guide/large-models.md
           - docs/guide/large-results.md
           - docs/guide/watching.md
