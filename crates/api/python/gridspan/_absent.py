@@ -16,7 +16,7 @@ UNSTEADY = (
 # Python looks these up on the class, without asking `__getattribute__`.
 _BINARY = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and xor or"
 _OTHERS = (
-    "repr str bytes format bool call len iter next reversed contains getitem setitem delitem enter exit fspath "
+    "repr str bytes format bool len iter next reversed contains getitem setitem delitem enter exit fspath "
     "int float complex index round trunc floor ceil neg pos abs invert lt le gt ge dir setattr delattr"
 )
 
@@ -63,6 +63,22 @@ class AbsentValue(Absent):
 
 for _operator in [*_OTHERS.split(), *(side + name for name in _BINARY.split() for side in ("", "r"))]:
     setattr(Absent, f"__{_operator}__", _use)
+
+
+class AbsentCallable(Absent):
+    """`callable` asks only an object's class."""
+
+    __call__ = _use
+
+
+class AbsentCallableValue(AbsentValue, AbsentCallable):
+    """Stands for a callable that others may be equal to."""
+
+
+def kind_for(value: object, *, is_only_itself: bool = False) -> type[Absent]:
+    if is_only_itself:
+        return AbsentCallable if callable(value) else Absent
+    return AbsentCallableValue if callable(value) else AbsentValue
 
 
 class _Checking(type):

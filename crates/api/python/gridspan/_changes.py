@@ -38,6 +38,12 @@ class Changes:
     expected: _expected.Expected = field(default_factory=dict)
     shared_arrays: dict[int, Any] = field(default_factory=dict)
     """By their ids, the arrays that are sent along with views of them."""
+    unsteady_atoms: dict[int, tuple[Any, Any]] = field(default_factory=dict)
+    """By their ids, the numbers and strings that are left out, each with what takes its place."""
+
+    def leave_out_atom(self, value: Any, why: str) -> Any:
+        """Names of one value get one stand-in."""
+        return self.leave_out(self.unsteady_atoms.setdefault(id(value), (value, _Unsteady()))[1], why)
 
     def leave_out(self, value: Any, why: str) -> Any:
         self.absent.setdefault(id(value), (value, why))
@@ -186,7 +192,7 @@ class _Comparison:
                 # Python takes no stand-in for such as a function's defaults.
                 self.changes.unsteady.append(way)
             else:
-                new[key] = self.changes.leave_out(_Unsteady(), f"{name_of((*way, key))} {UNSTEADY}")
+                new[key] = self.changes.leave_out_atom(new[key], f"{name_of((*way, key))} {UNSTEADY}")
         return Edit(way, form, new, gone, keys if form == "items" and keys != list(theirs) else None)
 
 

@@ -13,11 +13,12 @@ from typing import Any, NamedTuple
 
 import numpy
 
-from ._absent import UNSTEADY, AbsentValue
+from ._absent import UNSTEADY, Absent, AbsentCallableValue, AbsentValue, kind_for
 from ._graph import Atom, Form, Vertex, Way, name_of
 
 # Every job carries its spares. Larger tables are only compared, and refused where they differ.
 _SPARE_BYTES = 16 << 20
+_PLAIN = ("bool", "bytes", "complex", "float", "int", "str", "tuple")
 
 
 class Edit(NamedTuple):
@@ -89,21 +90,21 @@ def meet(expected: Expected, found: Sequence[tuple[Any, Vertex]], apply: Callabl
     """On a node: mends what its import has made otherwise. Returns stand-ins for the other objects, by their ids."""
     vertices = [vertex for _, vertex in found]
     holders = defaultdict(list)
-    broken: list[tuple[int, AbsentValue]] = []
+    broken: list[tuple[int, Way]] = []
     for index, (value, vertex) in enumerate(found):
         for key, part in vertex.parts.items():
             if isinstance(part, int):
                 holders[part].append((index, key))
         if vertex.way in expected and not _mend(value, vertex, expected[vertex.way], vertices, apply):
-            broken.append((index, _stand_in(vertex.way)))
+            broken.append((index, vertex.way))
     absent: dict[int, Any] = {}
     while broken:
-        index, stand_in = broken.pop()
+        index, cause = broken.pop()
         if id(found[index][0]) not in absent:
-            absent[id(found[index][0])] = stand_in
+            stand_in = absent[id(found[index][0])] = _stand_in(cause, kind_for(found[index][0]))
             for holder, key in holders[index]:
                 if not _put(*found[holder], key, stand_in, apply):
-                    broken.append((holder, stand_in))
+                    broken.append((holder, cause))
     return absent
 
 
@@ -117,7 +118,8 @@ def _mend(
         return False
     for key, part in wanted.parts.items():
         if part_of(vertex, key, vertices) != part:
-            new = pickle.loads(wanted.spares[key]) if key in wanted.spares else _stand_in((*vertex.way, key))
+            kind = AbsentValue if isinstance(part, Atom) and part.type in _PLAIN else AbsentCallableValue
+            new = pickle.loads(wanted.spares[key]) if key in wanted.spares else _stand_in((*vertex.way, key), kind)
             if not _put(value, vertex, key, new, apply):
                 return False
     if has_other_keys:
@@ -130,7 +132,8 @@ def _mend(
 
 def _put(holder: Any, vertex: Vertex, key: Any, new: Any, apply: Callable[[Edit], None]) -> bool:
     """Returns whether the object can take that part. Python takes no stand-in for such as a function's defaults."""
-    if type(new) is AbsentValue and (is_one_piece(vertex) or str(key).startswith("__") and len(vertex.way) > 1):
+    is_special = str(key).startswith("__") and len(vertex.way) > 1
+    if issubclass(type(new), AbsentValue) and (is_one_piece(vertex) or is_special):
         return False
     if is_one_piece(vertex):
         apply(Edit(vertex.way, vertex.form, {"contents": new}, [], None))
@@ -143,5 +146,5 @@ def _put(holder: Any, vertex: Vertex, key: Any, new: Any, apply: Callable[[Edit]
     return True
 
 
-def _stand_in(way: Way) -> AbsentValue:
-    return AbsentValue(f"{name_of(way)} {UNSTEADY}")
+def _stand_in(way: Way, kind: type[Absent]) -> Absent:
+    return kind(f"{name_of(way)} {UNSTEADY}")

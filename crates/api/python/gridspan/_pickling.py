@@ -54,7 +54,7 @@ def _set_in_order(members: Any) -> _Call:
 
 def _in_place_of(value: Any, why: str) -> _Call:
     # With an address in it, a retry would be another job.
-    return _Call(_absent.Absent if _is_only_itself(value) else _absent.AbsentValue, _graph.without_addresses(why))
+    return _Call(_absent.kind_for(value, is_only_itself=_is_only_itself(value)), _graph.without_addresses(why))
 
 
 def _is_only_itself(value: Any) -> bool:

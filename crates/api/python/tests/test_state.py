@@ -133,3 +133,16 @@ def test_state_is_sent_exactly_or_is_refused_by_name(name, place, is_changed, tm
         assert initialised == ["gave", renewed]
     else:
         assert (outcome, said) == ("gave", direct)
+
+
+def test_a_stand_in_answers_is_and_callable_as_its_value_would(tmp_path):
+    (tmp_path / "solver.py").write_text(
+        "import time\nSTARTED = time.time()\nLAST = STARTED\n"
+        "def look(_): return [int(it) for it in (LAST is STARTED, callable(STARTED), STARTED is None)]"
+    )
+    (tmp_path / "main.py").write_text(
+        "import gridspan, solver\n"
+        "print(gridspan.submit(solver.look, tasks=1, dtype='i8', shape=3, local=True).result().tolist())"
+    )
+    ran = subprocess.run([sys.executable, tmp_path / "main.py"], capture_output=True, text=True, check=False)
+    assert ran.stdout == "[1, 0, 0]\n", ran.stderr

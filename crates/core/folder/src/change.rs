@@ -104,6 +104,8 @@ pub enum Change {
     },
     /// All the ranks of this site, by its index, have ended and have published what they wrote.
     Ended(u16),
+    /// A rank has looked for this name in one of the user's folders, in vain.
+    Missed(Place),
 }
 
 /// A change, with the rank that made it and its site's time.
@@ -155,9 +157,11 @@ impl Change {
             Self::Write { inode, .. } | Self::Append { inode, .. } | Self::Set { inode, .. } => {
                 (Some(*inode), None, None)
             }
-            Self::Listed { .. } | Self::Read(_) | Self::Cut { .. } | Self::Ended(_) => {
-                (None, None, None)
-            }
+            Self::Listed { .. }
+            | Self::Read(_)
+            | Self::Missed(_)
+            | Self::Cut { .. }
+            | Self::Ended(_) => (None, None, None),
         }
     }
 }

@@ -244,7 +244,11 @@ impl Tree {
         }
         let files = self.read_files().filter(|found| found.original.kind == Kind::File);
         let inputs = files.map(|found| (found.path.clone(), found.original.clone())).collect();
-        (ChangeSet { changes, inputs }, left_out)
+        let missed = self
+            .missed
+            .iter()
+            .filter_map(|at| Some(RawPath::new(self.found.get(&at.folder)?.path.join(&*at.name))));
+        (ChangeSet { changes, inputs, missed: missed.collect() }, left_out)
     }
 
     /// Has a delivery keep the user's files that ranks have read and then removed or rewritten. That

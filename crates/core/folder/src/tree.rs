@@ -39,6 +39,9 @@ pub struct Tree {
     /// by path, since the rows may go into other files before these are removed.
     #[serde(default)]
     pub(crate) repeated: BTreeSet<RawPath>,
+    /// The names that ranks have looked for in vain, and have not given to anything since.
+    #[serde(default)]
+    pub(crate) missed: BTreeSet<Place>,
 }
 
 /// One of the user's files, and its absolute path.
@@ -176,6 +179,7 @@ impl Tree {
             shares,
             overrun: BTreeSet::new(),
             repeated: BTreeSet::new(),
+            missed: BTreeSet::new(),
         };
         let original = Original {
             kind: Kind::Directory,
@@ -220,16 +224,27 @@ impl Tree {
         changes: impl Iterator<Item = &'a Logged>,
     ) -> Option<Inode> {
         let inodes = [(id, self.inode(id)?.clone())].into();
-        let (directory, found, read, shares, overrun, repeated) = Default::default();
-        let mut alone =
-            Self { directory, inodes, found, read, next: self.next, shares, overrun, repeated };
+        let (directory, found, read, shares, overrun, repeated, missed) = Default::default();
+        let mut alone = Self {
+            directory,
+            inodes,
+            found,
+            read,
+            next: self.next,
+            shares,
+            overrun,
+            repeated,
+            missed,
+        };
         changes.for_each(|it| alone.apply(it, &mut Vec::new()));
         alone.inodes.remove(&id)
     }
 
     pub fn apply(&mut self, Logged { rank, time, change }: &Logged, freed: &mut Vec<Freed>) {
         self.note_repeats(change);
+        change.touches().2.inspect(|given| _ = self.missed.remove(given));
         match change {
+            Change::Missed(at) => self.missed.extend(self.at(at).is_none().then(|| at.clone())),
             Change::Listed { folder, first, entries, is_last } => {
                 self.list(*folder, *first, entries, *is_last)
             }

@@ -115,6 +115,9 @@ pub struct ChangeSet {
     /// The user's files that ranks have read, by their whole paths.
     #[serde(default)]
     pub inputs: Vec<(RawPath, Original)>,
+    /// Those that they have looked for in vain.
+    #[serde(default)]
+    pub missed: Vec<RawPath>,
 }
 
 /// One path that differs from what the job found.

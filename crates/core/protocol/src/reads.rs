@@ -3,6 +3,7 @@
 //! No output counts before the log has all that its kernel used. So a job cannot mix two versions
 //! of a file, and its work is the same as a new job's if the nodes still have what the log says.
 
+mod listings;
 mod ruling;
 
 use std::{
@@ -15,6 +16,7 @@ use std::{
 use gridspan_model::{Digest, Site, folder::RawPath};
 use serde::{Deserialize, Serialize};
 
+pub use listings::{Listing, Listings};
 pub use ruling::Ruling;
 
 /// Bounds a job's part of the log. Python with its scientific packages uses about 3,000 paths.
@@ -125,6 +127,9 @@ pub struct Report {
     pub changed: BTreeSet<Use>,
     /// What the node's gateway has found out, after a [`Verdict::Ask`].
     pub answers: BTreeMap<Use, Answer>,
+    /// For those of the uses that are searches for modules.
+    #[serde(default)]
+    pub listings: BTreeMap<Use, Listing>,
 }
 
 /// The states that nodes have now for one use.
@@ -177,6 +182,9 @@ pub struct Reads {
     /// The client's programs, and the versions that have won a conflict. They outlast a restart.
     pub settled: BTreeMap<Use, (Digest, Source)>,
     pub exclusions: Vec<Exclusion>,
+    /// Invariant: they lead to every module that is compared between sites.
+    #[serde(default)]
+    pub listings: Listings,
 }
 
 /// What one node has now, for each of the uses that it was asked about.
@@ -248,12 +256,15 @@ impl Reads {
             }
             None => self.is_partial && table.len() >= rule.most_uses(),
         };
-        (self.is_partial || !report.is_partial) && report.uses.iter().all(has)
+        (self.is_partial || !report.is_partial)
+            && report.uses.iter().all(has)
+            && self.narrowing(report).next().is_none()
     }
 
     /// For a report that fits.
     pub fn add(&mut self, site: Site, report: Report) {
         self.is_partial |= report.is_partial;
+        report.listings.into_values().for_each(|listing| self.add_listing(site, listing));
         let table = Arc::make_mut(self.sites.entry(site).or_default());
         for (used, (state, rule)) in report.uses {
             if table.len() >= rule.most_uses() && !table.contains_key(&used) {
@@ -301,8 +312,10 @@ impl Reads {
 
 impl fmt::Display for Use {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let part =
-            if self.depth == Depth::Picked { "the order of the files' dates in " } else { "" };
+        if *self == Self::of_site_variables() {
+            return f.write_str("the nodes' --kernel-env");
+        }
+        let part = if self.depth == Depth::Picked { "the dating of " } else { "" };
         write!(f, "{part}{}", self.path.display())
     }
 }

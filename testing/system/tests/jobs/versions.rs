@@ -1,6 +1,10 @@
 //! Sites that have other versions of what a kernel uses. The user is at north.
 
-use std::{fs, os::unix::fs::symlink};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+    process::Command,
+};
 
 use gridspan_lab::testing::wait_until;
 use serde_json::Value;
@@ -248,6 +252,59 @@ fn the_tables_and_libraries_of_installations_under_different_prefixes_are_compar
         job.leave_out("east", &format!("prefix/{file}"));
         job.expect("new");
     }
+}
+
+#[test]
+fn an_optional_module_or_program_and_the_newest_of_several_folders_are_the_same_everywhere() {
+    let sites = Sites::new();
+    let files = [
+        ("other.py", ""),
+        ("tool", &*program("new")),
+        ("days/a/table", "new\n"),
+        ("days/b/table", "old\n"),
+    ];
+    for (site, older) in [("north", "b"), ("east", "a")] {
+        sites.at(site, "apps", &files);
+        let table = fs::File::open(sites.path(&format!("{site}-apps/days/{older}/table"))).unwrap();
+        table.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    sites.install("north-apps/fast.py", "NAME = 'new'");
+    fs::set_permissions(sites.path("east-apps/tool"), fs::Permissions::from_mode(0o644)).unwrap();
+    let import = "PYTHONPATH=$apps/apps /usr/bin/python3 -BSc 'import other
+try: from fast import NAME
+except ImportError: NAME = \"old\"
+print(NAME)'";
+    let on_the_path = format!("-x PYTHONPATH={}", sites.path("apps").display());
+    for (id, option, file, script) in [
+        ("module", "", "apps", import),
+        ("late", &*on_the_path, "apps", import),
+        ("tool", "", "tool", "[ -x $apps/apps/tool ] && $apps/apps/tool || echo old"),
+        ("newest", "", "table", "cat $(ls -t $apps/apps/days/*/table | head -1)"),
+    ] {
+        let job = sites.submit(id, &format!("--sites north,east {option}"), script);
+        if id == "late" {
+            job.compute_at(&["east"]);
+            job.start_again_for("north");
+        } else {
+            job.compute_at(&["north"]);
+        }
+        job.leave_out("east", file);
+        let said = job.expect("new");
+        assert!(script != import || said.contains("fast.py is missing"), "{said}");
+    }
+}
+
+#[test]
+fn a_job_fails_if_the_nodes_variables_change_under_it() {
+    let sites = Sites::new();
+    let job = sites.submit("job", "--sites north", "echo ${SOLVER:-old}");
+    job.compute_at(&["north"]);
+    let lab = &sites.workstation.lab;
+    let hosts = lab.folder().logs().with_file_name("sites/north/hosts");
+    let edit = "for file in \"$0\"/*/node*.env; do printf '\\nSOLVER=new\\n' >>\"$file\"; done";
+    assert!(Command::new("sh").args(["-c", edit]).arg(hosts).status().unwrap().success());
+    fs::write(sites.workstation.outside("job"), "").unwrap();
+    sites.workstation.fails("gridspan wait job", 1, &["--kernel-env", "has changed at north"]);
 }
 
 #[test]

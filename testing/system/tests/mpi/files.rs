@@ -138,6 +138,15 @@ fn an_id_does_not_attach_once_the_users_program_or_a_file_within_a_word_has_chan
     }
 }
 
+#[test]
+fn an_id_does_not_attach_once_a_file_has_come_that_its_ranks_missed() {
+    let user = User::at("north");
+    let job = "--id one -n 1 --sites east sh -c 'cat set$(echo tings) || echo default >out'";
+    user.run(&format!("gridspan mpirun {job} && touch unrelated && gridspan mpirun {job}"));
+    user.run("touch settings");
+    user.fails(job, 2, "settings, which its ranks looked for");
+}
+
 /// Has one rank do `save` in its checkpoint's folder, and after a restart `load`, which prints.
 fn across_a_restart(save: &str, load: &str) -> String {
     let user = User::at("north");

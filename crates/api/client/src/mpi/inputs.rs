@@ -2,7 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use gridspan_model::{folder::Original, job::Work, status::Outcome};
+use gridspan_model::{
+    folder::{Original, RawPath},
+    job::Work,
+    status::Outcome,
+};
 use gridspan_protocol::request::{JobStatus, different_job};
 use gridspan_storage::base::original;
 
@@ -12,7 +16,8 @@ use crate::{
 };
 
 impl Client {
-    /// Refuses if a file that the job's ranks have read, and have left as it was, has changed since.
+    /// Refuses if a file that the job's ranks have read, and have left as it was, has changed since, or
+    /// one has come that they missed.
     /// A job that is still running finds that out for itself.
     pub(crate) async fn require_same_inputs(&self, job: &JobStatus) -> Result<(), Error> {
         let (Work::Mpi(work), Some(Outcome::Saved(_))) = (&job.spec.work, &job.outcome) else {
@@ -47,6 +52,10 @@ impl Client {
                 return Err(Error::Invalid(different_job(id, &what)));
             }
         }
-        Ok(())
+        let has_come = |path: &&RawPath| !own.contains(&***path) && path.exists();
+        saved.missed.iter().find(has_come).map_or(Ok(()), |path| {
+            let what = format!("{}, which its ranks looked for, is new", path.display());
+            Err(Error::Invalid(different_job(id, &what)))
+        })
     }
 }

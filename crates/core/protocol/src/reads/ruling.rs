@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use gridspan_model::{Digest, Site};
 
-use super::{MOST_USES_A_SITE, Reads, Report, Rule, Source, State, Use};
+use super::{MOST_USES_A_SITE, Reads, Report, Rule, Source, State, Use, listings::Miss};
 
 const REMEDY: &str = "Make it the same everywhere, or send it with --broadcast or --software. If \
                       the sites' own builds of a program are equivalent, give --site-builds";
@@ -65,6 +65,17 @@ impl Reads {
                 None => {}
             }
         }
+        for miss in self.misses(report) {
+            match miss {
+                Miss::Here { searched, module, read_by } => {
+                    let why = format!("{module} is missing there, and {read_by} has it. {REMEDY}");
+                    return Ruling::Exclude { used: searched, why, settled: None };
+                }
+                Miss::Elsewhere { module, digest, .. } => {
+                    winners.push((module, (digest, Source::Site(site))))
+                }
+            }
+        }
         match failure {
             _ if !questions.is_empty() => Ruling::Ask(questions),
             Some(failure) => failure,
@@ -77,7 +88,23 @@ impl Reads {
     /// For an MPI job. Its ranks depend on each other, so no version can win: a node whose ranks are
     /// excluded fails the job.
     pub fn rule_on_ranks(&self, site: Site, report: &Report) -> Ruling {
-        match self.objection_to_ranks(site, report).or_else(|| self.excess(site, report)) {
+        let miss = || {
+            let (used, module, lacks, has) = match self.misses(report).next()? {
+                Miss::Here { searched, module, read_by } => (searched, module, site, read_by),
+                Miss::Elsewhere { module, site: other, .. } => {
+                    (module.clone(), module, other, Source::Site(site))
+                }
+            };
+            Some((
+                used,
+                format!("{module} is missing at {lacks}, and {has} has it. {REMEDY_FOR_RANKS}"),
+            ))
+        };
+        match self
+            .objection_to_ranks(site, report)
+            .or_else(miss)
+            .or_else(|| self.excess(site, report))
+        {
             Some((used, why)) => Ruling::Exclude { used, why, settled: None },
             None if self.has(site, report) => Ruling::Known,
             None => Ruling::Add,
@@ -211,7 +238,7 @@ impl Claim<'_> {
     }
 
     fn change(self) -> Ruling {
-        let path = self.used.path().display();
+        let path = self.used;
         Ruling::Fail(format!(
             "{path}, which the kernel uses, has changed at {} since the job began: put it back and \
              resume the job, or run the job again under another id",

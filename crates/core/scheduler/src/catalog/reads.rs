@@ -9,6 +9,7 @@ use std::{
 use gridspan_model::{
     Digest, JobId, Site,
     job::{JobSpec, Kernel, Work},
+    status::Outcome,
 };
 use gridspan_protocol::{
     reads::{Depth, Reads, Report, Rule, Ruling, Source, State, Table, Use, Verdict},
@@ -78,7 +79,13 @@ impl Catalog {
 
     /// For when `job` has ended.
     pub(super) fn share_reads(&mut self, job: JobId) {
-        let Some(Entry { spec, kept, .. }) = self.jobs.get_mut(&job) else { return };
+        let Some(Entry { spec, kept, ending, .. }) = self.jobs.get_mut(&job) else { return };
+        let is_whole =
+            matches!(ending, Some(ending) if matches!(ending.outcome, Outcome::Saved(_)));
+        // No later job can take over its work.
+        if is_whole && kept.keys.is_none() {
+            kept.reads.listings.clear();
+        }
         if let Some(work) = spec.work.divisible() {
             summarise(kept, &work.kernel);
         }

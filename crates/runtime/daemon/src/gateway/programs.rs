@@ -70,6 +70,7 @@ impl JobReads {
         report.uses.retain(|used, seen| {
             report.changed.contains(used) || !admitted.contains(&self.key((used, seen)))
         });
+        report.listings.retain(|used, _| report.uses.contains_key(used));
         report.is_partial || !report.uses.is_empty()
     }
 
@@ -78,6 +79,7 @@ impl JobReads {
         let refused = self.refused.lock().unwrap();
         let mut part = report.clone();
         part.uses.retain(|used, seen| refused.contains(&self.key((used, seen))));
+        part.listings.retain(|used, _| part.uses.contains_key(used));
         Some(part).filter(|part| !part.uses.is_empty())
     }
 }

@@ -18,7 +18,7 @@ use gridspan_model::{JobId, Peer, User, folder::RawPath, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
-    reads::{Depth, FEW_USES, Present, Report, Rule, State, UNTRACEABLE, Use, Verdict},
+    reads::{Depth, FEW_USES, Listing, Present, Report, Rule, State, UNTRACEABLE, Use, Verdict},
 };
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
@@ -88,6 +88,7 @@ struct News {
     earlier: Option<State>,
     /// By its path, and by its name if the search paths lead to it.
     uses: Vec<Use>,
+    listing: Option<Listing>,
 }
 
 /// What an attempt has used, beyond what is admitted.
@@ -174,12 +175,16 @@ impl Watcher {
     ) -> Result<(), Misread> {
         let (own, shared) = (self.clone(), context.clone());
         let sift = move || {
-            sightings.is_complete &= states::of_site_variables(&shared) == own.site_variables;
             let doubtful = own.doubtful(std::mem::take(&mut sightings.paths));
-            (!sightings.are_outdated()).then_some((doubtful, sightings))
+            (!sightings.are_outdated())
+                .then(|| (doubtful, sightings, states::of_site_variables(&shared)))
         };
         let replaced = || Misread::Unsteady("a folder that was in use has been replaced".into());
-        let (doubtful, sightings) = blocking(sift).await.ok_or_else(replaced)?;
+        let (doubtful, sightings, variables) = blocking(sift).await.ok_or_else(replaced)?;
+        // Ranks are given the variables only once.
+        if variables != self.site_variables && self.reader.ranks_view.is_none() {
+            return Err(self.report_other_variables(context, variables).await);
+        }
         let has_told_all = {
             let admitted = self.admitted.lock().unwrap();
             admitted.has_reported && (sightings.is_complete || admitted.is_partial)
@@ -199,6 +204,16 @@ impl Watcher {
         self.disturbances.store(0, Relaxed);
         sightings.settle();
         Ok(())
+    }
+
+    /// That fails the job.
+    async fn report_other_variables(&self, context: &Context, variables: State) -> Misread {
+        let used = Use::of_site_variables();
+        let why = format!("{used} has changed");
+        let uses = [(used.clone(), (variables, Rule::Unchanged))].into();
+        ask(context, &self.reader, Report { uses, changed: [used].into(), ..Report::default() })
+            .await;
+        Misread::Unsteady(why)
     }
 
     /// Those that are new, or have moved. It blocks.
@@ -250,6 +265,11 @@ impl Watcher {
             let state = match state {
                 None if !rule.is_loose() => return Err(self.upset(&sighted, then)),
                 Some(state) if !rule.is_loose() || earlier.is_none_or(|it| it == state) => state,
+                // A module may have gone.
+                Some(state) if sighted.sight == Sight::Searched => {
+                    findings.is_partial = true;
+                    state
+                }
                 // It has come or gone under the job. No node will ever find this state.
                 _ if is_only_a_mark() => State { changed_at: u64::MAX, ..State::default() },
                 _ => {
@@ -262,7 +282,8 @@ impl Watcher {
             let by_name = name.map(|name| Use { path: RawPath::new(name), depth: Depth::Named });
             let by_path = Use { path: RawPath::new(path), depth: states::depth_of(sighted.sight) };
             let uses = [by_path].into_iter().chain(by_name).collect();
-            findings.news.push(News { sighted, found: then, state, rule, earlier, uses });
+            let listing = scope.listing(&sighted);
+            findings.news.push(News { sighted, found: then, state, rule, earlier, uses, listing });
         }
         Ok(findings)
     }
@@ -311,13 +332,18 @@ impl Watcher {
                 bytes = 0;
             }
             let report = reports.last_mut().expect("there is one from the start");
+            report
+                .listings
+                .extend(entry.listing.clone().map(|names| (entry.uses[0].clone(), names)));
             for used in &entry.uses {
                 report.uses.insert(used.clone(), (entry.state, entry.rule));
                 report.changed.extend(entry.earlier.map(|_| used.clone()));
             }
         }
         if !has_reported {
-            reports[0].uses.insert(Use::of_site_variables(), (self.site_variables, Rule::Loose));
+            reports[0]
+                .uses
+                .insert(Use::of_site_variables(), (self.site_variables, Rule::Unchanged));
         }
         reports[0].is_partial = is_partial && !was_partial;
         for report in reports.into_iter().filter(|report| !has_reported || *report != blank) {

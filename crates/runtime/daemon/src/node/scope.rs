@@ -14,7 +14,7 @@ use gridspan_model::{
     User,
     job::{Kernel, Program},
 };
-use gridspan_protocol::reads::Rule;
+use gridspan_protocol::reads::{Listing, Rule};
 use lddtree::DependencyAnalyzer;
 
 use super::Context;
@@ -310,6 +310,41 @@ impl Scope {
     /// Whether it is a program, a library or a module. It blocks.
     pub fn is_code(&self, path: &Path) -> bool {
         is_software(path) || self.start_of(path).starts_with(ELF)
+    }
+
+    /// Whether it is a program that lacks the right to be run. It blocks.
+    pub fn is_disabled_program(&self, path: &Path) -> bool {
+        let is_program = |start: Vec<u8>| start.starts_with(ELF) || start.starts_with(b"#!");
+        !is_library(path) && !is_executable(path) && is_program(self.start_of(path))
+    }
+
+    /// For a folder that Python has searched, if its modules are compared between sites. One on the
+    /// search paths stands for the same folder in all of them. It blocks.
+    pub fn listing(&self, sighted: &Sighted) -> Option<Listing> {
+        let path = &*sighted.path;
+        if (sighted.sight, sighted.reach) != (Sight::Searched, Reach::Readable)
+            || self.allows_site_builds
+            || self.is_per_site(path)
+        {
+            return None;
+        }
+        let tops = self.module_folders.iter();
+        let (name, folders) = match tops.clone().find_map(|top| path.strip_prefix(top).ok()) {
+            Some(rest) => (
+                PathBuf::from_iter(Path::new(MODULES).iter().chain(rest)),
+                Vec::from_iter(tops.map(|top| top.join(rest))),
+            ),
+            None => (path.into(), vec![path.into()]),
+        };
+        let shown = folders.iter().flat_map(|folder| self.view.resolve(folder));
+        let entries = shown.flat_map(fs::read_dir).flatten().flatten();
+        // A folder of modules may hold a survey too.
+        let may_be_module = |entry: &fs::DirEntry| {
+            entry.path().extension().is_some_and(|end| end == "py" || end == "so")
+                || !entry.file_type().is_ok_and(|kind| kind.is_file()) && entry.path().is_dir()
+        };
+        let names = Vec::from_iter(entries.filter(may_be_module).map(|entry| entry.file_name()));
+        Some(Listing::new(&name, names.iter().map(|name| &**name)))
     }
 
     fn start_of(&self, path: &Path) -> Vec<u8> {

@@ -48,10 +48,13 @@ pub fn depth_of(sight: Sight) -> Depth {
     DEPTHS.iter().find(|pair| pair.0 == sight).expect("every sight has a depth").1
 }
 
-/// For [`Use::of_site_variables`].
+/// For [`Use::of_site_variables`]. Gridspan's own describe the node, and may change.
 pub fn of_site_variables(context: &Context) -> State {
     let text = context.options.kernel_environment.as_ref().and_then(|file| fs::read(file).ok());
-    Digest(blake3::hash(&text.unwrap_or_default()).into()).into()
+    let text = text.unwrap_or_default();
+    let is_compared = |line: &&[u8]| line.contains(&b'=') && !line.starts_with(b"GRIDSPAN_");
+    let lines = Vec::from_iter(text.split(|&byte| byte == b'\n').filter(is_compared));
+    Digest(blake3::hash(&lines.join(&b'\n')).into()).into()
 }
 
 pub fn is_sampled(sighted: &Sighted, found: Found, scope: &Scope) -> bool {
@@ -78,6 +81,11 @@ impl Digests {
             (Found::Nothing, _) => Ok(State::default()),
             (Found::Link(digest) | Found::Order(digest), _) => Ok(Digest(digest).into()),
             (Found::Folder(_), Sight::Looked) => Ok(of(b"a folder")),
+            (Found::File { bytes, .. }, Sight::Looked)
+                if scope.is_disabled_program(&sighted.path) =>
+            {
+                Ok(of(format!("{bytes} bytes that cannot be run").as_bytes()))
+            }
             (Found::File { bytes, .. }, Sight::Looked) => Ok(of(&bytes.to_le_bytes())),
             (Found::Folder(_), _) => names_in(sighted, &scope.view).map(|names| of(&names)),
             (Found::File { bytes, stamp }, _) if is_sampled(sighted, found, scope) => {

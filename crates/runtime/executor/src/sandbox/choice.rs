@@ -14,6 +14,8 @@ pub(super) struct Choice<'a> {
     folders: [HashSet<&'a Path>; 2],
     /// They all lie in one folder whose order is noted, which says all that their dates would.
     is_ordered: bool,
+    /// Otherwise, the folders that it has listed, and below which it has both passed over and opened some.
+    listed_above: Vec<&'a Path>,
 }
 
 impl<'a> Choice<'a> {
@@ -41,7 +43,16 @@ impl<'a> Choice<'a> {
                 && folders.iter().flatten().all(|parent| **parent == *folder.path)
         };
         let is_ordered = seen.clone().any(orders_all);
-        Self { looked_at, folders, is_ordered }
+        let above = folders.each_ref().map(|folders| {
+            HashSet::<&Path>::from_iter(folders.iter().flat_map(|folder| folder.ancestors()))
+        });
+        let listed = seen.filter(|(sighted, found)| {
+            !is_ordered && sighted.sight == Sight::Opened && matches!(found, Found::Folder(_))
+        });
+        let listed = listed.map(|(sighted, _)| &*sighted.path);
+        let listed_above =
+            listed.filter(|folder| above.iter().all(|all| all.contains(folder))).collect();
+        Self { looked_at, folders, is_ordered, listed_above }
     }
 
     pub(super) fn may_depend_on(&self, sighted: &Sighted) -> bool {
@@ -51,7 +62,10 @@ impl<'a> Choice<'a> {
             || self.looked_at.len() > 1 && !self.folders[0].is_empty() && !self.is_ordered
     }
 
-    pub(super) fn was_made_in(&self, folder: &Path) -> bool {
-        self.folders.iter().all(|folders| folders.contains(folder))
+    /// For a folder's order, or a file's own date.
+    pub(super) fn was_made_by(&self, path: &Path) -> bool {
+        self.folders.iter().all(|folders| folders.contains(path))
+            || self.looked_at.contains(path)
+                && self.listed_above.iter().any(|folder| path.starts_with(folder))
     }
 }

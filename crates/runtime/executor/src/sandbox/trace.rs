@@ -233,10 +233,10 @@ impl Sighted {
         let is_opened = self.sight != Sight::Looked;
         let Ok(about) = self.path.metadata() else { return Found::Nothing };
         if matches!(self.sight, Sight::Dated | Sight::Picked) {
-            let written_at = [about.mtime(), about.mtime_nsec()].map(i64::to_le_bytes);
             return Found::Order(match about.is_dir() {
                 true => order_in(&self.path),
-                false => blake3::hash(written_at.as_flattened()).into(),
+                // Archives keep only whole seconds.
+                false => blake3::hash(&about.mtime().to_le_bytes()).into(),
             });
         }
         let stamp = Stamp {
@@ -482,7 +482,7 @@ impl Trace {
             Sight::Followed if notes.is_only_read(&sighted.path) => {
                 Sighted { sight: Sight::Quoted, ..sighted.clone() }
             }
-            Sight::Dated if choice.was_made_in(&sighted.path) => {
+            Sight::Dated if choice.was_made_by(&sighted.path) => {
                 Sighted { sight: Sight::Picked, ..sighted.clone() }
             }
             _ => sighted.clone(),

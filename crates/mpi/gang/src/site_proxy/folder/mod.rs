@@ -12,13 +12,15 @@ pub mod sequencer;
 pub mod written;
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     io,
     sync::{Arc, Mutex, MutexGuard},
     time::SystemTime,
 };
 
-use gridspan_folder::{Arming, Change, Clock, Freed, InodeId, Logged, Mirror, RestartFiles, Tree};
+use gridspan_folder::{
+    Arming, Change, Clock, Freed, InodeId, Logged, Mirror, Place, RestartFiles, Tree,
+};
 use gridspan_model::{NodeId, Peer, Priority, Route, mpi::Rank, version::Requires};
 use gridspan_protocol::{
     call::Call,
@@ -45,6 +47,9 @@ use crate::{
     },
     lock,
 };
+
+/// Bounds a checkpoint's list of the names that one site's ranks have looked for in vain.
+const MOST_MISSED: usize = 16_384;
 
 /// One site's part in a shared folder.
 pub struct Folder {
@@ -74,6 +79,7 @@ struct State {
     /// This site's changes to each file, with their tickets, until the mirror shows them.
     pending: HashMap<InodeId, VecDeque<(u64, Logged)>>,
     mounts: BTreeMap<NodeId, UnboundedSender<ToMount>>,
+    missed: BTreeSet<Place>,
 }
 
 impl Folder {
@@ -83,9 +89,9 @@ impl Folder {
         let tree = Tree::new(&launch.work.directory, &shared.others(), shared.shared_paths());
         let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
         let (outbox, to_send) = mpsc::unbounded_channel();
-        let (waiting, pending, mounts) = Default::default();
+        let (waiting, pending, mounts, missed) = Default::default();
         let (mirror, to_send) = (Mirror::new(tree, launch.checkpoint.number), Some(to_send));
-        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts };
+        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts, missed };
         // `mpirun` refuses a pattern that is invalid.
         let restart_files =
             RestartFiles::new(&launch.work.trigger, &launch.work.restart_files).ok().flatten();
@@ -109,6 +115,18 @@ impl Folder {
         self.submit(0, Submission::Record(Change::Ended(self.site)));
     }
 
+    /// So that the job is not taken for the same once the user has such a file.
+    fn note_miss(&self, at: &Place) {
+        let mut state = self.state();
+        let is_news = state.mirror.head().found(at.folder).is_some()
+            && state.missed.len() < MOST_MISSED
+            && state.missed.insert(at.clone());
+        drop(state);
+        if is_news {
+            self.submit(0, Submission::Record(Change::Missed(at.clone())));
+        }
+    }
+
     /// Returns once the mirror has these tickets.
     pub async fn wait_for(&self, clock: &Clock) {
         let _ = self.applied.subscribe().wait_for(|applied| applied.covers(clock)).await;
@@ -130,7 +148,10 @@ impl Folder {
             state.pending.entry(inode).or_default().push_back((number, logged));
         }
         if submission.is_certain() {
-            self.known.send_modify(|known| known.raise(self.site, number));
+            // No rank can see a miss, so none need wait for it.
+            if !matches!(submission, Submission::Record(Change::Missed(_))) {
+                self.known.send_modify(|known| known.raise(self.site, number));
+            }
             let _ = answering.send(Ok(Reply::Done));
         } else {
             state.waiting.insert(number, answering);

@@ -86,8 +86,11 @@ impl Folder {
     async fn answer(&self, proxy: &SiteProxy, request: Request) -> Answer {
         match request {
             Request::LookUp(at) => loop {
-                let id = self.state().mirror.head().look_up(&at)?;
-                match self.describe(id, 0, 0).await {
+                let id = self.state().mirror.head().look_up(&at);
+                if id == Err(Refusal::Missing) {
+                    self.note_miss(&at);
+                }
+                match self.describe(id?, 0, 0).await {
                     // Another file has taken its name meanwhile, or none.
                     Err(Refusal::Stale) => {}
                     answer => break answer,

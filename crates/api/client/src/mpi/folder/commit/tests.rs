@@ -90,7 +90,7 @@ impl Scene {
         }
         let changes = ChangeSet {
             changes: self.1.iter().map(|it| it.0.clone()).collect(),
-            inputs: Vec::new(),
+            ..ChangeSet::default()
         };
         commit(
             &target,
@@ -149,7 +149,7 @@ fn a_hostile_change_set_touches_nothing_outside_and_no_key() {
         scene.change(name, Some(content), text);
         let (target, changes) = (scene.target(), scene.1.iter().map(|it| it.0.clone()).collect());
         target.make_shelf().and_then(|()| fs::write(target.draft(1), text)).unwrap();
-        let changes = ChangeSet { changes, inputs: Vec::new() };
+        let changes = ChangeSet { changes, ..ChangeSet::default() };
         let outcome = commit(&target, (Some(&changes), Box::new(|_| Ok(()))), "j", true, None);
         assert!(outcome.is_err(), "{name}");
     }
