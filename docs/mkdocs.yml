@@ -37,6 +37,7 @@ nav:
           - docs/guide/sharing.md
       - Operating:
           - docs/guide/operating.md
+          - docs/guide/your-nodes.md
           - docs/guide/interconnect.md
           - docs/guide/links.md
           - docs/guide/export-rules.md

@@ -94,7 +94,7 @@ impl Lone {
         for from in 0..3 {
             let resources = gridspan_model::Resources::with_cores(2).into();
             let groups = vec![gang::NodeGroup { resources, held_by: None, nodes: 1 }];
-            let availability = Some(Availability { groups });
+            let availability = Some(Availability { groups, ..Availability::default() });
             let gangs = gang::Report { availability, ..<_>::default() };
             let jobs = self.replica.catalog().into_iter().flat_map(|catalog| catalog.open_jobs());
             let jobs = jobs.map(|(id, _)| (id, JobReport { slots: 2, ..<_>::default() })).collect();

@@ -17,6 +17,7 @@ macro_rules! println {
 mod daemons;
 mod jobs;
 mod operator;
+mod rows;
 mod terminal;
 mod testing;
 

@@ -52,7 +52,7 @@ impl Error {
     }
 
     /// For an MPI job's output, which has no chunks.
-    pub(crate) fn incomplete(why: String) -> Self {
+    pub fn incomplete(why: String) -> Self {
         Self::Incomplete { why, missing: ChunkSet::default() }
     }
 

@@ -21,7 +21,7 @@ use gridspan_model::{
     job::{Boxes, Crop, Divisible},
     software::Software,
 };
-use gridspan_protocol::{call::ChunkLogs, client_api::ApiRequest};
+use gridspan_protocol::{call::ChunkLogs, client_api::ApiRequest, usage::Attempts};
 use gridspan_software::Contents;
 use gridspan_storage::input::Label;
 
@@ -32,6 +32,12 @@ impl Client {
     pub async fn chunk_logs(&self, id: &str, number: u64) -> Result<ChunkLogs, Error> {
         let (_, chunk) = self.chunk_of(id, number).await?;
         let request = ApiRequest::ChunkLogs { job: id.into(), chunk };
+        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+    }
+
+    /// Every attempt at the job's chunks that has ended, by site.
+    pub async fn attempts(&self, id: &str) -> Result<Attempts, Error> {
+        let request = ApiRequest::Attempts { job: id.into() };
         self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
     }
 

@@ -72,17 +72,24 @@ impl LinkPolicy {
 
 impl Cap {
     fn applies(&self, to: Site, time: LocalTime) -> bool {
+        self.to.is_none_or(|site| site == to) && time.is_within(self.hours, &self.days)
+    }
+}
+
+impl LocalTime {
+    /// Whether it lies in these hours, begun on one of these days. Without any, all count.
+    pub fn is_within(self, hours: Option<Hours>, days: &[Day]) -> bool {
         let Hours { first_minute, end_minute } =
-            self.hours.unwrap_or(Hours { first_minute: 0, end_minute: MINUTES_A_DAY });
+            hours.unwrap_or(Hours { first_minute: 0, end_minute: MINUTES_A_DAY });
         let passes_midnight = end_minute <= first_minute;
-        let began_on = if time.minute >= first_minute {
-            (passes_midnight || time.minute < end_minute).then_some(time.days_since_monday)
+        let began_on = if self.minute >= first_minute {
+            (passes_midnight || self.minute < end_minute).then_some(self.days_since_monday)
         } else {
-            (passes_midnight && time.minute < end_minute)
-                .then_some((time.days_since_monday + 6) % 7)
+            (passes_midnight && self.minute < end_minute)
+                .then_some((self.days_since_monday + 6) % 7)
         };
-        let is_listed = |day| self.days.is_empty() || self.days.iter().any(|it| *it as u8 == day);
-        self.to.is_none_or(|site| site == to) && began_on.is_some_and(is_listed)
+        let is_listed = |day| days.is_empty() || days.iter().any(|it| *it as u8 == day);
+        began_on.is_some_and(is_listed)
     }
 }
 

@@ -24,6 +24,7 @@ pub mod mpi;
 mod network;
 mod operator;
 pub mod planted;
+pub mod policy;
 pub mod ports;
 mod resources;
 mod sickness;

@@ -45,7 +45,13 @@ pub enum Call {
     Hold(Hold),
     /// Has another gateway of the site send a node's partial to a replica. Answered with a
     /// `Result<(), UploadFault>`.
-    Upload { job: JobId, partial: PartialId, from: SocketAddr, to: Peer },
+    Upload {
+        job: JobId,
+        partial: PartialId,
+        from: SocketAddr,
+        to: Peer,
+        user: gridspan_model::User,
+    },
     /// Has a host send back all that follows, so that a gateway can measure its own machine.
     Echo,
     /// Asks a site's leader or a node which blocks it has of one of a job's files, now and as they
@@ -118,6 +124,14 @@ pub enum Call {
     /// An operator's request about users' jobs, to the gateway whose key they hold. Answered with a
     /// `Response`.
     Operate(crate::request::Operation),
+    /// What a site's operator, or another of its gateways, asks a gateway about that site.
+    Site(crate::site::SiteRequest),
+    /// Asks a gateway for the [`Usage`](crate::usage::Usage) of all sites. Answered in bulk.
+    Usage(Range<crate::usage::Quarter>),
+    /// Asks a gateway for each user's `Amounts` at its own site. Answered in bulk.
+    SiteUsage(crate::usage::Query),
+    /// Asks a gateway for the `Attempt`s that its site has made for these jobs. Answered in bulk.
+    Attempts(Vec<JobId>),
     /// Asks the submitter's site about an MPI job's base layer: any number of
     /// [`Query`](gridspan_model::base::Query)s at once.
     Base(BaseReader),
@@ -308,6 +322,9 @@ impl Call {
             (Self::Present(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_) | Self::SentBy(..), Gateway, Gateway) => is_same_site,
+            (Self::Site(_) | Self::Usage(_), Gateway, Gateway) => is_same_site,
+            (Self::Usage(_), User, Gateway) => true,
+            (Self::SiteUsage(_) | Self::Attempts(_), Gateway, Gateway) => true,
             (Self::Operate(_), Gateway, Gateway) => caller == callee,
             (Self::Holdings { host: Some(_), .. }, Node, Gateway | Node) => is_same_site,
             (Self::Holdings { host: None, .. }, Gateway, Gateway) => true,

@@ -52,6 +52,8 @@ pub enum ApiRequest {
     Kept { job: String },
     /// Answered in bulk with [`ChunkLogs`](crate::call::ChunkLogs). Chunks count from 0 in the job.
     ChunkLogs { job: String, chunk: u64 },
+    /// Answered in bulk with the job's [`Attempts`](crate::usage::Attempts).
+    Attempts { job: String },
     /// Answered with the path of the chunk's file and the chunk's length, and then its bytes.
     Chunk { job: String, chunk: u64 },
     /// The same for a range of one of the job's files.

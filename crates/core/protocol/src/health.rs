@@ -74,6 +74,7 @@ pub struct GatewayHealth {
     /// How many nodes have a session with it. An earlier build does not say.
     #[serde(default)]
     pub nodes: Option<u64>,
+    pub standing: crate::site::Standing,
 }
 
 /// The size and free space of the disk that holds a daemon's data.

@@ -19,4 +19,6 @@ pub mod reads;
 pub mod recovery;
 pub mod request;
 pub mod series;
+pub mod site;
 pub mod thumbnail;
+pub mod usage;

@@ -100,6 +100,9 @@ pub struct Record {
     /// A later job of its series has failed for wrong work, which it may have taken from this one.
     #[serde(default)]
     pub is_discredited: bool,
+    /// The latest of the jobs whose work has been handed down to it.
+    #[serde(default)]
+    pub forerunners: Vec<JobId>,
 }
 
 impl Record {

@@ -120,6 +120,10 @@ pub enum Operation {
     RaiseVersion(ProtocolVersion),
     /// As `List`, for the jobs that have ended.
     ListEnded(Option<User>),
+    /// Answered with `Stored`.
+    Stored,
+    /// Answered with the `Backlog` that the operator's site could help with.
+    Backlog,
     /// As `Cancel`, but removes jobs that have ended, with all that is saved of them.
     Remove { user: User, job: Option<String>, before: Option<JobId> },
 }
@@ -149,6 +153,9 @@ pub enum Response {
     Exports(Exports),
     Series(Series),
     Queue(Box<Queue>),
+    /// How many bytes each replica keeps for each user.
+    Stored(BTreeMap<User, u64>),
+    Backlog(Vec<crate::site::Backlog>),
     Changes(gridspan_model::folder::SavedChanges),
     Reads(JobId, crate::reads::Reads),
     LastGlob(Option<Glob>),
@@ -207,6 +214,8 @@ pub struct JobStatus {
     pub exclusions: Vec<crate::reads::Exclusion>,
     /// Its first number. It gets another when it starts again with the right version of a file.
     pub began_as: JobId,
+    /// The jobs whose work it may have taken over, by `resume` or `--incremental`.
+    pub forerunners: Vec<JobId>,
     /// Its result, if that is small and has only just been saved.
     pub carried: Carried,
 }

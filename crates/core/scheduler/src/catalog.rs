@@ -45,6 +45,9 @@ use table::JobTable;
 /// the whole catalog, so older ones keep only their figures.
 const WHOLE_JOB_RECORDS: usize = 64;
 
+/// `gridspan chunks` finds the attempts at a reused chunk through so many resumptions or nights of a series.
+const MOST_FORERUNNERS: usize = 32;
+
 /// A replica keeps the uploads of so many of each user's jobs, up to these bytes for all users:
 /// room for a few environments and a model.
 const REUSABLE_JOBS: u32 = 4;
@@ -406,6 +409,20 @@ impl Catalog {
         self.jobs.remove(&job);
     }
 
+    /// What each replica keeps of each user's results, checkpoints and uploads. A file that several of
+    /// a user's jobs name counts once.
+    pub fn stored_bytes(&self) -> BTreeMap<User, u64> {
+        let files = self
+            .jobs()
+            .flat_map(|(_, entry)| entry.blobs().map(|blob| (entry.spec.owner.user(), blob)));
+        let mut totals = BTreeMap::<User, u64>::new();
+        for (user, blob) in BTreeSet::from_iter(files) {
+            let total = totals.entry(user).or_default();
+            *total = total.saturating_add(blob.bytes);
+        }
+        totals
+    }
+
     pub(crate) fn has_removed(&self, submission: SubmissionId) -> bool {
         self.removed.contains(&submission)
     }
@@ -423,6 +440,8 @@ impl Catalog {
         if kept.began_as.is_none() {
             kept.reads.begin(&spec.programs);
         }
+        kept.forerunners.extend(kept.inheritance.as_ref().map(|inheritance| inheritance.from));
+        kept.forerunners.drain(..kept.forerunners.len().saturating_sub(MOST_FORERUNNERS));
         if !spec.globs.all.is_empty() {
             self.remember_globs(Arc::make_mut(&mut spec));
         }

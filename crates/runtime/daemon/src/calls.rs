@@ -132,3 +132,12 @@ pub async fn reply_after(
     heartbeat::answer(&mut stream, work).await?;
     stream.shutdown().await
 }
+
+/// The same for an answer of any size.
+pub async fn reply_in_bulk(
+    mut stream: Stream,
+    work: impl Future<Output = impl Serialize>,
+) -> io::Result<()> {
+    heartbeat::answer_in_bulk(&mut stream, work).await?;
+    stream.shutdown().await
+}

@@ -17,6 +17,11 @@ type Entry = (&'static str, fn(&Path) -> bool);
 /// In a gateway's or a node's data folder.
 pub const SCRATCH: &[Entry] = &[("scratch", |folder| holds_only(folder, is_scratch))];
 
+/// In a gateway's data folder.
+pub const ACCOUNTS: &[Entry] = &[("accounts", |folder| {
+    holds_only(folder, |name| name.starts_with("day-") || name.starts_with("job-"))
+})];
+
 /// In the folder that a host's nodes share.
 pub const HOST: &[Entry] =
     &[("jobs", is_of_a_host), ("software", is_of_a_host), ("folders", is_of_a_host)];

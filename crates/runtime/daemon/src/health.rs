@@ -11,6 +11,7 @@ use crate::transfer::{INTRA_SITE_STALL, within};
 
 pub(crate) async fn of(fabric: &Fabric, data: &Path) -> Health {
     let gateway = (fabric.peer().role == Role::Gateway).then(|| GatewayHealth {
+        standing: <_>::default(),
         links: fabric.traffic(),
         udp_buffer_bytes: gridspan_transport::udp_buffer_bytes().unwrap_or(u64::MAX),
         cores: std::thread::available_parallelism().map_or(u32::MAX, |cores| cores.get() as u32),

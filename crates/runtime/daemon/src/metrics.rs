@@ -3,7 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::SystemTime,
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result};
@@ -23,6 +23,9 @@ use crate::health;
 const GATEWAY_ADDRESS: &str = "127.0.0.1:7490";
 const REPLICA_ADDRESS: &str = "127.0.0.1:7491";
 
+/// Counting what users have stored takes a look at every job.
+const COUNTING_INTERVAL: Duration = Duration::from_secs(30);
+
 /// A gateway's counters and gauges.
 pub struct GatewayMetrics {
     pub leading: IntGauge,
@@ -41,6 +44,8 @@ pub struct ReplicaMetrics {
     caught_up: IntGauge,
     recovered: IntGauge,
     open_jobs: IntGauge,
+    stored_bytes: GaugeVec,
+    stored_counted_at: Mutex<Instant>,
 }
 
 /// What every member has, which is read when it is asked for.
@@ -60,8 +65,13 @@ type Reading = fn(&Link) -> f64;
 type Count = fn(&LinkTraffic) -> u64;
 
 impl GatewayMetrics {
-    pub async fn serve(fabric: &Fabric, data: &Path) -> Result<Self> {
+    pub async fn serve(
+        fabric: &Fabric,
+        data: &Path,
+        usage: impl Collector + 'static,
+    ) -> Result<Self> {
         let registry = Registry::new();
+        registry.register(Box::new(usage))?;
         let counter =
             |name, help| add(&registry, IntCounterVec::new(opts(name, help), &["outcome"]));
         let bytes = |name, help| add(&registry, IntCounter::with_opts(opts(name, help)));
@@ -113,6 +123,14 @@ impl ReplicaMetrics {
                 "Whether it has the data that it owes",
             )?,
             open_jobs: gauge(&registry, "open_jobs", "Jobs that have not ended")?,
+            stored_bytes: add(
+                &registry,
+                GaugeVec::new(
+                    opts("stored_bytes", "Of results, checkpoints and uploads"),
+                    &["user"],
+                ),
+            )?,
+            stored_counted_at: Mutex::new(Instant::now()),
         };
         Page::new(registry, fabric, data)?.serve(REPLICA_ADDRESS).await?;
         Ok(metrics)
@@ -124,6 +142,16 @@ impl ReplicaMetrics {
         self.caught_up.set(replica.catalog().is_some().into());
         self.recovered.set(replica.has_recovered().into());
         self.open_jobs.set(replica.catalog().map_or(0, |catalog| catalog.count_open_jobs()) as i64);
+        let mut counted_at = self.stored_counted_at.lock().unwrap();
+        if let Some(catalog) =
+            replica.catalog().filter(|_| counted_at.elapsed() > COUNTING_INTERVAL)
+        {
+            *counted_at = Instant::now();
+            self.stored_bytes.reset();
+            for (user, bytes) in catalog.stored_bytes() {
+                self.stored_bytes.with_label_values(&[user.to_string()]).set(bytes as f64);
+            }
+        }
     }
 }
 

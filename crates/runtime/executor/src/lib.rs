@@ -11,6 +11,7 @@ mod process;
 mod removal;
 pub mod sandbox;
 mod slots;
+mod stopwatch;
 mod task;
 
 use std::{
@@ -45,6 +46,7 @@ pub use self::{
     process::Printed,
     removal::{ScratchFolder, remove_tree},
     slots::{Slot, Slots},
+    stopwatch::{Lap, Stopwatch},
     task::Task,
 };
 
@@ -99,6 +101,7 @@ pub struct Prepared {
     compiled: Lease,
     printed: Printed,
     sightings: Arc<Mutex<Sightings>>,
+    stopwatch: Stopwatch,
     _slot: Slot,
 }
 
@@ -194,24 +197,27 @@ impl Runner {
             compiled.announce(&mut command);
         }
         let (printed, sightings) = (task.printed.clone(), task.sightings.clone());
-        Ok(Prepared { command, sandbox, compiled, printed, sightings, _slot: slot })
+        let stopwatch = task.stopwatch.clone();
+        Ok(Prepared { command, sandbox, compiled, printed, sightings, stopwatch, _slot: slot })
     }
 
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, sandbox, mut compiled, printed, sightings, _slot }: Prepared,
+        Prepared { command, sandbox, mut compiled, printed, sightings, stopwatch, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
     ) -> Result<String, Error> {
         input.rewind()?;
         let (stdin, stdout) = (input.try_clone()?.into(), output.try_clone()?.into());
+        let lap = stopwatch.start();
         let process = start(&sandbox, &command, stdin, Some(stdout), extra).await;
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         process.printed = printed;
         let stderr = process.run_to_end(self.setup.kernel.timeout);
         let stderr = self.activity.during(&sandbox, stderr).await;
+        drop(lap);
         if let Some(seen) = self.sightings(&sandbox, &mut compiled).await {
             *sightings.lock().unwrap() = seen;
         }

@@ -11,7 +11,7 @@ use std::{
 use gridspan_model::job::{Crop, Region};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::{Printed, sandbox::Sightings};
+use crate::{Printed, Stopwatch, sandbox::Sightings};
 
 /// One chunk's part of a kernel's setup.
 #[derive(Clone, Default)]
@@ -20,6 +20,7 @@ pub struct Task {
     pub number: u64,
     pub variables: Vec<(String, String)>,
     pub printed: Printed,
+    pub stopwatch: Stopwatch,
     /// Filled in when its kernel has finished it, or has failed, if it is traced.
     pub sightings: Arc<Mutex<Sightings>>,
     boxes: Vec<Arc<BoxFile>>,

@@ -101,7 +101,7 @@ fn node(chunks: u64, output: Output, limit_bytes: u64) -> (TempDir, PartialSet) 
 fn compute(node: &PartialSet, chunk: u64, bytes: &[u8]) -> gridspan_model::Extent {
     let output = node.kernel_output().unwrap();
     output.file().write_all(bytes).unwrap();
-    node.adopt_leaf(chunk, Digest([chunk as u8; 32]), output).unwrap()
+    node.adopt_leaf(chunk, Digest([chunk as u8; 32]), output, &mut <_>::default()).unwrap()
 }
 
 fn sent(node: &PartialSet, id: PartialId) -> Vec<u8> {
@@ -633,7 +633,7 @@ fn an_output_that_waits_to_be_taken_in_is_checked_and_can_no_longer_change() {
     assert!(matches!(check(&window(9, &[1.0, 2.0])), Err(Error::Malformed(_))));
     let (output, extent) = check(&window(3, &[1.0, 2.0])).unwrap();
     assert!(output.file().set_len(0).is_err() && output.file().write_all(b"late").is_err());
-    assert_eq!(node.adopt_leaf(0, Digest([0; 32]), output).unwrap(), extent);
+    assert_eq!(node.adopt_leaf(0, Digest([0; 32]), output, &mut <_>::default()).unwrap(), extent);
 }
 
 /// A replica that holds none of the partials.

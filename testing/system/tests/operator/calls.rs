@@ -19,7 +19,9 @@ use gridspan_protocol::{
     get::{BlobName, Get},
     message::{Hello, SessionRequest},
     request::{Operation, Request, Response},
+    site::SiteRequest,
     thumbnail::{Grid, Subject},
+    usage::{Quarter, Query},
 };
 use gridspan_transport::{Credentials, dial, dial_as_applicant, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -91,7 +93,16 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         ),
         (Call::Get(Get::new(BlobName::Chunk(HoldId(1)), 0..1)), "n>g"),
         (Call::Carry { job, file: FileId(0) }, "g>g"),
-        (Call::Upload { job, partial, from: "127.0.0.1:1".parse().unwrap(), to: user }, "g>g"),
+        (
+            Call::Upload {
+                user: user.user(),
+                job,
+                partial,
+                from: "127.0.0.1:1".parse().unwrap(),
+                to: user,
+            },
+            "g>g",
+        ),
         (Call::SentBy(user.user(), Vec::new()), "g>g"),
         (Call::Echo, "g>n g>g"),
         (Call::Hash(read, Version { digest: blob.digest, stamp: None }), "*g>g g>n"),
@@ -132,6 +143,10 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Enrolment, "*g>g r>g n>g *u>g"),
         (Call::Health, "*g>g *g>r g>n"),
         (Call::Overview, "g>g r>g n>g *u>g"),
+        (Call::Site(SiteRequest::Decisions), "g>g"),
+        (Call::Usage(Quarter(0)..Quarter(1)), "g>g *u>g"),
+        (Call::SiteUsage(Query { period: Quarter(0)..Quarter(1), user: None }), "*g>g"),
+        (Call::Attempts(vec![job]), "*g>g"),
         (Call::GreatestBudget, "*g>g"),
         (Call::SiteHealth, "*g>g"),
         (Call::ClusterHealth, "g>g r>g n>g *u>g"),

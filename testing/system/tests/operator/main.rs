@@ -12,10 +12,12 @@ mod hosts;
 mod invitations;
 mod keys;
 mod links;
+mod policy;
 mod queue;
 mod services;
 mod setup;
 mod sovereignty;
+mod usage;
 mod users;
 mod world;
 

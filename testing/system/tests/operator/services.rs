@@ -140,6 +140,57 @@ fn nodes_give_their_allocation_back_when_their_site_is_drained_or_they_have_been
     assert_given_back(idle.trim(), "it has been idle");
 }
 
+#[test]
+fn a_site_asks_slurm_for_nodes_up_to_its_cap_and_says_why_it_cannot() {
+    let world = World::whole("");
+    let slurm = Slurm::start(&world);
+    let operator = "b/gateway/g0";
+    let set_policy = |partition: &str| {
+        let policy = format!(
+            r#"[[allow]]
+            [[allocation]]
+            name = "lent"
+            submit = '''SLURM_CONF=$PWD/slurm.conf GRIDSPAN_SCRATCH=$PWD/scratch \
+                GRIDSPAN_NODE_OPTIONS="$GRIDSPAN_NODE_OPTIONS --cores=2 --writable=$PWD/open" \
+                sbatch -p {partition} -t 10 $GRIDSPAN_NODES_SCRIPT --listen 127.0.0.1:0'''
+            list = "echo >>listings; SLURM_CONF=$PWD/slurm.conf squeue --noheader"
+            cores = 2
+            max = 1
+            idle_limit_s = 5"#
+        );
+        fs::write(world.home(operator).join("policy.toml"), policy).unwrap();
+        world.run(operator, "gridspan site policy");
+    };
+    set_policy("misspelt");
+    let kernel = "sh -c 'touch $0/begun; until test -e $0/gate; do sleep 0.1; done; echo $GRIDSPAN_SITE' $PWD/open";
+    let submit = format!("gridspan submit --id job --cpus 2 --tasks 4 --reduce concat -- {kernel}");
+    wait_until("the scheduler knows of such nodes", || {
+        world.shell(USER, &submit).status().unwrap().success()
+    });
+    wait_until("doctor shows Slurm's refusal", || {
+        said(&world.shell(operator, "gridspan doctor").output().unwrap())
+            .contains("invalid partition")
+    });
+    wait_until("the job says what it waits for", || {
+        world.status("job").to_string().contains("b asks its batch system for nodes")
+    });
+
+    set_policy("all");
+    wait_until("a chunk runs", || world.path("open/begun").exists());
+    // Chunks are waiting, and Slurm has a second host. A second listing follows the first's decision.
+    let listings = || fs::metadata(world.path("listings")).unwrap().len();
+    let before = listings();
+    wait_until("the leader has thought again", || listings() >= before + 2);
+    assert_eq!(slurm.run("squeue --noheader | wc -l"), "1\n");
+    world.run(USER, "touch open/gate; timeout 120 gridspan wait job; gridspan fetch job -o out");
+    assert_eq!(world.run(USER, "cat out"), "b\n".repeat(4));
+    wait_until("the allocation is given back", || slurm.run("squeue -h").is_empty());
+
+    let ranks =
+        "timeout 120 gridspan mpirun --mpi mpich --require lent -n 2 printenv GRIDSPAN_SITE";
+    assert_eq!(world.run(USER, &format!("mkdir ranks; cd ranks; {ranks}")), "b\nb\n");
+}
+
 /// The script's nodes leave 50 s before the limit, and so have 70 s here.
 #[test]
 fn nodes_whose_allocation_ends_begin_no_chunk_in_vain_and_hand_over_all_that_they_computed() {

@@ -41,6 +41,8 @@ pub struct World {
     network: String,
     hosts: Vec<String>,
     running: BTreeMap<String, Child>,
+    /// Ranks need an address that an interface has, so all the nodes then take the first of loopback.
+    runs_ranks: bool,
 }
 
 impl World {
@@ -50,7 +52,7 @@ impl World {
         // Tunnels between ranks take their addresses from 127.64.0.0/10.
         let network =
             reserve(|| format!("127.{}.{}", rand::random_range(128..255), rand::random::<u8>()));
-        Self { root, network, hosts: Vec::new(), running: BTreeMap::new() }
+        Self { root, network, hosts: Vec::new(), running: BTreeMap::new(), runs_ranks: false }
     }
 
     /// Three sites are listed, and only the first gateway runs.
@@ -78,6 +80,14 @@ impl World {
     /// A gateway, a replica and a node at each of three sites, and a user.
     pub fn whole(options: &str) -> Self {
         let mut world = Self::founded(options);
+        world.fill();
+        world
+    }
+
+    /// As [`whole`](Self::whole), for MPI jobs too.
+    pub fn for_ranks() -> Self {
+        let mut world = Self::founded("");
+        world.runs_ranks = true;
         world.fill();
         world
     }
@@ -120,6 +130,8 @@ impl World {
 
     fn settings(&mut self, who: &str) -> String {
         let (listen, host) = (self.address(who), self.host(who));
+        let listen =
+            if self.runs_ranks && who.contains("/node/") { "127.0.0.1:0" } else { &listen };
         format!("--export export --listen {listen} --metrics {host}:7490")
     }
 

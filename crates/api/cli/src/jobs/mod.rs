@@ -1,5 +1,6 @@
 //! The commands with which users run divisible jobs, and look after any job.
 
+mod chunks;
 mod dashboard;
 mod json;
 pub mod launcher_options;
@@ -99,6 +100,9 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         chunk: Option<u64>,
     },
+    /// List every chunk of a job: where it ran, for how long, and its largest cell
+    #[command(after_help = chunks::EXAMPLES)]
+    Chunks(chunks::Chunks),
     /// Bring one chunk of a job to this machine, with all that it needs and a script that runs it
     #[command(after_help = "Example:\n  gridspan debug monday 137 -o shot && shot/run gdb")]
     Debug {
@@ -237,6 +241,7 @@ impl Command {
             Self::Resume { job, options } => run::resume(&job.id, options, &job.common).await,
             Self::Logs { job, chunk: None } => logs(&job).await,
             Self::Logs { job, chunk: Some(chunk) } => chunk_logs(&job, chunk).await,
+            Self::Chunks(arguments) => arguments.run().await,
             Self::Debug { job, chunk, output } => {
                 job.common.client()?.bring_chunk(&job.id, chunk, &output).await?;
                 let script = output.join("run");

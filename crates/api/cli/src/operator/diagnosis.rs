@@ -14,6 +14,7 @@ use gridspan_model::{
 use gridspan_protocol::{
     health::{DialFailure, DialFailureKind, Disk, Health, Overview},
     request::StalledJob,
+    site::Standing,
 };
 use gridspan_transport::SignedMembership;
 use indicatif::DecimalBytes;
@@ -147,6 +148,7 @@ impl Diagnosis {
             member.dial_failures.iter().for_each(|obstacle| self.obstacle(member, obstacle));
             member.disk.iter().for_each(|disk| self.disk(member, disk));
             self.certificate(member);
+            member.gateway.iter().for_each(|gateway| self.policy(member, &gateway.standing));
             let own = env!("CARGO_PKG_VERSION");
             if member.version != own {
                 let trouble = format!(
@@ -256,6 +258,27 @@ impl Diagnosis {
             disk.folder
         );
         self.about(member, severity, trouble, remedy.into());
+    }
+
+    fn policy(&mut self, member: &Health, standing: &Standing) {
+        if let Some(mistake) = &standing.mistake {
+            let trouble = format!("{{who}} keeps its site's earlier policy: {mistake}");
+            self.about(
+                member,
+                Severity::Problem,
+                trouble,
+                "mend the file; no restart is needed".into(),
+            );
+        }
+        for (name, state) in &standing.allocations {
+            let Some((why, pause)) = &state.last_failure else { continue };
+            let trouble = format!(
+                "{{who}} cannot get the nodes `{name}` from its batch system, and waits {} between attempts: {why}",
+                terminal::time(pause.as_secs_f64())
+            );
+            let remedy = "mend that [[allocation]] in policy.toml, which is then tried at once";
+            self.about(member, Severity::Problem, trouble, remedy.into());
+        }
     }
 
     fn certificate(&mut self, member: &Health) {

@@ -112,6 +112,7 @@ mod tests {
     fn troubles(change: impl Fn(&mut GatewayHealth, &mut Uplink)) -> Vec<String> {
         let [here, there] = ["oslo", "delft"].map(|name| name.parse().unwrap());
         let mut host = GatewayHealth {
+            standing: <_>::default(),
             links: Default::default(),
             udp_buffer_bytes: 4 << 20,
             cores: 2,

@@ -10,7 +10,9 @@ mod links;
 mod members;
 mod queue;
 mod retire;
+mod site;
 mod upgrade;
+mod usage;
 
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
@@ -64,6 +66,12 @@ pub enum Command {
     /// List and cancel all users' jobs, set users' weights and cap their priorities
     #[command(subcommand, after_help = queue::EXAMPLES)]
     Queue(queue::Queue),
+    /// List and evict what runs on this site's nodes, and check the site's policy
+    #[command(subcommand, after_help = site::EXAMPLES)]
+    Site(site::Site),
+    /// Show the core time, GPU time and bytes that each user has used at each site
+    #[command(after_help = usage::EXAMPLES)]
+    Usage(usage::Usage),
     /// Show what each site's cache holds, or clear it
     #[command(after_help = cache::EXAMPLES)]
     Cache(cache::Cache),
@@ -100,6 +108,8 @@ impl Command {
                 Self::Dismiss(command) => command.run().await?,
                 Self::Forget(command) => command.run().await?,
                 Self::Queue(command) => command.run().await?,
+                Self::Site(command) => command.run().await?,
+                Self::Usage(command) => return command.run().await,
                 Self::Upgrade(command) => command.run().await?,
                 Self::Cache(command) => return command.run().await,
                 Self::Doctor(command) => return command.run().await,

@@ -123,7 +123,7 @@ impl Queue {
 }
 
 /// A name without a site means the only user who has it, or else one of the operator's own site.
-fn resolve(home: &Home, user: UserName) -> User {
+pub fn resolve(home: &Home, user: UserName) -> User {
     let known = home.credentials.membership();
     let peers = known.iter().flat_map(|known| &known.members).map(|member| member.peer);
     let namesakes = peers.filter(|peer| peer.role == Role::User && peer.name == user.name);

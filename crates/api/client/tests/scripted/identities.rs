@@ -123,6 +123,7 @@ impl Scheduler {
                     has_reads: false,
                     exclusions: Vec::new(),
                     began_as: JobId(1),
+                    forerunners: Vec::new(),
                     job_record: Default::default(),
                 });
                 self.submitted.notify_one();

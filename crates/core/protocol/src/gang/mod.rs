@@ -42,6 +42,8 @@ pub struct GangDirective {
 /// What a gateway needs to start its site's ranks of one incarnation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {
+    /// The job's id, for the site's operator.
+    pub name: String,
     pub owner: Peer,
     pub work: Arc<Mpi>,
     pub parts: Vec<Part>,
@@ -91,6 +93,7 @@ pub struct Report {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Availability {
     pub groups: Vec<NodeGroup>,
+    pub tenancy: Arc<crate::site::Tenancy>,
 }
 
 /// Nodes that are alike to a gang. A node has the ranks of one job at a time, beside any chunks.

@@ -78,6 +78,10 @@ pub enum ToNode {
         partial: PartialId,
     },
     Forget(JobId),
+    /// From any gateway: it has the node's statements on disk, up to the one of this number.
+    Saved(u64),
+    /// From any gateway: the site's terms have changed.
+    Terms(Arc<gridspan_model::policy::Terms>),
     /// Join this gateway's gang, in place of any other. Its ranks wait until the chunks in hand
     /// fit beside what it `holds`. Those of its `children`, the jobs that it submitted before a
     /// restart, may use its cores too.
@@ -135,6 +139,7 @@ pub enum FromNode {
     },
     /// Sent only to a gateway of version 3 or later.
     Usage(Usage),
+    Used(crate::usage::Statement),
 }
 
 /// How a node's host is being used.

@@ -126,7 +126,8 @@ impl Catalog {
 
     /// What the job begins with that takes over the partials of one with this record.
     pub(super) fn record_after(&self, kept: &Record) -> Record {
-        Record { reads: self.reads_of(kept), ..kept.clone().for_successor() }
+        let forerunners = kept.forerunners.clone();
+        Record { reads: self.reads_of(kept), forerunners, ..kept.clone().for_successor() }
     }
 }
 

@@ -7,6 +7,7 @@ use std::{
 
 use gridspan_model::{JobId, Needs, Peer, Role, Site, Time, mpi::Mpi};
 
+use super::grant::Grant;
 use crate::{View, scheduler::fit};
 use gridspan_protocol::gang::Availability;
 
@@ -27,6 +28,10 @@ pub struct FreeSlots {
     pub slots: u32,
     /// A site that is within reach has no count yet, or has nodes that are about to be free.
     pub is_changing: bool,
+    /// Further slots, which a site's policy withholds or which it has yet to get from its batch system.
+    pub promised: u32,
+    /// Which of those it is, at one such site.
+    pub promise: Option<String>,
 }
 
 impl AvailabilityTable {
@@ -64,8 +69,14 @@ impl AvailabilityTable {
             // Blind hosts are taken to be free, so the leader surely finds this many on others.
             let blind = work.in_place.as_ref().map_or(0, |terms| terms.blind.slots);
             let free = free.saturating_sub(blind);
-            found.offers.extend(reachable.contains(&site).then_some((leader, free)));
-            found.slots += availability.slots(needs, |_| true).saturating_sub(blind);
+            let present = availability.slots(needs, |_| true).saturating_sub(blind);
+            let grant = Grant::of(view, site, availability, (job, needs));
+            found.offers.extend(reachable.contains(&site).then_some((leader, free.min(grant.now))));
+            found.slots += present.min(grant.alone);
+            if let Some((slots, why)) = grant.promise(present) {
+                found.promised += slots;
+                found.promise.get_or_insert(why);
+            }
             found.is_changing |= availability.holders().any(has_ended);
         }
         found.free = found.offers.iter().map(|(_, free)| free).sum();

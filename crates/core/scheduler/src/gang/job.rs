@@ -140,7 +140,15 @@ impl GangJob {
         let launch = (self.placed == Some(*incarnation) && !run.has_reported(gateway)).then(|| {
             let (work, checkpoint) = (self.work.clone(), record.checkpoint.clone());
             let (parts, first_parts) = (live.parts.clone(), record.incarnations[0].parts.clone());
-            Arc::new(Launch { owner: self.spec.owner, work, parts, checkpoint, first_parts })
+            let JobSpec { name, owner, .. } = &*self.spec;
+            Arc::new(Launch {
+                name: name.clone(),
+                owner: *owner,
+                work,
+                parts,
+                checkpoint,
+                first_parts,
+            })
         });
         let gang = GangId { job: self.id, incarnation: *incarnation };
         let (command, is_cancelled) = (run.command_for(gateway), *record.is_cancelled);
@@ -307,8 +315,11 @@ impl GangJob {
         self.avoid_full_gateways(&mut found.offers);
         self.needs_full_gateway =
             found.offers.iter().any(|(leader, _)| self.full_gateways.contains_key(leader));
+        // A site's hours may yet come, and so may the nodes that it asks for, however long that takes.
+        let awaits_site = (found.slots + 1..=found.slots + found.promised).contains(&ranks);
         let needed = match halted {
             Some(_) => 1,
+            None if awaits_site => ranks,
             None => match self.slots_needed(
                 now,
                 found.slots,
@@ -325,11 +336,13 @@ impl GangJob {
             },
         };
         let (is_short, waited) = (found.slots < needed, now - self.waiting_since);
-        self.stands_aside = is_short && halted.is_none() && now - self.fitted > COUNTING_TIME;
+        self.stands_aside = is_short
+            && (halted.is_none() && now - self.fitted > COUNTING_TIME || found.promised > 0);
         self.job_record.progress.is_queued = !is_short;
         self.job_record.progress.waiting_for = Some(match () {
             _ if is_short => {
-                format!("{} of the {needed} slots that it needs are in reach", found.slots)
+                let why = found.promise.map(|why| format!(": {why}")).unwrap_or_default();
+                format!("{} of the {needed} slots that it needs are in reach{why}", found.slots)
             }
             _ if !is_next => "other jobs are ahead of it".into(),
             _ if found.free < needed => {

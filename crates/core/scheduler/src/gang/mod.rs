@@ -7,6 +7,7 @@
 
 mod availability;
 mod gang_scheduler;
+mod grant;
 mod incarnation;
 mod job;
 mod placement;

@@ -85,6 +85,11 @@ impl SiteAgent {
         late.map(end).collect()
     }
 
+    /// The site itself ends the gang's ranks, and the scheduler will hear why.
+    pub fn halt(&mut self, gang: GangId, why: String) {
+        self.gangs.insert(gang, Gang::lost(why));
+    }
+
     pub fn has_ranks(&self) -> bool {
         self.gangs.values().any(|gang| gang.lease.is_some())
     }

@@ -161,8 +161,10 @@ impl Consortium {
                 ));
                 let (resources, held_by) =
                     (Resources::with_cores(1).into(), self.is_full.then_some(JobId(9)));
-                let availability =
-                    Some(Availability { groups: vec![NodeGroup { resources, held_by, nodes: 2 }] });
+                let availability = Some(Availability {
+                    groups: vec![NodeGroup { resources, held_by, nodes: 2 }],
+                    tenancy: <_>::default(),
+                });
                 self.gang_scheduler.handle_report(
                     self.now,
                     me,

@@ -26,6 +26,7 @@ pub struct SiteContext {
     /// taken from it.
     pub has_news: bool,
     pub stripes: Stripes,
+    pub tenancy: Arc<gridspan_protocol::site::Tenancy>,
     pub effects: VecDeque<Effect>,
 }
 
@@ -42,6 +43,7 @@ impl SiteContext {
             confirmed: BTreeMap::new(),
             has_news: false,
             stripes: Stripes::default(),
+            tenancy: Arc::default(),
             effects: VecDeque::new(),
         }
     }

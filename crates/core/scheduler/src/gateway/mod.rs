@@ -15,6 +15,7 @@ mod prefetcher;
 mod slices;
 mod status_log;
 mod stripes;
+mod tenants;
 mod uploading;
 mod warming;
 
@@ -31,6 +32,7 @@ use gridspan_model::{
 };
 pub use interface::*;
 use leader::Leader;
+pub use tenants::{NodeCount, Occupancy};
 use warming::Warmer;
 
 use crate::tuning::ROUND;
@@ -59,6 +61,8 @@ pub struct Gateway {
     next_report: Time,
     leader: Option<Leader>,
     site_agent: SiteAgent,
+    /// The gangs whose ranks run behind this gateway, the oldest first.
+    ranks: Vec<(gang::GangId, gridspan_protocol::site::Tenant)>,
     warmer: Warmer,
     compression: BTreeMap<JobId, f64>,
 }
@@ -78,6 +82,7 @@ impl Gateway {
             next_report: Time::default(),
             leader: None,
             site_agent: SiteAgent::default(),
+            ranks: Vec::new(),
             warmer: Warmer::default(),
             compression: BTreeMap::new(),
         }
@@ -154,9 +159,7 @@ impl Gateway {
                     self.leader.iter_mut().for_each(|it| it.lose_chunk(&mut self.site, job, chunk));
                 }
                 let effects = self.site_agent.expire(now, self.site.me);
-                effects
-                    .into_iter()
-                    .for_each(|(id, effect)| self.site.emit(Effect::Gang(id, effect)));
+                self.emit_for_gangs(effects);
             }
             Event::Gang(gang, status) => self.site_agent.note(*gang, status.clone()),
             Event::Message { from, message: Message::Directive(directive) } => {
@@ -254,7 +257,7 @@ impl Gateway {
         let (now, me) = (site.now, site.me);
         let reserve = |gang, work: &_, slots| leader.as_mut()?.place_ranks(site, gang, work, slots);
         let effects = self.site_agent.apply_directives(now, me, directives, reserve);
-        site.effects.extend(effects.into_iter().map(|(gang, effect)| Effect::Gang(gang, effect)));
+        self.emit_for_gangs(effects);
     }
 
     fn report(&mut self) {

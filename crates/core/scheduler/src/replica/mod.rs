@@ -1,6 +1,7 @@
 //! A whole replica: the log, the catalog that it builds, the reducer and the blob store's scrubber,
 //! and on the leader the scheduler and the users' requests.
 
+mod backlog;
 mod carrying;
 mod chains;
 mod interface;

@@ -47,6 +47,11 @@ pub fn advance(
     }
     let has_say = |spec: &JobSpec| is_authority || spec.owner.site == operator.site;
     match operation {
+        Operation::Stored => Next::Respond(Response::Stored(catalog.stored_bytes())),
+        Operation::Backlog => {
+            let backlog = super::backlog::of(known.scheduler, catalog, operator.site);
+            Next::Respond(Response::Backlog(backlog))
+        }
         Operation::List(user) => {
             let is_meant = |_, it: &Entry| it.ending.is_none() && is_of(&it.spec, *user);
             Next::Respond(list(known, catalog, is_meant))

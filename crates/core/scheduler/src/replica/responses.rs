@@ -62,6 +62,7 @@ impl LeaderView<'_> {
             has_reads: !entry.kept.reads.sites.is_empty(),
             exclusions: entry.kept.reads.exclusions.clone(),
             began_as: entry.kept.began_as.unwrap_or(job),
+            forerunners: entry.kept.forerunners.clone(),
             carried,
         }))
     }

@@ -146,6 +146,11 @@ impl Scheduler {
         let sites = sites.filter(|&site| !view.is_dismissed(site));
         let kinds = BTreeMap::from_iter(sites.map(|site| (site, self.sites.node_kinds(site))));
         let why = fit::refusal(needs, &kinds, |site| self.sites.most_nodes(view, site))?;
+        let leaders = view.site_leaders().filter(|leader| needs.allows_site(leader.site));
+        let mut known = leaders.filter_map(|leader| self.gangs.availability(leader));
+        if known.any(|site| site.tenancy.terms.can_get_nodes_for(needs)) {
+            return None;
+        }
         let mut allowed = kinds.into_keys().filter(|&site| needs.allows_site(site));
         let restarting = allowed.find(|&site| self.sites.may_fit_soon(now, view, site, needs));
         Some(fit::Refusal { why, restarting })

@@ -61,6 +61,9 @@ pub trait Services: Send + Sync {
 
     fn readers(&self) -> &Readers;
 
+    /// Books these cores and GPUs to the user, until what it returns is dropped.
+    fn charge(&self, user: User, held: Capacity) -> Box<dyn Send>;
+
     /// Stops the kernels that wait for work, where those could reach the ranks.
     fn stop_idle_kernels(&self);
 

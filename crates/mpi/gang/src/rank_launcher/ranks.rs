@@ -115,6 +115,8 @@ async fn run_ranks<'a>(
         workspace.slots.push(launcher.node.slots.take_for_rank(launcher.demand()).await);
     }
     reads::watch(launcher, sandbox, workspace.as_kernel()).await;
+    let held = workspace.slots.iter().fold(<_>::default(), |sum, _| launcher.demand() + sum);
+    let charge = launcher.node.services.charge(launcher.spec.owner.user(), held);
     for (&rank, slot) in launcher.spec.ranks.keys().zip(workspace.slots.iter().cycle()) {
         let (socket, name) = service::bind(launcher, rank)?;
         let mut command = workspace.command(launcher, rank);
@@ -147,6 +149,7 @@ async fn run_ranks<'a>(
         }
         ranks.check_all_called_init().await;
     }
+    drop(charge);
     tokio::join!(launcher.publish_files(), reads::finish(launcher, sandbox));
     let waiting = lock(&launcher.waiting).values().copied().sum();
     launcher.say(FromRankLauncher::Finished(waiting)).await;

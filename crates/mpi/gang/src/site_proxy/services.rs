@@ -40,6 +40,9 @@ pub trait Services: Send + Sync {
         lease: Duration,
     ) -> BoxFuture<'a, io::Result<()>>;
 
+    /// Books bytes that have come from another site for the user's ranks.
+    fn count_wide_area(&self, user: User, bytes: u64);
+
     /// Passes the site's status on to the gang scheduler.
     fn report(&self, gang: GangId, status: GangStatus) -> BoxFuture<'_, ()>;
 

@@ -9,6 +9,7 @@ use gridspan_protocol::{
     gang::{GangCall, TunnelRequest},
 };
 use gridspan_transport::{Stream, wire};
+use tokio_util::io::InspectReader;
 
 use super::SiteProxy;
 use crate::{mux::Channel, protocol::ChannelToLauncher, pump::pump};
@@ -45,6 +46,9 @@ pub async fn deliver(
 }
 
 async fn carry(proxy: &SiteProxy, local: &mut Channel, remote: &mut Stream) -> io::Result<()> {
+    let user = proxy.launch.owner.user();
+    let count = |bytes: &[u8]| proxy.services.count_wide_area(user, bytes.len() as u64);
+    let remote = &mut InspectReader::new(remote, count);
     pump(local, remote, proxy.folder.as_ref().map(|it| &it.known)).await
 }
 

@@ -19,6 +19,8 @@ pub async fn receive(
     let chunk = fill(context, &request.file, request.bytes(), answer).await?;
     if request.file.site != context.fabric.peer().site {
         context.metrics.imported_bytes.inc_by(request.bytes());
+        let sent_bytes = request.bytes().saturating_sub(answer.saved_bytes());
+        context.accounts.count_wide_area(request.access.user, sent_bytes);
     }
     Ok(chunk)
 }

@@ -70,6 +70,7 @@ impl Driver {
         mut messages: mpsc::Receiver<(Peer, Bytes)>,
     ) {
         let (mut ticks, cleared) = (ticks(TICK), self.context.cache.here.cleared.clone());
+        self.follow_terms();
         loop {
             tokio::select! {
                 Some(event) = self.tasks.next() => self.handle(event),
@@ -83,6 +84,7 @@ impl Driver {
     }
 
     fn tick(&mut self) {
+        self.follow_terms();
         // An MPI broadcast is to bring little more than its size into a site, and padding counts.
         self.context.fabric.ration_probes(self.context.site_proxies.any_runs());
         let jobs = self.context.jobs.borrow();
@@ -100,6 +102,15 @@ impl Driver {
         drop(jobs);
         self.handle(Event::Tick(self.context.fabric.network()));
         publish(&self.context.is_site_busy, self.gateway.is_site_busy());
+    }
+
+    fn follow_terms(&mut self) {
+        let terms = self.context.governor.terms();
+        if self.gateway.set_terms(&terms) {
+            for node in Vec::from_iter(self.sessions.keys().copied()) {
+                self.carry_out(Effect::Tell(node, ToNode::Terms(terms.clone())));
+            }
+        }
     }
 
     fn receive(&mut self, from: Peer, bytes: &[u8]) {
@@ -124,17 +135,25 @@ impl Driver {
                 self.sessions.insert(id.node, (id, Some(queue)));
                 self.memory.insert(id.node, (hello.host, MemoryUse::default()));
                 self.handle(Event::NodeJoined(hello));
+                self.carry_out(Effect::Tell(id.node, ToNode::Terms(self.context.governor.terms())));
             }
             Notification::Said(id, FromNode::Usage(usage)) => {
                 let memory = MemoryUse { used_mib: usage.used_mib, total_mib: usage.total_mib };
                 self.memory.entry(id.node).and_modify(|known| known.1 = memory);
             }
+            Notification::Said(id, FromNode::Used(statement)) => {
+                if let Some(number) = self.context.accounts.enter(id.node, statement) {
+                    self.carry_out(Effect::Tell(id.node, ToNode::Saved(number)));
+                }
+            }
+            Notification::Occupancy(asker) => drop(asker.send(self.gateway.occupancy())),
             Notification::Said(id, message) if self.is_current(id) => {
                 self.handle(Event::NodeSaid(id.node, message));
             }
             Notification::Left(id) if self.is_current(id) => {
                 self.sessions.remove(&id.node);
                 self.memory.remove(&id.node);
+                self.context.accounts.forget(id.node);
                 self.handle(Event::NodeLeft(id.node));
             }
             Notification::Cached(job, chunks) if self.context.job(job).is_some() => {
@@ -239,7 +258,8 @@ impl Driver {
                 self.job(job).chunks.lock().unwrap().remove(&chunk);
             }
             Effect::Upload { job, partial, via, from, to } => {
-                let task = upload::upload(context, Upload { job, partial, from, to }, via);
+                let user = self.job(job).owner.user();
+                let task = upload::upload(context, Upload { job, partial, from, to, user }, via);
                 let task = task.map(move |outcome| Event::Uploaded { job, partial, outcome });
                 self.tasks.start((job, Task::Upload(partial)), task);
             }

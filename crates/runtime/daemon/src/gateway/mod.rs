@@ -1,5 +1,6 @@
 //! The gateway: a site's connection to the wide area, and perhaps its leader.
 
+mod accounts;
 mod base;
 mod broadcast;
 mod buffer;
@@ -24,6 +25,7 @@ mod read_limit;
 mod relay;
 mod serve;
 mod session;
+mod site;
 mod throughput;
 mod upload;
 mod verification;
@@ -44,6 +46,7 @@ use gridspan_scheduler::gateway::Gateway;
 use gridspan_transport::{Fabric, Home, Stream};
 use tokio::sync::{mpsc, watch};
 
+pub use self::site::NODES_SCRIPT;
 use self::{
     cache::SiteCache, driver::Driver, exports::ReaderCache, holds::Holds, hosts::Hosts,
     job::GatewayJob, read_limit::ReadLimiter,
@@ -71,6 +74,8 @@ pub struct Context {
     folder_clients: base::Clients,
     enrolment: Arc<EnrolmentService>,
     metrics: metrics::GatewayMetrics,
+    accounts: Arc<accounts::Accounts>,
+    governor: Arc<site::Governor>,
     scheduler: watch::Sender<Option<Peer>>,
     voters: watch::Sender<Vec<Peer>>,
     /// See [`Gateway::is_site_busy`].
@@ -111,9 +116,13 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let file_lister = FileLister::new(&home, &fabric);
     let (hosts, updates) = Hosts::new(file_lister.exports().await?);
+    let accounts = accounts::Accounts::open(&folder)?;
+    let usage = accounts::UsageMetrics::new(accounts.clone(), fabric.peer().site)?;
     let context = Arc::new(Context {
         enrolment: EnrolmentService::open(fabric.clone(), inbox.applicants).await?,
-        metrics: metrics::GatewayMetrics::serve(&fabric, &data).await?,
+        metrics: metrics::GatewayMetrics::serve(&fabric, &data, usage).await?,
+        accounts,
+        governor: site::Governor::open(&fabric)?,
         connections: Connections::new(&fabric),
         fabric,
         home,
@@ -143,6 +152,8 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     tokio::spawn(cache::follow_withdrawals(context.clone()));
     tokio::spawn(cache::kept::follow_removals(context.clone()));
     tokio::spawn(hosts::maintain_export_table(context.clone(), updates));
+    tokio::spawn(accounts::keep(context.clone()));
+    tokio::spawn(site::govern(context.clone()));
     tokio::spawn(throughput::measure(context.clone()));
     tokio::spawn(checkups::visit_all(context.clone()));
     let visitor = context.clone();

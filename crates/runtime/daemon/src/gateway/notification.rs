@@ -8,8 +8,8 @@ use gridspan_protocol::{
     gang::{GangId, GangStatus},
     message::{FromNode, Hello, ToNode},
 };
-use gridspan_scheduler::gateway::SourceFault;
-use tokio::sync::mpsc;
+use gridspan_scheduler::gateway::{Occupancy, SourceFault};
+use tokio::sync::{mpsc, oneshot};
 
 /// A message from one of the gateway's tasks to its driver.
 pub enum Notification {
@@ -21,6 +21,7 @@ pub enum Notification {
     Deferred(Arc<Warming>),
     Gang(GangId, GangStatus),
     Confirmed(JobId, ChunkSet),
+    Occupancy(oneshot::Sender<Occupancy>),
 }
 
 /// The identity of one session. It differs from that of the same node's earlier session, whose end

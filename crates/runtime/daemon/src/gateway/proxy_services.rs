@@ -44,6 +44,10 @@ impl Services for Context {
             .boxed()
     }
 
+    fn count_wide_area(&self, user: User, bytes: u64) {
+        self.accounts.count_wide_area(user, bytes);
+    }
+
     fn report(&self, gang: GangId, status: GangStatus) -> BoxFuture<'_, ()> {
         self.notifications.send(Notification::Gang(gang, status)).map(drop).boxed()
     }

@@ -14,8 +14,8 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
-    Context, base, broadcast, cache, chunk_logs, client_api, exports, fetch, held, holds, hosts,
-    overview, programs, relay, session, upload,
+    Context, accounts::queries, base, broadcast, cache, chunk_logs, client_api, exports, fetch,
+    held, holds, hosts, overview, programs, relay, session, site, upload,
 };
 use crate::{
     calls, get, health,
@@ -67,6 +67,16 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             let response = relay::ask(&context, me, Request::Operate(operation)).await;
             calls::reply(stream, &response).await
         }
+        Call::Site(request) => site::serve(&context, request, stream).await,
+        Call::Usage(period) => {
+            calls::reply_in_bulk(stream, queries::usage(&context, caller, period)).await
+        }
+        Call::SiteUsage(query) => {
+            calls::reply_in_bulk(stream, queries::usage_here(&context, caller, query)).await
+        }
+        Call::Attempts(jobs) => {
+            calls::reply_in_bulk(stream, queries::attempts_here(&context, jobs)).await
+        }
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
         Call::ClientApi => client_api::serve(&context, caller, None, &mut stream).await,
         Call::Inspect(what) => {
@@ -113,8 +123,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             stream.shutdown().await
         }
         Call::Hold(hold) => holds::hold(&context, caller, hold, stream).await,
-        Call::Upload { job, partial, from, to } => {
-            upload::serve(&context, upload::Upload { job, partial, from, to }, stream).await
+        Call::Upload { job, partial, from, to, user } => {
+            upload::serve(&context, upload::Upload { job, partial, from, to, user }, stream).await
         }
         Call::Examine => {
             let hosts_in_reach = Some(context.checkups.hosts_in_reach());
@@ -136,6 +146,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
                 .gateway
                 .iter_mut()
                 .for_each(|it| it.nodes = Some(context.hosts.nodes().len() as u64));
+            health.gateway.iter_mut().for_each(|own| own.standing = context.governor.standing());
             health.is_site_busy = *context.is_site_busy.borrow();
             calls::reply(stream, &health).await
         }

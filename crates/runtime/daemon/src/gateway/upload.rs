@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-use gridspan_model::{JobId, PartialId, Peer, Priority, stores::LEAST_SPREAD_BYTES};
+use gridspan_model::{JobId, PartialId, Peer, Priority, User, stores::LEAST_SPREAD_BYTES};
 use gridspan_protocol::{call::Call, message::priority_of_partial};
 use gridspan_scheduler::gateway::UploadFault;
 use gridspan_transport::{Fabric, Stream, wire};
@@ -24,6 +24,8 @@ pub struct Upload {
     pub partial: PartialId,
     pub from: SocketAddr,
     pub to: Peer,
+    /// The job's owner.
+    pub user: User,
 }
 
 /// The leader's side. It waits for `via` without a limit, and uploads anew if that is out of reach.
@@ -31,9 +33,9 @@ pub async fn upload(context: Arc<Context>, upload: Upload, via: Peer) -> Result<
     if via == context.fabric.peer() {
         return upload_here(&context, upload).await;
     }
-    let Upload { job, partial, from, to } = upload;
+    let Upload { job, partial, from, to, user } = upload;
     let exchange = async {
-        let call = Call::Upload { job, partial, from, to };
+        let call = Call::Upload { job, partial, from, to, user };
         let mut stream =
             calls::call_member(&context.fabric, via, Priority::Interactive, &call).await?;
         wire::read(&mut stream).await
@@ -50,7 +52,7 @@ pub async fn serve(context: &Context, upload: Upload, mut stream: Stream) -> io:
 }
 
 async fn upload_here(context: &Context, upload: Upload) -> Result<(), UploadFault> {
-    let Upload { job, partial, from, to } = upload;
+    let Upload { job, partial, from, to, .. } = upload;
     carry(context, upload).await.unwrap_or_else(|broken| {
         tracing::info!(%job, %partial, %from, %to, ?broken, "cannot upload a partial");
         Err(match broken {
@@ -77,7 +79,7 @@ async fn host_for(fabric: &Fabric, replica: Peer, job: JobId, bytes: u64) -> io:
 /// Returns the replica's answer.
 async fn carry(
     context: &Context,
-    Upload { job, partial, from, to }: Upload,
+    Upload { job, partial, from, to, user }: Upload,
 ) -> Result<Result<(), UploadFault>, TransferError> {
     let node = calls::call_node(&context.fabric, from, &Call::Partial { job, partial }).await;
     let mut node = node.map_err(TransferError::Source)?;
@@ -99,6 +101,9 @@ async fn carry(
         transfer::relay((&mut node, INTRA_SITE_STALL), (&mut replica, INTER_SITE_STALL)).await;
     if relayed.map_err(TransferError::Sink)? != bytes {
         return Err(TransferError::Source(io::ErrorKind::UnexpectedEof.into()));
+    }
+    if to.site != context.fabric.peer().site {
+        context.accounts.count_wide_area(user, bytes);
     }
     within(INTER_SITE_STALL, wire::read(&mut replica)).await.map_err(TransferError::Sink)
 }

@@ -11,12 +11,16 @@ use gridspan_executor::{
     Error, Printed, Runner, Setup, Task, is_disk_full, sandbox::Sightings, with_stderr,
 };
 use gridspan_model::{Chunk, Digest, Extent, PartialId};
-use gridspan_protocol::message::{ChunkFault, Computed, NodeSet};
+use gridspan_protocol::{
+    message::{ChunkFault, Computed, NodeSet},
+    usage::Attempt,
+};
 use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
 
 use super::{
-    Context, chunk_log, input::Input, job::NodeJob, node_set, tiles, unpacked::Unpacked, warm,
+    Context, chunk_log, input::Input, job::NodeJob, meter::Run, node_set, tiles,
+    unpacked::Unpacked, warm,
 };
 use crate::tasks::{SMALL_BYTES, blocking};
 
@@ -35,7 +39,11 @@ pub async fn compute(
     let mut input = job.inputs.take(chunk).ok_or(ChunkFault::Input)?;
     let label = std::mem::take(&mut input.label);
     let (printed, variables) = (Printed::default(), label.variables(&job.work));
-    let running = run(&context, &job, (chunk, input), node_set, (variables, printed.clone()));
+    let mut metered = meter(&context, &job);
+    let attempt = Attempt { file: label.file(), key: label.key(), ..Attempt::default() };
+    metered.attempt = Some((job.id, attempt));
+    let running =
+        run(&context, &job, (chunk, input), node_set, (variables, printed.clone()), metered);
     match chunk_log::send_during(running, &context, (job.id, chunk), &printed).await {
         Ok(computed) => Ok(Computed { stderr: label.mark(&computed.stderr), ..computed }),
         Err(ChunkFault::Kernel(why)) => Err(ChunkFault::Kernel(label.mark(why))),
@@ -49,6 +57,7 @@ async fn run(
     (chunk, mut input): (Chunk, Input),
     node_set: Option<NodeSet>,
     (variables, printed): (Vec<(String, String)>, Printed),
+    mut metered: Run,
 ) -> Result<Computed, ChunkFault> {
     let began = Instant::now();
     if !input.is_intact().await {
@@ -61,6 +70,7 @@ async fn run(
     };
     task.variables.extend(variables);
     task.printed = printed;
+    metered.follow(&mut task);
     let (files, runner) = ready(context, job, &mut task).await?;
     let output = new_output(job).await?;
     let streams = [input.file(), output.file()];
@@ -91,8 +101,9 @@ async fn run(
         true => drop(input),
         false => job.inputs.recycle(input),
     }
+    metered.output_bytes = bytes;
     let (output, bytes) = receipt_if_kept(context, job, chunk, (output, bytes)).await?;
-    match adopt(job.clone(), (chunk, digest), output, bytes).await {
+    match adopt(job.clone(), (chunk, digest), output, bytes, metered).await {
         Ok((extent, digest)) => Ok(Computed { extent, took: began.elapsed(), stderr, digest }),
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
@@ -112,6 +123,10 @@ async fn receipt_if_kept(
     io::Write::write_all(&mut output.file(), &receipt.encode()).map_err(own_fault)?;
     let (output, bytes) = measure(job, output).await?;
     Ok((output, bytes.ok_or(ChunkFault::Input)?))
+}
+
+fn meter(context: &Context, job: &NodeJob) -> Run {
+    context.meter.start(job.owner, job.work.needs.on(context.slots.capacity()))
 }
 
 async fn new_output(job: &Arc<NodeJob>) -> Result<KernelOutput, ChunkFault> {
@@ -135,6 +150,7 @@ async fn adopt(
     (chunk, input): (Chunk, Digest),
     output: KernelOutput,
     bytes: u64,
+    mut metered: Run,
 ) -> Result<(Extent, Option<Digest>), partial::Error> {
     let leaf = PartialId::leaf(chunk);
     job.adopted(leaf).await;
@@ -142,15 +158,19 @@ async fn adopt(
         let digest = job.work.acceptance.verify.map(|_| output.digest()).transpose()?;
         let may_wait = bytes > SMALL_BYTES && !job.adopts_first.load(Relaxed);
         let checked = may_wait.then(|| job.partials.check_leaf(chunk, input, &output));
+        let mut largest = partial::Largest::default();
         let Some(extent) = checked.transpose()?.flatten() else {
-            return Ok((job.partials.adopt_leaf(chunk, input, output)?, digest));
+            let extent = job.partials.adopt_leaf(chunk, input, output, &mut largest)?;
+            metered.succeed(largest.0);
+            return Ok((extent, digest));
         };
         job.adopting.send_modify(|all| _ = all.insert(leaf));
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = job.partials.adopt_leaf(chunk, input, output) {
+            if let Err(error) = job.partials.adopt_leaf(chunk, input, output, &mut largest) {
                 tracing::warn!(job = %job.id, chunk, %error, "cannot keep an output");
                 job.adopts_first.store(true, Relaxed);
             }
+            metered.succeed(largest.0);
             job.adopting.send_modify(|all| _ = all.remove(&leaf));
         });
         Ok((extent, digest))
@@ -166,6 +186,8 @@ async fn assist(
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
     let mut task = tiles::task(context, job, chunk).await?;
+    let mut metered = meter(context, job);
+    metered.follow(&mut task);
     let (files, runner) = ready(context, job, &mut task).await?;
     let output = new_output(job).await?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;

@@ -8,7 +8,7 @@ use std::{collections::HashMap, io, sync::Arc};
 use futures::FutureExt;
 use gridspan_gang::rank_launcher;
 use gridspan_model::{Chunk, JobId, PartialId, Peer, User, job::Divisible};
-use gridspan_protocol::message::FromNode;
+use gridspan_protocol::message::{FromNode, ToNode};
 use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
 use tokio::sync::{mpsc, oneshot};
 
@@ -74,7 +74,16 @@ impl Driver {
 
     fn hear(&mut self, events: SessionEvent) {
         match events {
-            SessionEvent::Began(gateway, sender) => drop(self.sessions.insert(gateway, sender)),
+            SessionEvent::Began(gateway, sender) => {
+                tokio::spawn(self.context.meter.clone().report(gateway, sender.downgrade()));
+                self.sessions.insert(gateway, sender);
+            }
+            SessionEvent::Told(gateway, ToNode::Saved(number)) => {
+                self.context.meter.note_saved(gateway, number)
+            }
+            SessionEvent::Told(_, ToNode::Terms(terms)) => {
+                self.context.work.spawn(super::terms::obey(self.context.clone(), terms));
+            }
             SessionEvent::Told(gateway, order) => self.handle(Event::Told(gateway, order)),
             SessionEvent::Ended(gateway) => {
                 self.sessions.remove(&gateway);

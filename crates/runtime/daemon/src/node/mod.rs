@@ -15,6 +15,7 @@ mod keeping;
 mod leave;
 mod load;
 mod memory;
+mod meter;
 mod node_set;
 mod parts;
 mod prepare;
@@ -25,6 +26,7 @@ mod scope;
 mod serve;
 mod session;
 mod states;
+mod terms;
 mod tiles;
 mod unpacked;
 mod warm;
@@ -113,6 +115,7 @@ pub struct Context {
     exports: Exports,
     host: Host,
     vitals: Arc<Vitals>,
+    meter: Arc<meter::Meter>,
     /// Runs all that may wait for a disk. Sessions and the worker are on the control thread.
     work: Handle,
     cache: Cache,
@@ -195,6 +198,7 @@ pub async fn run(
         cache: Cache::start(&disks, &options.host_data, home.config.memory().bytes),
         vitals: Vitals::new(&scratch, &home.config, Role::Node),
         work: Handle::current(),
+        meter: meter::Meter::new(health::host_name()),
         interconnect: Interconnect::find(&home.config.node.interconnect)?,
         connections: Connections::new(&fabric),
         store: scratch::open_store(&home.config, &scratch, 0)?,

@@ -65,6 +65,11 @@ impl Services for Context {
         &self.folder_readers
     }
 
+    fn charge(&self, user: User, held: Capacity) -> Box<dyn Send> {
+        let run = self.meter.start(user, held);
+        Box::new((run.stopwatch.start(), run))
+    }
+
     fn stop_idle_kernels(&self) {
         self.make_way_for(|_| false);
     }

@@ -85,6 +85,11 @@ impl WarmKernels {
         self.0.lock().unwrap().retain(stays);
     }
 
+    pub fn stop_where(&self, is_barred: impl Fn(User) -> bool) {
+        let mut pools = self.0.lock().unwrap();
+        pools.extract_if(.., |pool| is_barred(pool.owner)).for_each(|pool| pool.kernels.stop());
+    }
+
     /// Stops those that no open job uses.
     pub fn make_way(&self) {
         self.0.lock().unwrap().retain(Pool::is_in_use);

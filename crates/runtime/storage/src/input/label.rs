@@ -36,6 +36,15 @@ impl Label {
         key.chain([("GRIDSPAN_FILE".into(), self.file.clone())]).collect()
     }
 
+    pub fn file(&self) -> Option<String> {
+        (!self.file.is_empty()).then(|| self.file.clone())
+    }
+
+    /// The value of its gather's key.
+    pub fn key(&self) -> Option<String> {
+        self.gather.as_ref().map(|(_, value)| value.to_string())
+    }
+
     /// Puts the label in front of a message, unless that is empty.
     pub fn mark(&self, message: impl fmt::Display) -> String {
         match (message.to_string(), &self.gather) {

@@ -8,6 +8,7 @@ mod draft;
 mod finish;
 mod format;
 mod guard;
+mod largest;
 mod leaf;
 mod merge;
 mod nan;
@@ -35,6 +36,7 @@ use gridspan_model::{
 };
 use tempfile::NamedTempFile;
 
+pub use self::largest::Largest;
 use self::{
     format::{Contents, Partial},
     merge::Merge,

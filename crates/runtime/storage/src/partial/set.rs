@@ -12,7 +12,7 @@ use std::{
 use gridspan_model::{Chunk, Digest, Extent, InputDigest, PartialId};
 
 use super::{
-    Error, Partials,
+    Error, Largest, Partials,
     cursor::Cursor,
     format::Partial,
     leaf,
@@ -95,18 +95,20 @@ impl PartialSet {
         }))
     }
 
-    /// Checks a kernel's output, and makes it the chunk's partial.
+    /// Checks a kernel's output, makes it the chunk's partial, and finds its `largest` cell.
     pub fn adopt_leaf(
         &self,
         chunk: Chunk,
         input: Digest,
         output: KernelOutput,
+        largest: &mut Largest,
     ) -> Result<Extent, Error> {
         let (id, bytes) = (PartialId::leaf(chunk), output.file().metadata()?.len());
-        if let Some(mut leaf) = self.read_leaf(chunk, output.file(), bytes)? {
+        if let Some(mut leaf) = self.read_leaf(chunk, output.file(), bytes, largest)? {
             leaf.inputs = InputDigest::of(chunk, input);
             return Ok(self.keep(id, leaf));
         }
+        *largest = Largest::of_output(&self.files, output.file())?;
         let file = output.store(&self.files)?;
         self.resident.lock().unwrap().remove(&id);
         self.files.adopt_leaf(chunk, input, file)
@@ -191,7 +193,13 @@ impl PartialSet {
     }
 
     /// `None` if it is not to be held in memory.
-    fn read_leaf(&self, chunk: Chunk, file: &File, bytes: u64) -> Result<Option<Resident>, Error> {
+    fn read_leaf(
+        &self,
+        chunk: Chunk,
+        file: &File,
+        bytes: u64,
+        largest: &mut Largest,
+    ) -> Result<Option<Resident>, Error> {
         let Some(sections) = self.files.cells().filter(|_| self.memory.reserve(bytes).is_some())
         else {
             return Ok(None);
@@ -209,7 +217,7 @@ impl PartialSet {
             let fill = |_, stretch: &mut [u8]| {
                 file.read_exact_at(stretch, offset)?;
                 offset += stretch.len() as u64;
-                has_nan = has_nan || spoils(section, stretch);
+                has_nan |= !largest.note(section.cell, stretch) && spoils(section, stretch);
                 Ok(())
             };
             if !leaf.append(cells, &self.memory, fill)? {

@@ -13,6 +13,7 @@ mod outcomes;
 mod placement;
 mod review;
 mod runs;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod verify;
@@ -56,6 +57,7 @@ use gridspan_protocol::message::{
 /// All that a site leader knows of one job.
 pub struct SiteJob {
     pub request: ResourceRequest,
+    pub tenant: gridspan_protocol::site::Tenant,
     pub entitlement: Entitlement,
     pub attempts: Attempts,
     pub node_sets: NodeSets,
@@ -141,6 +143,7 @@ impl SiteJob {
                 needs,
                 is_allowed_here,
             },
+            tenant: super::tenants::of_chunks(job, spec, &work.kernel),
             entitlement: Entitlement::default(),
             attempts: Attempts::default(),
             node_sets: NodeSets::default(),

@@ -97,6 +97,7 @@ impl SiteJob {
         let now = cx.site.now;
         match stage {
             ReviewStage::Due => {
+                self.obey_terms(cx);
                 self.partials.release(cx, &self.saved);
                 if self.attempts.any_failed() && !Bug::TrustedWithoutFiles.is_planted() {
                     self.health.trust_only_on(|host| self.hosts.is_ready(host));
@@ -109,6 +110,7 @@ impl SiteJob {
             ReviewStage::Slots(mut walk, mut count) => {
                 let Some(hosts) = cx.node_table.next_hosts(&mut walk, budget) else {
                     self.conclude_count(now, count);
+                    self.limit_count(cx);
                     return ReviewStage::Ages(
                         Walk::default(),
                         Ages::new(self.attempts.live_count()),

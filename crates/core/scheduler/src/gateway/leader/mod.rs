@@ -5,6 +5,7 @@
 
 mod dispatch;
 mod gangs;
+mod occupancy;
 mod preemption;
 mod ranking;
 mod review;
@@ -31,7 +32,7 @@ use super::{
 use crate::tuning::{ANSWER_TIME, ROUND, SLICE};
 use crate::{message::Message, worker};
 use gridspan_protocol::{
-    gang::{Availability, GangId},
+    gang::GangId,
     message::{Directive, FromNode, Hello, JobInventory, Report, ToNode},
 };
 
@@ -129,6 +130,7 @@ impl Leader {
         // A leader that was itself held up must not take its nodes for silent.
         let elapsed = site.now - std::mem::replace(&mut self.last_event, site.now);
         self.node_table.pass_time(elapsed.min(worker::TICK));
+        self.node_table.quotas.tenancy.clone_from(&site.tenancy);
         let is_periodic = matches!(event, Event::Tick(_) | Event::Message { .. });
         let finished = match event {
             Event::NodeSaid(node, FromNode::Computed { job, .. }) => Some((job, node)),
@@ -184,8 +186,7 @@ impl Leader {
         report.nodes = self.node_table.count() + self.count_late_nodes(site.now);
         if let Some(totals) = &self.totals {
             (report.cores, report.node_kinds) = (totals.cores, Some(totals.node_kinds.clone()));
-            report.gangs.availability =
-                Some(Availability { groups: self.node_table.groups().to_vec() });
+            report.gangs.availability = Some(self.availability(site));
             let jobs = self
                 .jobs
                 .iter_mut()
@@ -342,7 +343,7 @@ impl Leader {
             return;
         }
         match message {
-            FromNode::Inventory(..) | FromNode::Usage(_) => {}
+            FromNode::Inventory(..) | FromNode::Usage(_) | FromNode::Used(_) => {}
             FromNode::Heartbeat(time_left) => {
                 self.node_table.set_time_left(site.now, node, time_left)
             }

@@ -3,6 +3,7 @@
 //! Nothing that follows a node's message looks at any host but that node's.
 
 mod node;
+mod quotas;
 #[cfg(test)]
 pub mod tests;
 
@@ -30,6 +31,7 @@ pub struct NodeTable {
     next_vacancy: u64,
     reservations: BTreeSet<(JobId, NodeId)>,
     usage: UsageTable,
+    pub quotas: quotas::Quotas,
     /// Tasks that have started, of which their jobs have yet to be told.
     started: Vec<(NodeId, Task)>,
     /// For how long this leader has been listening. It stands still while the leader does.
@@ -187,6 +189,7 @@ impl NodeTable {
         node.vacancy.inspect(|key| _ = self.vacancies.remove(key));
         for task in &node.running {
             self.usage.amend(task.job, task.user, |usage| usage.running -= task.charge);
+            self.quotas.end(task);
         }
 
         self.hosts.extract_if(host..=host, |_, it| it.remove(&id) && it.is_empty()).for_each(drop);
@@ -285,6 +288,7 @@ impl NodeTable {
         if slots == 0
             || reserved_for.is_some_and(|it| it != request.job)
             || self.is_barred(node, request)
+            || !self.quotas.have_room(node, request)
         {
             return Access::No;
         }
@@ -313,6 +317,7 @@ impl NodeTable {
         let leaves_time = |it: Reservation| ends_at().is_some_and(|end| end < it.fits_at);
         node.reservation.is_some_and(leaves_time)
             && node.free_slots(request) > 0
+            && self.quotas.have_room(node, request)
             && self.foreign_tasks(node, request).next().is_none()
             && !self.is_barred(node, request)
     }
@@ -324,6 +329,8 @@ impl NodeTable {
     /// Whether the job may queue a chunk behind those that run there.
     pub fn may_queue(&self, node: &Node, request: &ResourceRequest) -> bool {
         node.ranks.is_none()
+            // A queued chunk would start in any slot that came free, whatever its limit.
+            && self.quotas.limit(request).is_none()
             && node.tasks().any(|task| task.job == request.job)
             && self.co_located(node).all(|it| it.reservation.is_none())
             && !self.is_barred(node, request)
@@ -378,6 +385,7 @@ impl NodeTable {
             let task = node.running.swap_remove(place);
             node.used = node.used - task.demand;
             self.usage.amend(job, task.user, |usage| usage.running -= task.charge);
+            self.quotas.end(&task);
         }
         self.start_queued(id);
         self.announce_co_located(id);
@@ -386,6 +394,7 @@ impl NodeTable {
     fn start_queued(&mut self, id: NodeId) {
         for &task in self.nodes.get_mut(&id).expect("it has tasks").start_queued() {
             self.usage.amend(task.job, task.user, |usage| usage.running += task.charge);
+            self.quotas.start(&task);
             self.started.push((id, task));
         }
     }

@@ -167,6 +167,7 @@ impl Providers for LeaderProviders<'_> {
                 let stream = context.fabric.open(to, Priority::Urgent, carriage.route);
                 let bytes = Answer::ask(stream, get).await?.take(length).await?;
                 context.metrics.imported_bytes.inc_by(length);
+                context.accounts.count_wide_area(job.owner.user(), length);
                 bytes
             }
             Holder::Leader => unreachable!("this is the leader"),

@@ -68,6 +68,9 @@ pub async fn serve(
         ApiRequest::ChunkLogs { job, chunk } => {
             heartbeat::answer_in_bulk(stream, one_chunk::logs(context, user, job, chunk)).await
         }
+        ApiRequest::Attempts { job } => {
+            heartbeat::answer_in_bulk(stream, one_chunk::attempts(context, user, job)).await
+        }
         ApiRequest::Chunk { job, chunk } => {
             one_chunk::send(one_chunk::input(context, user, job, chunk), stream).await
         }

@@ -10,6 +10,8 @@ use gridspan_model::{
 use gridspan_protocol::{
     call::{ChunkLogs, Read},
     client_api::ApiError,
+    request::{Request, Response},
+    usage::Attempts,
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::{Fabric, heartbeat, wire};
@@ -18,7 +20,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt, BufReader};
 use super::{Context, unavailable, unfinished::look_up};
 use crate::{
     blob_store,
-    gateway::{chunk_logs, manifest::ManifestReader, peers::gateway_of},
+    gateway::{accounts::queries, chunk_logs, manifest::ManifestReader, peers::gateway_of, relay},
     get::Answer,
     transfer::STEP_BYTES,
 };
@@ -37,6 +39,16 @@ pub async fn logs(
 ) -> Result<ChunkLogs, ApiError> {
     let (job, ..) = look_up(context, user, &name).await?;
     Ok(chunk_logs::everywhere(context, job.job, chunk).await)
+}
+
+pub async fn attempts(context: &Context, user: Peer, name: String) -> Result<Attempts, ApiError> {
+    match relay::ask(context, user, Request::Status(name.clone())).await {
+        Response::Job(status) => {
+            let numbers = status.forerunners.iter().copied().chain([status.job]).collect();
+            Ok(queries::attempts(context, numbers).await)
+        }
+        other => Err(super::no_result(other, &name)),
+    }
 }
 
 pub async fn input(

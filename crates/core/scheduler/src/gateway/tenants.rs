@@ -1,0 +1,108 @@
+//! Who runs at the site: the list that its operator sees, and the ranks that its policy binds.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use gridspan_model::{
+    Capacity, JobId, Name, NodeId, User,
+    job::{JobSpec, Kernel, Program},
+    policy::Terms,
+};
+use gridspan_protocol::{
+    gang::{GangId, Launch},
+    site::{Tenancy, Tenant},
+};
+
+use super::{Effect, Gateway};
+use crate::gang::GangEffect;
+
+/// Enough to tell what a job is.
+const MOST_COMMAND_CHARACTERS: usize = 200;
+
+/// How a site's nodes are being used, as far as one gateway knows.
+#[derive(Default)]
+pub struct Occupancy {
+    pub tenants: Vec<Tenant>,
+    /// By tag. `None` unless the gateway leads, and has heard from its nodes.
+    pub nodes: Option<BTreeMap<Name, NodeCount>>,
+}
+
+/// How many nodes there are, and how many of them have neither chunks nor ranks.
+#[derive(Clone, Copy, Default)]
+pub struct NodeCount {
+    pub all: u32,
+    pub idle: u32,
+}
+
+/// A divisible job that holds nothing yet.
+pub(super) fn of_chunks(job: JobId, spec: &JobSpec, kernel: &Kernel) -> Tenant {
+    let (Program::Installed(program) | Program::Sent(program)) = &kernel.program;
+    tenant(job, spec.owner.user(), &spec.name, [program].into_iter().chain(&kernel.arguments))
+}
+
+fn tenant<'a>(
+    job: JobId,
+    user: User,
+    name: &str,
+    words: impl Iterator<Item = &'a String>,
+) -> Tenant {
+    let line = words.flat_map(|word| [' '].into_iter().chain(word.chars())).skip(1);
+    let command = line.take(MOST_COMMAND_CHARACTERS).collect();
+    Tenant { job, user, name: name.into(), command, is_mpi: false, holds: Capacity::default() }
+}
+
+impl Gateway {
+    /// The site's terms from now on. They need no scheduler to take effect. Says whether they are new.
+    pub fn set_terms(&mut self, terms: &Arc<Terms>) -> bool {
+        let are_new = !Arc::ptr_eq(&self.site.tenancy.terms, terms);
+        if are_new {
+            self.bind_ranks(terms.clone());
+        }
+        are_new
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        let mut found = self.leader.as_ref().map(|leader| leader.occupancy()).unwrap_or_default();
+        found.tenants.extend(self.ranks.iter().map(|(_, tenant)| tenant.clone()));
+        found
+    }
+
+    /// Passes on the site agent's effects, and keeps count of the ranks that they start and end.
+    pub(super) fn emit_for_gangs(&mut self, effects: Vec<(GangId, GangEffect)>) {
+        if effects.is_empty() {
+            return;
+        }
+        for (gang, effect) in effects {
+            match &effect {
+                GangEffect::Begin(launch, slots) => self.note_ranks(gang, launch, slots),
+                GangEffect::End => self.ranks.retain(|(other, _)| *other != gang),
+                _ => {}
+            }
+            self.site.emit(Effect::Gang(gang, effect));
+        }
+        self.bind_ranks(self.site.tenancy.terms.clone());
+    }
+
+    fn note_ranks(&mut self, gang: GangId, launch: &Launch, slots: &[NodeId]) {
+        let nodes = slots.iter().filter_map(|node| self.sessions.get(node));
+        let demands = nodes.map(|hello| launch.work.needs.on(hello.resources.capacity));
+        let holds = demands.fold(Capacity::default(), |sum, demand| sum + demand);
+        let job = tenant(gang.job, launch.owner.user(), &launch.name, launch.work.command.iter());
+        self.ranks.push((gang, Tenant { holds, is_mpi: true, ..job }));
+    }
+
+    /// Halts the gangs that the terms leave no room for. The oldest keep theirs.
+    fn bind_ranks(&mut self, terms: Arc<Terms>) {
+        let mut tenancy = Tenancy { terms, ranks: BTreeMap::new() };
+        self.ranks.retain(|&(gang, Tenant { job, user, holds, .. })| {
+            let fits = tenancy.limit(job, user, None).is_none_or(|limit| limit.holds(holds));
+            if fits {
+                tenancy.ranks.insert(job, (user, holds));
+            } else {
+                self.site_agent.halt(gang, tenancy.terms.explain(self.site.me.site, job, user));
+                self.site.emit(Effect::Gang(gang, GangEffect::End));
+            }
+            fits
+        });
+        self.site.tenancy = Arc::new(tenancy);
+    }
+}

@@ -1,0 +1,112 @@
+//! Answers `gridspan usage` and `gridspan chunks`, from every site's own accounts.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use futures::future::join_all;
+use gridspan_model::{JobId, Peer, Priority, Role, Site, User};
+use gridspan_protocol::{
+    call::Call,
+    request::{Operation, Request, Response},
+    usage::{Amounts, Attempt, Attempts, Quarter, Query, REPORTING_INTERVAL, Usage},
+};
+use gridspan_transport::heartbeat;
+use serde::de::DeserializeOwned;
+use tokio::time::sleep;
+
+use crate::{
+    calls,
+    gateway::{Context, relay},
+    tasks::blocking,
+};
+
+/// A user sees their own. An operator sees all at their site, and their site's users everywhere.
+pub async fn usage(context: &Context, caller: Peer, period: Range<Quarter>) -> Usage {
+    let me = context.fabric.peer();
+    let query = Query { period, user: (caller.role == Role::User).then(|| caller.user()) };
+    let call = Call::SiteUsage(query.clone());
+    let config = context.fabric.config();
+    let ask_site = async |site: Site| {
+        let gateways = config.gateways().map(|(gateway, _)| gateway);
+        let mut gateways = Vec::from_iter(gateways.filter(|gateway| gateway.site == site));
+        gateways.sort_by_key(|&gateway| gateway != me);
+        for gateway in gateways {
+            if let Some(totals) = ask(context, gateway, &call).await {
+                return (site, Some(totals));
+            }
+        }
+        (site, None)
+    };
+    let sites = Vec::from_iter(config.sites.iter().map(|site| site.name));
+    let stored = relay::ask(context, me, Request::Operate(Operation::Stored));
+    let (sites, stored) = tokio::join!(join_all(sites.into_iter().map(ask_site)), stored);
+    let stored_bytes = match stored {
+        Response::Stored(mut all) => {
+            all.retain(|owner, _| query.user.map_or(owner.site == me.site, |user| user == *owner));
+            Ok(all)
+        }
+        Response::Unavailable { why, .. } => Err(why),
+        _ => Err("the scheduler does not answer".into()),
+    };
+    Usage { sites: sites.into_iter().collect(), stored_bytes }
+}
+
+pub async fn usage_here(context: &Context, caller: Peer, query: Query) -> BTreeMap<User, Amounts> {
+    // The last statements of a job that has just ended are still on their way.
+    sleep(2 * REPORTING_INTERVAL).await;
+    super::copy_from_partners(context).await;
+    let accounts = context.accounts.clone();
+    let add_up = move || {
+        let totals = accounts.totals(&query.period);
+        // So that a crash takes back nothing that has been shown.
+        let _ = accounts.save();
+        totals
+    };
+    let mut totals = blocking(add_up).await;
+    let here = context.fabric.peer().site;
+    totals.retain(|user, _| match query.user {
+        Some(asker) => asker == *user,
+        None => caller.site == here || caller.site == user.site,
+    });
+    totals
+}
+
+/// The attempts that were made under any of these numbers of one job.
+pub async fn attempts(context: &Context, numbers: Vec<JobId>) -> Attempts {
+    let call = Call::Attempts(numbers);
+    let gateways = Vec::from_iter(context.fabric.config().gateways().map(|(gateway, _)| gateway));
+    let asking = gateways.iter().map(|&gateway| ask::<Vec<Attempt>>(context, gateway, &call));
+    let answers = join_all(Vec::from_iter(asking)).await;
+    let Attempts { mut sites, mut silent } = Attempts::default();
+    for (gateway, answer) in gateways.into_iter().zip(answers) {
+        match answer {
+            Some(attempts) => sites.entry(gateway.site).or_default().extend(attempts),
+            None => silent.push(gateway),
+        }
+    }
+    silent.retain(|gateway| !sites.contains_key(&gateway.site));
+    let drop_copies = move || {
+        for attempts in sites.values_mut() {
+            attempts.sort_by_key(|attempt| (attempt.chunk, attempt.ended, attempt.took));
+            attempts.dedup_by_key(|attempt| (attempt.chunk, attempt.ended, attempt.took));
+        }
+        Attempts { sites, silent }
+    };
+    blocking(drop_copies).await
+}
+
+pub async fn attempts_here(context: &Context, numbers: Vec<JobId>) -> Vec<Attempt> {
+    sleep(2 * REPORTING_INTERVAL).await;
+    let accounts = context.accounts.clone();
+    blocking(move || {
+        let _ = accounts.save();
+        let files = accounts.files.lock().unwrap();
+        numbers.into_iter().flat_map(|job| files.attempts(job)).collect()
+    })
+    .await
+}
+
+async fn ask<T: DeserializeOwned>(context: &Context, gateway: Peer, call: &Call) -> Option<T> {
+    context.fabric.network().reachable.contains(&gateway).then_some(())?;
+    let stream = calls::call_member(&context.fabric, gateway, Priority::Interactive, call).await;
+    heartbeat::listen_in_bulk(&mut stream.ok()?).await.ok()
+}
