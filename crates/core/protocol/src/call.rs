@@ -143,7 +143,9 @@ pub enum Call {
     /// Has a host of the site look for its sick parts. Answered with an
     /// [`Examination`](crate::health::Examination). The caller may then send pings.
     Examine,
-    /// Asks a gateway how many bytes of files it could hold if its disk were otherwise empty.
+    /// Asks a gateway the next question of all its compute hosts. Answered with the greatest number.
+    GreatestHost,
+    /// Asks a gateway or a node how many bytes of files it could hold if its disk were otherwise empty.
     GreatestBudget,
     /// Asks another gateway of the site which of these files the user has sent to it.
     SentBy(gridspan_model::User, Vec<gridspan_model::Digest>),
@@ -355,6 +357,8 @@ impl Call {
             (Self::Address | Self::StoreSession, Store, Replica) => is_same_site,
             (Self::StoreRequests, Replica | Store, Store)
             | (Self::StoreRequests, Store, Replica) => is_same_site,
+            (Self::GreatestHost, Gateway, Gateway) => true,
+            (Self::GreatestBudget, Gateway, Node) => is_same_site,
             (Self::PlacePartial { .. }, Gateway, Replica) => true,
             (Self::ListPartials(_) | Self::Preview(_) | Self::Thumbnail(..), Gateway, Replica) => {
                 true

@@ -147,7 +147,12 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Usage(Quarter(0)..Quarter(1)), "g>g *u>g"),
         (Call::SiteUsage(Query { period: Quarter(0)..Quarter(1), user: None }), "*g>g"),
         (Call::Attempts(vec![job]), "*g>g"),
-        (Call::GreatestBudget, "*g>g"),
+        (Call::GreatestBudget, "*g>g g>n"),
+        (Call::GreatestHost, "*g>g"),
+        (Call::PlacePartial { job, bytes: 1 }, "*g>r"),
+        (Call::Address, "s>r"),
+        (Call::StoreSession, "s>r"),
+        (Call::StoreRequests, "s>r r>s s>s"),
         (Call::SiteHealth, "*g>g"),
         (Call::ClusterHealth, "g>g r>g n>g *u>g"),
     ]

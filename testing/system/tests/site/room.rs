@@ -35,6 +35,27 @@ fn two_models_that_each_fit_a_gateways_budget_take_turns() {
     }
 }
 
+/// The first job's model fills both gateways, and the second's begins where the first computes.
+#[test]
+fn a_job_waits_with_the_sizes_while_anothers_model_fills_a_gateway_that_it_needs() {
+    let world = World::with_disks(THREE_SITES, Some(128));
+    let gate = world.outside("gate").display().to_string();
+    for (at, computing) in [("north", "east"), ("east", "north")] {
+        fs::write(world.lab.dir(site(at)).join("model"), noise(MODEL_BYTES)).unwrap();
+        let kernel = format!("sh -c 'until [ -e {gate} ]; do sleep .05; done; wc -c <{{model}}'");
+        let job = format!("--id {at} --sites {computing} --tasks 1 -b model=model --reduce concat");
+        world.lab.run(at, &format!("gridspan submit {job} -- {kernel}"));
+    }
+    wait_until("the second job says why it waits", || {
+        let status = world.lab.attempt("north", "gridspan status east --json").stdout;
+        String::from_utf8_lossy(&status).contains("its files need 36000000 bytes at east")
+    });
+    fs::write(gate, "").unwrap();
+    for id in ["north", "east"] {
+        assert_eq!(world.result(id), format!("{MODEL_BYTES}\n").as_bytes());
+    }
+}
+
 #[test]
 fn a_model_that_no_gateway_could_ever_hold_is_refused_with_the_sizes() {
     let world = World::with(ONE_BUSY_SITE, |options| {

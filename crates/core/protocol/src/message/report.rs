@@ -25,6 +25,8 @@ pub struct Report {
     /// Empty unless the gateway leads, and has heard what its nodes hold.
     pub jobs: BTreeMap<JobId, JobReport>,
     pub gangs: gang::Report,
+    /// The gateway's budget for jobs' files and chunks, if it has one.
+    pub disk_bytes: Option<u64>,
 }
 
 /// A site's progress in one job.

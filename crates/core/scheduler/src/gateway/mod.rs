@@ -4,6 +4,7 @@
 //! from asking its nodes, which keep a session with the standby too.
 
 mod context;
+pub mod files;
 mod hosts;
 mod interface;
 mod job;
@@ -145,6 +146,11 @@ impl Gateway {
         self.leader.as_ref().is_some_and(|leader| leader.touched_inputs.contains(&job))
     }
 
+    /// What it may keep on its disk in all.
+    pub fn set_disk_budget(&mut self, bytes: u64) {
+        self.site.disk_bytes = Some(bytes);
+    }
+
     pub fn poll(&mut self) -> Option<Effect> {
         self.site.effects.pop_front().or_else(|| self.warmer.poll())
     }
@@ -263,7 +269,8 @@ impl Gateway {
     fn report(&mut self) {
         let Some(scheduler) = self.scheduler else { return };
         (self.next_report, self.site.has_news) = (self.site.now + ROUND, false);
-        let mut report = Report { serial: self.applied, ..Report::default() };
+        let mut report =
+            Report { serial: self.applied, disk_bytes: self.site.disk_bytes, ..Report::default() };
         report.gangs.gangs = self.site_agent.report();
         if let Some(leader) = &mut self.leader {
             leader.report(&self.site, &mut report);

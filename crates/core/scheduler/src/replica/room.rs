@@ -52,7 +52,12 @@ impl Reservations {
 
     /// Reserves the job's room, or says what it waits for. A job that would run alone need not fit,
     /// since it was accepted and its need is only a guess.
-    pub fn reserve(&mut self, catalog: &Catalog, spec: &JobSpec) -> Result<(), String> {
+    pub fn reserve(
+        &mut self,
+        catalog: &Catalog,
+        spec: &JobSpec,
+        reserve_elsewhere: impl FnOnce() -> Result<(), String>,
+    ) -> Result<(), String> {
         require_fair_share(catalog, spec.owner, &spec.work, self.room_bytes)?;
         let Self { room_bytes, running_bytes, awaited_bytes } = *self;
         let needed = reserved_bytes(spec, room_bytes);
@@ -64,6 +69,7 @@ impl Reservations {
                  have reserved {taken}"
             ));
         }
+        reserve_elsewhere()?;
         self.running_bytes = running_bytes.saturating_add(needed);
         Ok(())
     }

@@ -15,7 +15,7 @@ use std::{
 use gridspan_model::{Capacity, JobId, Needs, Site, User};
 use gridspan_protocol::message::Entitlement;
 
-use super::fairness::OpenJob;
+use super::{fairness::OpenJob, gateway_room::GatewayRoom};
 use crate::{
     View,
     catalog::Command,
@@ -42,7 +42,7 @@ const FULL_QUEUES: f64 = 4.0;
 #[derive(Default)]
 pub struct Admission {
     starting: BTreeSet<JobId>,
-    /// The jobs whose turn has come and for which the replicas have no room, each with the reason.
+    /// The jobs whose turn has come and for which there is no room, each with the reason.
     short_of_room: BTreeMap<JobId, String>,
 }
 
@@ -51,6 +51,8 @@ pub struct Admission {
 pub struct Consortium<'a> {
     /// The cores of each site that is in touch.
     pub site_cores: &'a BTreeMap<Site, u64>,
+    /// The disk budget of each site's leader.
+    pub disks: &'a BTreeMap<Site, u64>,
     pub mean_node: Capacity,
 }
 
@@ -101,7 +103,12 @@ impl Admission {
         let spec_of = |job: &OpenJob| view.catalog.job(job.job).map(|entry| &*entry.spec);
         let running = candidates.values().filter(|(job, _)| job.admitted && !job.is_stalled);
         let room_bytes = room::of_majority(view.voters, view.rooms);
-        let mut room = Reservations::new(room_bytes, running.filter_map(|(job, _)| spec_of(job)));
+        let running = running.filter_map(|(job, _)| spec_of(job));
+        let mut replicas = Reservations::new(room_bytes, running.clone());
+        let mut gateways = GatewayRoom::new(
+            consortium,
+            running.filter_map(|spec| spec.work.divisible().map(|work| &**work)),
+        );
         self.short_of_room.clear();
 
         let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
@@ -111,8 +118,11 @@ impl Admission {
         while let Some((_, (job, line))) = candidates.pop_first() {
             let queue = queues.entry((job.user, job.parent)).or_default();
             let reserve = || {
-                let shortage =
-                    spec_of(&job).and_then(|spec| room.reserve(view.catalog, spec).err());
+                let shortage = spec_of(&job).and_then(|spec| {
+                    let for_files =
+                        || spec.work.divisible().map_or(Ok(()), |work| gateways.reserve(work));
+                    replicas.reserve(view.catalog, spec, for_files).err()
+                });
                 shortage.map(|why| self.short_of_room.insert(job.job, why)).is_none()
             };
             let Some(weight) = queue.admit(&job, &limits, reserve) else { continue };
@@ -210,7 +220,7 @@ fn queued_job<'a>(view: View<'a>, consortium: Consortium, job: JobId) -> OpenJob
 }
 
 impl super::Scheduler {
-    /// Why the job waits, if that is for room on the replicas.
+    /// Why the job waits, if that is for room on replicas or gateways.
     pub(crate) fn shortage_of_room(&self, job: JobId) -> Option<String> {
         self.admission.short_of_room.get(&job).cloned()
     }

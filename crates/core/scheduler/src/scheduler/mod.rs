@@ -14,6 +14,7 @@ mod failures;
 mod fairness;
 pub(crate) mod fit;
 mod forecast;
+mod gateway_room;
 mod inheritance;
 mod job;
 mod job_history;
@@ -266,7 +267,8 @@ impl Scheduler {
         let mean_node = Capacity { cores: (cores / nodes.max(1)) as u32, ..Capacity::default() };
         let open_jobs = self.jobs.values().map(|run| run.open_job(view, mean_node));
         let ranks = fairness::ranks(view.catalog, mean_node);
-        let consortium = admission::Consortium { site_cores: &site_cores, mean_node };
+        let disks = &self.sites.disks();
+        let consortium = admission::Consortium { site_cores: &site_cores, disks, mean_node };
         let (admitted, start) = self.admission.admit(view, consortium, open_jobs);
         self.effects.extend(start.map(Effect::Propose));
         let fair_shares = self.fairness.apportion(now, admitted, &ranks, cores);

@@ -52,6 +52,7 @@ struct Contact {
     serial: Serial,
     nodes: u64,
     cores: u64,
+    disk_bytes: Option<u64>,
     has_ranks: bool,
     /// Since when it has had a hung part, while a job has needed its site.
     hung_since: Option<Time>,
@@ -77,6 +78,12 @@ impl Sites {
 
     fn leader_contact(&self, site: Site) -> Option<&Contact> {
         self.gateways.get(&self.leaderships.get(&site)?.gateway)
+    }
+
+    /// The disk budgets of the sites' leaders.
+    pub fn disks(&self) -> BTreeMap<Site, u64> {
+        let of = |&site: &Site| Some((site, self.leader_contact(site)?.disk_bytes?));
+        self.leaderships.keys().filter_map(of).collect()
     }
 
     pub fn nodes(&self, site: Site) -> u64 {
@@ -188,6 +195,7 @@ impl Sites {
         if let Some(kinds) = &report.node_kinds {
             census.note_kinds(now, kinds);
         }
+        contact.disk_bytes = report.disk_bytes;
         contact.has_ranks = !report.gangs.gangs.is_empty();
         contact.jobs = report.jobs.keys().copied().collect();
         contact.hung_since = contact.hung_since.or(Some(now)).filter(|_| holds_up_job);

@@ -100,6 +100,7 @@ impl Driver {
             }
         }
         drop(jobs);
+        self.gateway.set_disk_budget(self.context.store.disk.total_bytes());
         self.handle(Event::Tick(self.context.fabric.network()));
         publish(&self.context.is_site_busy, self.gateway.is_site_busy());
     }

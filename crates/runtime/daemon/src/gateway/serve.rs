@@ -57,6 +57,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             heard
         }
         Call::ForgetHost(host) => calls::reply(stream, &hosts::forget(&context, &host).await).await,
+        Call::GreatestHost => {
+            calls::reply(stream, &client_api::room::greatest_host(&context).await).await
+        }
         Call::GreatestBudget => {
             calls::reply(stream, &client_api::room::greatest_budget(&context).await).await
         }

@@ -61,6 +61,13 @@ async fn work(
         Call::Hash(request, cached) => {
             calls::reply_after(stream, OpenRange::hash(&context.home, &request, cached)).await
         }
+        Call::GreatestBudget => {
+            let size =
+                |folder| health::disk(folder).map(|disk| disk.bytes).filter(|&bytes| bytes > 0);
+            let on_disk = size(&context.options.host_data).unwrap_or(u64::MAX);
+            calls::reply(stream, &on_disk.max(size(&context.options.host_memory).unwrap_or(0)))
+                .await
+        }
         Call::Echo => transfer::echo(stream).await,
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
         Call::Present(user, kernel, uses) => {

@@ -13,19 +13,16 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use gridspan_blob::{Allotment, Blob, Medium};
 use gridspan_fetch::Holder;
-use gridspan_model::{
-    FileId, Route, Site,
-    blocks::Blocks,
-    job::{Divisible, Origin},
-};
+use gridspan_model::{FileId, Route, Site, blocks::Blocks, job::Divisible};
 use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN};
 use gridspan_scheduler::gateway::SourceFault;
+pub use gridspan_scheduler::gateway::files::origin;
 use tokio::time::sleep;
 
 pub use self::{
     cached::{digest_here, run},
     carrier::Carried,
-    room::{Allotments, WholeFiles},
+    room::Allotments,
     serve::{give, serve_carrier, serve_holdings},
     tiles::fetch_tiles,
 };
@@ -44,15 +41,6 @@ const RETRY: Duration = Duration::from_secs(1);
 pub struct SharedFile {
     pub download: Arc<Download>,
     carriage: Arc<Carriage>,
-}
-
-/// The site that reads the file from its source. Any site can read an uploaded file from the
-/// replicas, so it is the survey's first, which the job needs anyway.
-pub fn origin(work: &Divisible, file: FileId) -> Site {
-    match &work.file(file).origin {
-        Origin::Exported(exported) => exported.site,
-        Origin::Uploaded(_) => work.survey.stretches[0].site,
-    }
 }
 
 /// Those that may have the file.

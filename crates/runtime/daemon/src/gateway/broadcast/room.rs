@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gridspan_blob::Allotment;
-use gridspan_model::{FileId, Site, job::Divisible};
+use gridspan_model::{FileId, job::Divisible};
+use gridspan_scheduler::gateway::files::WholeFiles;
 use tokio::time::sleep;
 
 use super::{Context, GatewayJob, origin};
@@ -17,33 +18,6 @@ const PAUSE_BEFORE_EVICTING: Duration = Duration::from_millis(100);
 pub struct Allotments {
     own: Allotment,
     fetched: Allotment,
-}
-
-/// The sizes of the files that a site keeps whole: those that begin there, and the others.
-pub struct WholeFiles {
-    pub own_bytes: u64,
-    fetched_bytes: u64,
-}
-
-impl WholeFiles {
-    pub fn at(site: Site, work: &Divisible) -> Self {
-        let (mut own_bytes, mut fetched_bytes) = (0u64, 0u64);
-        for (place, file) in work.files.iter().enumerate() {
-            let sum = match origin(work, FileId(place)) == site {
-                // It may lie in memory.
-                _ if file.origin.bytes() <= SMALL_BYTES => continue,
-                true => &mut own_bytes,
-                false if work.crop_of(&file.name).is_some() => continue,
-                false => &mut fetched_bytes,
-            };
-            *sum = sum.saturating_add(file.origin.bytes());
-        }
-        Self { own_bytes, fetched_bytes }
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.own_bytes.saturating_add(self.fetched_bytes)
-    }
 }
 
 impl Allotments {

@@ -1,20 +1,24 @@
-//! Refuses a job whose files could not fit the gateways even if their disks were empty.
+//! Refuses a job whose files could not fit the gateways or the compute hosts, even if their disks were empty.
 
 use std::collections::BTreeMap;
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use gridspan_model::{
     Peer, Priority, Site,
     job::{Divisible, Work},
 };
 use gridspan_protocol::{call::Call, request::Response};
+use gridspan_scheduler::gateway::files::WholeFiles;
 use gridspan_transport::{heartbeat, wire};
 
 use super::Context;
-use crate::{calls, gateway::broadcast::WholeFiles, scratch, tasks::blocking, transfer::within};
+use crate::{calls, scratch, tasks::blocking, transfer::within};
 
 /// Files of this size take so long to send that a question to every gateway delays nothing.
 const WORTH_ASKING_BYTES: u64 = 1 << 30;
+
+/// Each costs a connection.
+const HOSTS_AT_ONCE: usize = 64;
 
 pub async fn refusal(context: &Context, work: &Work) -> Option<Response> {
     let Work::Divisible(work) = work else { return None };
@@ -25,14 +29,57 @@ pub async fn refusal(context: &Context, work: &Work) -> Option<Response> {
         return None;
     }
     let gateways = Vec::from_iter(context.fabric.config().gateways().map(|(gateway, _)| gateway));
-    let answers = join_all(gateways.iter().map(|&gateway| ask(context, gateway))).await;
+    let answers =
+        join_all(gateways.iter().map(|&gateway| ask(context, gateway, &Call::GreatestBudget)))
+            .await;
     let mut rooms = BTreeMap::new();
     for (gateway, answer) in gateways.iter().zip(answers) {
         let room: &mut u64 = rooms.entry(gateway.site).or_default();
         // A gateway that does not answer may have any room.
         *room = answer.unwrap_or(u64::MAX).max(*room);
     }
-    objection(work, &rooms).map(Response::Rejected)
+    match objection(work, &rooms) {
+        None => objection_of_hosts(context, work, &gateways).await,
+        found => found,
+    }
+    .map(Response::Rejected)
+}
+
+/// Some host that may compute must hold the files that are not cropped. If a site does not answer, or
+/// none has hosts yet, one may.
+async fn objection_of_hosts(
+    context: &Context,
+    work: &Divisible,
+    gateways: &[Peer],
+) -> Option<String> {
+    let network = context.fabric.network();
+    let mut one_a_site = BTreeMap::new();
+    for &gateway in gateways.iter().filter(|gateway| work.needs.allows_site(gateway.site)) {
+        let chosen = one_a_site.entry(gateway.site).or_insert(gateway);
+        if !network.reachable.contains(chosen) {
+            *chosen = gateway;
+        }
+    }
+    let asked = one_a_site.values().map(|&gateway| ask(context, gateway, &Call::GreatestHost));
+    let room = join_all(asked).await.into_iter().try_fold(0, |most, room| Some(room?.max(most)))?;
+    let needed = work.file_bytes();
+    (1..needed).contains(&room).then(|| {
+        format!(
+            "the job's files take {needed} bytes on each compute host, and none has room for more than \
+             {room}. Use smaller files or --crop, or have an operator give the nodes a larger disk"
+        )
+    })
+}
+
+/// The most that one of this site's compute hosts could hold. Zero without hosts.
+pub async fn greatest_host(context: &Context) -> u64 {
+    let ask = |address| async move {
+        let mut stream = calls::call_node(&context.fabric, address, &Call::GreatestBudget).await?;
+        wire::read::<u64>(&mut stream).await
+    };
+    let answers = stream::iter(context.hosts.addresses()).map(ask).buffer_unordered(HOSTS_AT_ONCE);
+    let greatest = answers.fold(0, |most, room| async move { room.unwrap_or(u64::MAX).max(most) });
+    tokio::time::timeout(heartbeat::SILENCE, greatest).await.unwrap_or(u64::MAX)
 }
 
 pub async fn greatest_budget(context: &Context) -> u64 {
@@ -41,12 +88,8 @@ pub async fn greatest_budget(context: &Context) -> u64 {
     blocking(move || scratch::greatest_budget(&config, &data)).await
 }
 
-async fn ask(context: &Context, gateway: Peer) -> Option<u64> {
+async fn ask(context: &Context, gateway: Peer, call: &Call) -> Option<u64> {
     let asking = async {
-        if gateway == context.fabric.peer() {
-            return Ok(greatest_budget(context).await);
-        }
-        let call = &Call::GreatestBudget;
         let stream = calls::call_member(&context.fabric, gateway, Priority::Interactive, call);
         wire::read(&mut stream.await?).await
     };
