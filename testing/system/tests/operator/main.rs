@@ -17,6 +17,7 @@ mod queue;
 mod services;
 mod setup;
 mod sovereignty;
+mod stores;
 mod usage;
 mod users;
 mod world;

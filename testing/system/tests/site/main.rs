@@ -13,6 +13,7 @@ mod room;
 mod rot;
 mod rules;
 mod sick;
+mod stores;
 
 use std::{fs, path::PathBuf};
 

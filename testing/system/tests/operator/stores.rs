@@ -1,0 +1,34 @@
+//! A site's operator adds and removes store hosts.
+
+use gridspan_lab::testing::wait_until;
+
+use crate::world::*;
+
+#[test]
+fn a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it() {
+    let mut world = World::whole("");
+    let operator = "b/gateway/g0";
+    let store = "b/store/s0";
+    world.fails(operator, "gridspan invite a/store/s0", "only the holder of the root key");
+    world.fails(operator, "gridspan dismiss b/store/s0", "there is no b/store/s0");
+    world.join(store, &world.run(operator, "gridspan invite b/store/s0"));
+    let logs = |world: &World, words: &str, count: usize| {
+        wait_until(words, || world.log("b/replica/r0").matches(words).count() >= count)
+    };
+    let in_use = "mkdir -p mine/shares && touch mine/shares/notes && gridspan store --data mine";
+    world.fails(store, in_use, "holds what Gridspan did not put there");
+    world.fails(store, "gridspan store --data empty --replica r7", "has no replica r7");
+    world.start(store);
+    logs(&world, "a store host has joined", 1);
+
+    world.kill(store);
+    wait_until("doctor names it", || {
+        let report = said(&world.shell(operator, "gridspan doctor").output().unwrap());
+        report.contains("start `gridspan store` on its host")
+    });
+    world.start(store);
+    logs(&world, "a store host has joined", 2);
+
+    world.run(operator, "gridspan dismiss b/store/s0");
+    logs(&world, "a store host has left", 2);
+}
