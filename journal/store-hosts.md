@@ -1,0 +1,41 @@
+# Store hosts
+
+**The problem.** A replica was one host. It had to hold all of a result beside its partials, so a job with a terabyte of cells was refused on the lab.
+It also had to take in every byte: at 10 Gb/s, 4 TB need 3,200 s, before any partial. A copy with one bad block was fetched again whole, and the scrub needed 5.8 days a terabyte.
+
+## The options
+
+None but the last was built. The reasons are counts of bytes and of code, and no measurements.
+
+| | why not |
+| --- | --- |
+| Store hosts as the log host's remote disks | Room grows, but every byte crosses the log host twice. Saving gets slower with the first host |
+| A reducer on each store host, as a peer of all others | The recipe, the ledger and the rule of the majority would have to know which hosts make a replica. Holdings would grow with the square of the hosts |
+| A result as a list of ordinary blobs | A result's name would depend on how it was cut, the catalog would have thousands of entries for one job, and old results would be a second kind |
+| The log host stores which host has which piece | I began with this. A log host that is started on an empty or unmounted folder would then take terabytes of sound pieces for rubbish. To spare them until it has recovered needs room for two copies |
+| **One state machine, whose effects are dealt to hosts that describe their own disks** | |
+
+A store host runs the replica's drivers unchanged. The reducer needed two new events, for the number of hosts and for lost tiles, since all else that a lost host causes is what a bad disk already did.
+A session's end is a restart for the store host, so there is one way to recover. No stored format changed: a piece's hashes are subtrees of the blob's BLAKE3 hash, and a whole file on the log host goes before any pieces.
+
+**Partials are read across the site.** A gateway does not know a partial's cells when it begins to send it, so the partial seldom lands on its tiles' host. Its bytes then cross the site's network once more.
+The simulator does not charge for that.
+
+**Small results stay on the log host:** under 4 GiB, unless they would take a sixteenth of its free room. Store hosts do not even hear of such jobs. Readers are referred in the answer that they would have waited for anyway.
+Only a gateway must ask first. It does so from 2 MiB at its own site, and from 32 MiB elsewhere, where the round trip is dearer.
+
+## What was checked
+
+- Simulated, seeds 799,999,000 to 799,999,999: store hosts stopped 4,604 times among the usual faults, and 250 times lost pieces of a result. No seed broke a promise or failed to end.
+  The simulator runs the product's placement and its register of pieces. Its store hosts stop with their log host, its disks have no size, and a repair costs it the whole blob's bytes.
+- Real processes: a result of 69 MB on disks of 64 MiB, as cells and concatenated, with a disk lost at a random instant and again afterwards.
+
+**Wrong guesses.** A tile first stayed on its host for good, which is for ever if that disk is full. The pieces of an unfinished copy first got an upload's 15 minutes.
+And a log host that boots before its store hosts found every large result missing, and would have copied them all onto its own disk. I found these by reading, and they have no tests of their own.
+
+## What is missing
+
+- Concatenated results and sums of traces are still put together by the log host, which reads the partials from the store hosts and sends them the pieces. They may be of any size, but do not get faster with more hosts.
+- A preview is made whole on the log host. One partial must fit on one host.
+- Pieces are not moved to a new host, and a dismissed host's pieces come again from other sites and not from itself.
+- A stopped job's partials that go with a store host are copied again only when the log host restarts, and then onto its own disk.
