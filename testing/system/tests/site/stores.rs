@@ -1,6 +1,6 @@
 //! Results that are larger than any host's disk, on store hosts that fail.
 
-use std::{fs, thread, time::Duration};
+use std::fs;
 
 use gridspan_lab::testing::{TestLab, site, wait_until};
 
@@ -54,14 +54,34 @@ impl Consortium {
 
     fn submit_cells(&self) {
         let input = format!("--input windows --split bytes:{}", CHUNK_BYTES + 16);
-        self.submit(&format!(
-            "{input} --reduce sum:u32 --windows --cells {}",
-            self.result.len() / 4
-        ));
+        self.submit(
+            &format!("{input} --reduce sum:u32 --windows --cells {}", self.result.len() / 4),
+            CHUNKS - 1,
+        );
     }
 
-    fn submit(&self, job: &str) {
-        self.lab.run("north", &format!("gridspan submit --id night {job} -- cat"));
+    /// The chunks from `held` on wait for the gate.
+    fn submit(&self, job: &str, held: usize) {
+        let gate = self.lab.shared().join("gate").display().to_string();
+        let wait = format!("until [ $GRIDSPAN_CHUNK -lt {held} -o -e {gate} ]; do sleep .1; done");
+        self.lab.run("north", &format!("gridspan submit --id night {job} -- sh -c '{wait}; cat'"));
+    }
+
+    fn open_gate(&self) {
+        fs::write(self.lab.shared().join("gate"), "").unwrap();
+    }
+
+    /// Waits until some store host has a file of over a megabyte in this folder.
+    fn host_with(&self, folder: &str) -> (&'static str, String) {
+        let find = format!("find {folder} -type f -size +1M; true");
+        let mut found = None;
+        wait_until(&format!("a store host has {folder}"), || {
+            let mut hosts =
+                SITES.iter().flat_map(|&at| (0..STORES).map(move |n| (at, format!("store{n}"))));
+            found = hosts.find(|(at, host)| !self.on(at, host, &find).is_empty());
+            found.is_some()
+        });
+        found.unwrap()
     }
 
     fn wait(&self) {
@@ -129,7 +149,8 @@ impl Consortium {
 fn a_result_that_fits_no_host_is_saved_fetched_whole_or_in_part_and_removed() {
     let consortium = Consortium::new();
     let Consortium { lab, result } = &consortium;
-    consortium.submit(&format!("--input plain --split bytes:{CHUNK_BYTES} --reduce concat"));
+    consortium
+        .submit(&format!("--input plain --split bytes:{CHUNK_BYTES} --reduce concat"), CHUNKS);
     consortium.wait();
     consortium.fetch("west");
     let fetched = |options: &str| {
@@ -164,15 +185,14 @@ fn a_result_that_fits_no_host_is_saved_fetched_whole_or_in_part_and_removed() {
 }
 
 #[test]
-fn store_hosts_that_lose_their_disks_during_and_after_the_save_lose_no_result() {
+fn store_hosts_that_lose_their_disks_before_and_after_the_save_lose_no_result() {
     let consortium = Consortium::new();
     consortium.submit_cells();
-    // Any instant will do, and each run tries another.
-    let pause = Duration::from_millis(rand::random_range(0..6000));
-    let at = SITES[rand::random_range(0..SITES.len())];
-    println!("a store host of {at} loses its disk after {pause:?}");
-    thread::sleep(pause);
-    consortium.lose_disk(at, "store1");
+    // A file of shares that has no label yet holds tiles.
+    let (at, host) = consortium.host_with("shares");
+    println!("{host} of {at} loses its disk");
+    consortium.lose_disk(at, &host);
+    consortium.open_gate();
     consortium.wait();
     consortium.fetch("north");
     consortium.wait_until_all_have_it();
