@@ -1,17 +1,18 @@
 //! Names and numbers, each with a type of its own.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
-use arrayvec::ArrayString;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// Long enough for a host or user name, and short enough to copy freely.
 const NAME_BYTES: usize = 32;
 
 /// A word that is safe in a path, a certificate and a metric's label.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+///
+/// Names are the keys of most maps. So they are padded with zeros, and compare as integers.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
 #[serde(try_from = "String")]
-pub struct Name(ArrayString<NAME_BYTES>);
+pub struct Name([u8; NAME_BYTES]);
 
 /// A text that is not a valid [`Name`].
 #[derive(Debug, thiserror::Error)]
@@ -20,7 +21,33 @@ pub struct BadName(String);
 
 impl Name {
     pub fn as_str(&self) -> &str {
-        &self.0
+        let length = self.0.iter().position(|&byte| byte == 0).unwrap_or(NAME_BYTES);
+        str::from_utf8(&self.0[..length]).expect("a name is ASCII")
+    }
+}
+
+impl Ord for Name {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        for (&own, &others) in self.0.as_chunks().0.iter().zip(other.0.as_chunks().0) {
+            if own != others {
+                return u64::from_be_bytes(own).cmp(&u64::from_be_bytes(others));
+            }
+        }
+        Ordering::Equal
+    }
+}
+
+impl PartialOrd for Name {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Serialize for Name {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_newtype_struct("Name", self.as_str())
     }
 }
 
@@ -29,10 +56,12 @@ impl FromStr for Name {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let plain = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
-        match ArrayString::from(text) {
-            Ok(name) if !text.is_empty() && text.chars().all(plain) => Ok(Self(name)),
-            _ => Err(BadName(text.to_owned())),
+        if !(1..=NAME_BYTES).contains(&text.len()) || !text.chars().all(plain) {
+            return Err(BadName(text.to_owned()));
         }
+        let mut bytes = [0; NAME_BYTES];
+        bytes[..text.len()].copy_from_slice(text.as_bytes());
+        Ok(Self(bytes))
     }
 }
 
@@ -46,13 +75,13 @@ impl TryFrom<String> for Name {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(&self.0)
+        f.pad(self.as_str())
     }
 }
 
 impl fmt::Debug for Name {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(&self.0)
+        f.pad(self.as_str())
     }
 }
 
