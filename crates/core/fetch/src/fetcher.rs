@@ -197,10 +197,15 @@ impl Fetcher {
         }
         let mut open = self.unrequested.clone();
         open.union_with(&self.overdue(now));
-        let has_some = |provider: &Provider| {
-            self.holdings.get(&provider.holder).is_some_and(|held| !held.is_disjoint(&open))
+        if open.is_clear() {
+            return;
+        }
+        let has_some = |rails: &&[Provider]| {
+            self.holdings.get(&rails[0].holder).is_some_and(|held| !held.is_disjoint(&open))
         };
-        let mut providers = Vec::from_iter(self.pipes.keys().copied().filter(has_some));
+        let all = Vec::from_iter(self.pipes.keys().copied());
+        let by_holder = all.chunk_by(|one, next| one.holder == next.holder);
+        let mut providers = Vec::from_iter(by_holder.filter(has_some).flatten().copied());
         while let Some(&provider) = providers.iter().min_by_key(|&it| self.pipes[it].wait(now)) {
             let has_room = self.pipes[&provider].has_room(now);
             let Some(block) = has_room.then(|| self.choose(now, provider, &open)).flatten() else {

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
@@ -12,7 +13,7 @@ use gridspan_fetch::{
     providers::{STARVED, Swarm, announcement_delay},
 };
 use gridspan_model::{
-    Chunk, HostId, JobId, Priority, Site,
+    Chunk, HostId, JobId, Network, Priority, Site,
     blocks::{Block, Blocks},
     job::Origin,
 };
@@ -62,6 +63,9 @@ pub struct Broadcasting {
     /// The copy whose announcements each other site's holdings are.
     followed: BTreeMap<Site, u64>,
     advance_is_due: bool,
+    /// What the providers were last chosen by: the links, whether blocks had stopped coming, and how
+    /// many sites had been heard.
+    chosen_by: Option<(Arc<Network>, bool, usize)>,
     /// The chunks that have been fetched but for some of these tiles.
     pub(super) awaiting: BTreeMap<Chunk, Range<Block>>,
 }
@@ -159,6 +163,7 @@ impl World {
                 told: BTreeMap::new(),
                 followed: BTreeMap::new(),
                 advance_is_due: false,
+                chosen_by: None,
                 awaiting: BTreeMap::new(),
             });
         }
@@ -239,9 +244,16 @@ impl World {
         let (now, network) = (self.clock(gateway), self.net.view(self.processes[gateway.pid].site));
         let Some(broadcasting) = self.broadcasting(gateway, job) else { return };
         broadcasting.advance_is_due = false;
-        let Broadcasting { swarm, fetcher, .. } = broadcasting;
+        let Broadcasting { swarm, fetcher, chosen_by, followed, .. } = broadcasting;
         if !fetcher.is_idle() {
-            fetcher.set_providers(&swarm.providers(now, &network, fetcher));
+            let is_starved = fetcher.starved_for(now) >= STARVED;
+            let earlier = chosen_by.replace((network.clone(), is_starved, followed.len()));
+            if earlier.is_none_or(|(links, was_starved, heard)| {
+                !Arc::ptr_eq(&links, &network)
+                    || (was_starved, heard) != (is_starved, followed.len())
+            }) {
+                fetcher.set_providers(&swarm.providers(now, &network, fetcher));
+            }
             fetcher.advance(now);
         }
         for effect in Vec::from_iter(std::iter::from_fn(|| fetcher.poll())) {

@@ -276,12 +276,15 @@ impl Sites {
                     || self.is_too_sick(now, view, leadership.gateway)
                     || gives_way(leadership.gateway) && !full.contains(&gateway)
             });
-            let fit = view.network.is_in_service(gateway)
-                && contact.last.is_some_and(|last| now - last < ANSWER_TIME)
-                && (now - contact.steady_since >= ANSWER_TIME)
-                && (leadership.is_some() || self.is_first_alive(now, view, gateway));
-            let due = self.elected_at.get(&gateway.site).is_none_or(|&at| now - at >= ANSWER_TIME);
-            if vacant && fit && due {
+            let fit = || {
+                view.network.is_in_service(gateway)
+                    && contact.last.is_some_and(|last| now - last < ANSWER_TIME)
+                    && (now - contact.steady_since >= ANSWER_TIME)
+                    && (leadership.is_some() || self.is_first_alive(now, view, gateway))
+            };
+            let due =
+                || self.elected_at.get(&gateway.site).is_none_or(|&at| now - at >= ANSWER_TIME);
+            if vacant && due() && fit() {
                 self.elected_at.insert(gateway.site, now);
                 let epoch = Epoch(leadership.map_or(1, |leadership| leadership.epoch.0 + 1));
                 elections.push(Command::Elect(Leadership { gateway, epoch }));
