@@ -3,6 +3,7 @@
 //! The method is that of `workloads/floor.py`, and `workloads/README.md` says what it leaves out.
 //! It shares nothing with the runtime's planner, which it judges.
 
+mod league;
 mod program;
 mod random;
 mod schedule;
@@ -18,6 +19,7 @@ use gridspan_model::{
     Site,
     workload::{Model, Workload},
 };
+pub use league::random_league;
 pub use random::random_workload;
 use schedule::{Routes, Schedules};
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,15 @@ pub enum Error {
 /// Of the first run.
 pub fn floor(workload: &Workload) -> Result<Floor, Error> {
     StoredFloor::find(workload).map_or_else(|| solve_floor(workload), Ok)
+}
+
+/// The floor if the model and the outputs took no time. It is a little lower, and is found in seconds
+/// where the floor of many sites takes minutes.
+pub fn rough_floor(workload: &Workload) -> Result<Floor, Error> {
+    let mut weightless = workload.clone();
+    weightless.model.gb = 0.0;
+    weightless.image.gb = 0.0;
+    solve_floor(&weightless)
 }
 
 fn solve_floor(workload: &Workload) -> Result<Floor, Error> {

@@ -32,7 +32,7 @@ enum Command {
     },
     /// Time workloads against their floors
     Night {
-        /// Workload files, numbers of random workloads, or of uneven ones such as u7
+        /// Workload files, numbers of random workloads, of uneven ones such as u7, or of leagues such as l7
         #[arg(required = true)]
         workloads: Vec<String>,
         #[command(flatten)]
@@ -56,6 +56,9 @@ enum Command {
         /// Long shots, costly stretches, mixed slots, large outputs and repeated runs
         #[arg(long)]
         uneven: bool,
+        /// Leagues of 16 to 40 sites, with faults
+        #[arg(long, conflicts_with = "uneven")]
+        leagues: bool,
         #[command(flatten)]
         scale: Scale,
     },
@@ -145,7 +148,18 @@ fn main() -> anyhow::Result<()> {
             }
             Ok(())
         }
-        Command::Random { count, first, uneven, scale } => random(first, count, uneven, scale),
+        Command::Random { count, first, uneven, leagues, scale } => random(
+            first,
+            count,
+            if uneven {
+                "u"
+            } else if leagues {
+                "l"
+            } else {
+                ""
+            },
+            scale,
+        ),
         Command::Floors { names, folder } => store_floors(names, &folder),
         Command::Ratios { names, folder, seeds, first, record } => {
             let mut all = Ratios::recorded(&folder)?;
@@ -166,7 +180,10 @@ impl Scale {
         let workload = match (name.parse(), name.strip_prefix('u').map(str::parse)) {
             (Ok(number), _) => gridspan_floor::random_workload(number)?,
             (_, Some(Ok(number))) => gridspan_floor::uneven_workload(number)?,
-            _ => load_workload(Path::new(name))?,
+            _ => match name.strip_prefix('l').map(str::parse) {
+                Some(Ok(number)) => gridspan_floor::random_league(number),
+                _ => load_workload(Path::new(name))?,
+            },
         };
         let knobs = [self.shrink, self.thin.into(), self.scale];
         let are_sound = knobs.iter().all(|knob| knob.is_finite() && *knob > 0.0);
@@ -204,8 +221,8 @@ fn store_floors(names: Vec<String>, folder: &Path) -> anyhow::Result<()> {
 }
 
 /// Prints them from the best to the worst. Of a workload with several runs, the last counts.
-fn random(first: u64, count: u64, uneven: bool, scale: Scale) -> anyhow::Result<()> {
-    let name = |number: u64| format!("{}{number}", if uneven { "u" } else { "" });
+fn random(first: u64, count: u64, prefix: &str, scale: Scale) -> anyhow::Result<()> {
+    let name = |number: u64| format!("{prefix}{number}");
     let simulate = |number: u64| (number, scale.simulate(&name(number), false));
     let mut nights = Vec::new();
     for (number, runs) in (first..first + count).into_par_iter().map(simulate).collect::<Vec<_>>() {
@@ -224,7 +241,7 @@ fn random(first: u64, count: u64, uneven: bool, scale: Scale) -> anyhow::Result<
         println!(
             "{name:>8}{ratio:8.3}{over_reference:20.3}{floor_s:9.1}{tail_s:9.2}{surveys:11.2}"
         );
-        kinds.entry(uneven.then(|| Unevenness::of(*number))).or_default().push(ratio);
+        kinds.entry((prefix == "u").then(|| Unevenness::of(*number))).or_default().push(ratio);
     }
     for (kind, ratios) in kinds {
         let at = |part: f64| ratios[((ratios.len() - 1) as f64 * part).round() as usize];

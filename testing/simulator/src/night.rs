@@ -137,6 +137,12 @@ impl Night {
                 world.after(Duration::from_secs_f64(seconds), move |world| world.undo(fault));
             }
         }
+        let floor = if caching.has_rough_floor {
+            gridspan_floor::rough_floor
+        } else {
+            gridspan_floor::floor
+        };
+        let cold_floor = floor(workload)?;
         let run = |run| {
             world.totals.wide_bytes.clear();
             world.run_for(Duration::from_secs_f64(if run > 0 { caching.pause_s } else { 0.0 }));
@@ -154,7 +160,8 @@ impl Night {
             }
             let is_cold = is_first && !caching.is_staged;
             let staging_s = staging.filter(|_| is_first).map(|time| time.as_secs_f64());
-            let night = Self::run(&mut world, workload, job, is_first, is_cold)?;
+            let night =
+                Self::run(&mut world, workload, job, is_first, is_cold, cold_floor.clone())?;
             Ok(Self { staging_s, surveys_in_pause, ..night })
         };
         (0..workload.runs).map(run).collect()
@@ -166,8 +173,8 @@ impl Night {
         job: SimulatedJob,
         is_first: bool,
         is_cold: bool,
+        cold_floor: gridspan_floor::Floor,
     ) -> anyhow::Result<Self> {
-        let cold_floor = gridspan_floor::floor(workload)?;
         let (job, site, began) = (Rc::new(job), world.site_index(workload.model.at), world.now);
         let forecast_s = forecast_s(world, workload, &job);
         world.jobs = vec![job.clone()];
@@ -302,6 +309,9 @@ pub struct Caching {
     /// Tell each job what its chunks cost, as `gridspan run --costs` does
     #[arg(long = "costs")]
     pub knows_costs: bool,
+    /// Judge a first run by a lower floor, which leaves out the model and the outputs and is quick to find
+    #[arg(long = "rough-floor")]
+    pub has_rough_floor: bool,
 }
 
 impl Caching {
