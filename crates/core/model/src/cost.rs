@@ -45,6 +45,9 @@ pub struct Measurements {
     /// `costs` has every chunk's own cost, and not only the costly stretches.
     #[serde(default)]
     pub has_each_cost: bool,
+    /// Where those costs were measured.
+    #[serde(default)]
+    pub timed_at: BTreeMap<Site, ChunkSet>,
 }
 
 impl Measurements {

@@ -7,6 +7,7 @@ mod admission;
 mod backups;
 mod balance;
 mod blame;
+mod calibration;
 mod census;
 mod credits;
 mod ending;

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{
-    Chunk, Site,
+    Chunk, ChunkSet, Site,
     cost::{Costs, Measurements, Pace},
 };
 use gridspan_protocol::message::{JobReport, Straggler};
 
-use super::{job::ScheduledJob, share::Share};
+use super::{calibration::Calibration, job::ScheduledJob, share::Share};
 use crate::tuning::{FEW_ROUNDS, OUTLIER, SLOW, SPEED_RANGE};
 
 impl Share {
@@ -29,13 +29,6 @@ impl Share {
         }
         let [old, new] = [earlier.scaled(1.0 - weight), measured.scaled(weight)];
         Pace { mean: old.mean + new.mean, slow: old.slow + new.slow }
-    }
-
-    /// The pace that explains all its chunks' times, given each one's cost.
-    fn overall_pace(&self, costs: &Costs) -> Option<Pace> {
-        let work: f64 = self.times.keys().map(|&chunk| costs.of(chunk)).sum();
-        let total = self.times.values().copied().reduce(Duration::saturating_add)?;
-        Some(Pace { mean: total, slow: total }.scaled(work.recip()))
     }
 
     /// The median of its paces at the job's plans. With few rounds the last is the best informed.
@@ -156,11 +149,13 @@ impl ScheduledJob {
             return paces;
         }
         // A site's last chunks are its cheapest, among which are all whose costs were understated.
-        let estimate = self.learner.estimate();
-        let timed = self.shares.iter().filter(|_| estimate.has_each_cost);
-        paces.extend(
-            timed.filter_map(|(&site, share)| Some((site, share.overall_pace(&estimate.costs)?))),
-        );
+        if self.learner.estimate().has_each_cost {
+            let Calibration { times, errors } = self.calibration();
+            for (site, error) in errors {
+                paces.entry(site).and_modify(|pace| *pace = pace.scaled(error.recip()));
+            }
+            paces.extend(times.into_iter().map(|(site, mean)| (site, Pace { mean, slow: mean })));
+        }
         // Where most chunks were overtaken, each has its cost from the site that ended it, and so
         // shows how slow this one is at least. But it may only have hung, and must not be shut out.
         let costs = self.cost_of_each_chunk(&paces);
@@ -183,6 +178,28 @@ impl ScheduledJob {
             paces.insert(site, pace);
         }
         paces
+    }
+
+    fn calibration(&self) -> Calibration {
+        let times = self.shares.iter().map(|(&site, share)| (site, &share.times));
+        let remembered = self.earlier.as_ref().filter(|_| self.work.costs.is_none());
+        let timed_at = remembered.map(|earlier| earlier.timed_at.clone()).unwrap_or_default();
+        Calibration::of(times, &self.learner.estimate().costs, &timed_at)
+    }
+
+    /// The chunks that only one site has ended, by that site.
+    fn timed_at(&self) -> BTreeMap<Site, ChunkSet> {
+        let mut sites = BTreeMap::new();
+        for (&site, share) in &self.shares {
+            for &chunk in share.times.keys() {
+                sites.entry(chunk).and_modify(|only| *only = None).or_insert(Some(site));
+            }
+        }
+        let mut timed_at = BTreeMap::<Site, ChunkSet>::new();
+        for (chunk, site) in sites.into_iter().filter_map(|(chunk, only)| Some((chunk, only?))) {
+            timed_at.entry(site).or_default().insert(chunk..chunk + 1);
+        }
+        timed_at
     }
 
     /// A site's own chunks cannot tell a slow site from a costly share, but one that a faster site has
@@ -240,6 +257,7 @@ impl ScheduledJob {
             output_bytes: self.output_bytes(),
             overhead_s: self.job_history.overhead_s(),
             has_each_cost,
+            timed_at: if has_each_cost { self.timed_at() } else { BTreeMap::new() },
         }
     }
 }

@@ -272,6 +272,7 @@ fn learnt_costs_follow_a_survey_to_any_program_but_tasks_only_to_their_own() {
         let work = first.work.divisible().unwrap();
         let measurements = Some(Measurements {
             has_each_cost: false,
+            timed_at: Default::default(),
             survey: work.survey.manifest.blob.digest,
             program: work.program_digest(),
             costs: Default::default(),
