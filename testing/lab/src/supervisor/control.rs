@@ -61,10 +61,17 @@ fn answer(request: Request, shared: &Shared) -> Result<Value> {
 
 fn apply(event: Event, leader: Option<Peer>, world: &Shared) -> Result<Option<Vec<Peer>>> {
     let lasts = event.for_s.map(Duration::try_from_secs_f64).transpose()?;
+    let notice = match event.action {
+        Action::Reclaim { notice_s, .. } => Some(Duration::try_from_secs_f64(notice_s)?),
+        _ => None,
+    };
     let Some((id, victims)) = world.lock().unwrap().apply(&event, leader)? else { return Ok(None) };
     if let Action::Sick { share: Some(share), .. } = event.action {
         let (world, victims) = (world.clone(), victims.clone());
         thread::spawn(move || starve(&world, id, &victims, share));
+    }
+    if let Some(notice) = notice {
+        later(notice, world, move |world| world.end_notice(id));
     }
     if let Some(lasts) = lasts {
         later(lasts, world, move |world| {

@@ -39,6 +39,13 @@ impl Faults {
         }
     }
 
+    /// Returns the nodes that it had hit, which are now dead for as long as it is in force.
+    pub(super) fn turn_into_kill(&mut self, id: FaultId) -> BTreeSet<Peer> {
+        let Some((action, nodes)) = self.in_force.get_mut(&id) else { return BTreeSet::new() };
+        *action = Action::Kill { what: Victim::Nodes, site: None, fraction: None, disk: None };
+        nodes.clone()
+    }
+
     pub(super) fn end_all(&mut self) {
         self.in_force.clear();
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use gridspan_model::{
     HostPart, Peer, Role, Site,
     workload::{Action, Event},
@@ -102,7 +102,7 @@ impl World {
         let mut hit = victims(&event.action, leader, &members, &mut self.random);
         match event.action {
             Action::Heal {} => self.faults.end_all(),
-            Action::Reclaim { .. } => bail!("only the simulator can give nodes a notice"),
+            Action::Reclaim { .. } => self.signal_running(&hit, Signal::SIGUSR1),
             Action::Add { site, nodes } => hit = self.add_nodes(site, nodes)?,
             Action::Kill { disk: Some(damage), .. } => {
                 let damaged = self.daemons.iter_mut().filter(|it| hit.contains(&it.member.peer));
@@ -117,6 +117,14 @@ impl World {
         self.reconcile()?;
         self.log(format_args!("{event} hit {hit:?}"));
         Ok(Some((id, hit)))
+    }
+
+    /// Kills the nodes of a reclaim, unless it has been undone.
+    pub(super) fn end_notice(&mut self, id: FaultId) -> Result<()> {
+        let hit = self.faults.turn_into_kill(id);
+        let killed = self.daemons.iter_mut().filter(|daemon| hit.contains(&daemon.member.peer));
+        killed.for_each(|daemon| daemon.damage.push(gridspan_model::workload::Disk::Empty));
+        self.reconcile()
     }
 
     pub(super) fn undo(&mut self, id: FaultId) -> Result<()> {

@@ -2,7 +2,10 @@
 
 use std::process::Stdio;
 
-use gridspan_lab::testing::THREE_SITES;
+use gridspan_lab::{
+    State,
+    testing::{THREE_SITES, wait_until},
+};
 
 use crate::{EIGHT, Workstation};
 
@@ -70,4 +73,30 @@ fn a_misconfigured_site_is_set_aside_by_name_and_a_kernel_that_fails_everywhere_
     }
     let everywhere = format!("gridspan run {job} 'echo no libfoo >&2; exit 127'");
     workstation.fails(&everywhere, 1, &["at east, north, west", "no libfoo"]);
+}
+
+/// The outputs are too large to be saved one by one, so partials wait on the nodes for the last chunk.
+#[test]
+fn nodes_that_are_given_notice_and_then_taken_leave_the_right_sum() {
+    let workstation = Workstation::on(&THREE_SITES.replace("nodes = 2", "nodes = 4"));
+    let job = "--sites north --input eight --split bytes:1 --reduce sum:u32 --cells 1000000";
+    let kernel =
+        workstation.gated().replace("cat'", r#"head -c 4000000 /dev/zero | tr "\0" "\1"'"#);
+    workstation.run(&format!("gridspan submit --id job {job} {kernel}"));
+    workstation.wait_until_computed("job", 4);
+    let lab = &workstation.lab;
+    let taken = lab.event(r#"{ do = "reclaim", site = "north", fraction = 0.5, notice_s = 3600 }"#);
+    wait_until("the nodes have their notice", || {
+        let said = "has been given notice, so it takes no more work and hands over its partials";
+        lab.logged(said).len() == taken.len()
+    });
+    lab.event(r#"{ do = "reclaim", site = "north", fraction = 0.5, notice_s = 2 }"#);
+    wait_until("two nodes have been taken", || {
+        lab.processes().unwrap().iter().filter(|process| process.state == State::Dead).count() == 2
+    });
+    lab.event(r#"{ do = "add", site = "north", nodes = 1 }"#);
+    workstation.open_gate();
+    workstation.run("gridspan wait job && gridspan fetch job -o out");
+    let sum = workstation.read("out");
+    assert!(sum == vec![8; 4_000_000], "{} bytes, which begin with {:?}", sum.len(), &sum[..8]);
 }

@@ -4,6 +4,7 @@ use std::{env, process::Stdio, time::Duration};
 
 use tokio::{
     process::Command,
+    signal::unix::{SignalKind, signal},
     sync::watch,
     time::{Instant, sleep, timeout},
 };
@@ -18,12 +19,36 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 const SLURM_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The time at which the node is to leave, if there is one.
-pub type End = watch::Receiver<Option<Instant>>;
+/// A node that has been given notice is not told for how long. It promises its leader only this.
+const ANY_MOMENT: Duration = Duration::from_millis(1);
+
+/// What a node knows of the end of its allocation.
+pub struct End {
+    /// The time at which it is to leave, if there is one.
+    at: watch::Receiver<Option<Instant>>,
+    /// SIGUSR1 has said that it will soon be stopped.
+    has_notice: watch::Receiver<bool>,
+}
+
+pub async fn follow(limit: Option<Duration>, early: Duration) -> End {
+    let mut notices = signal(SignalKind::user_defined1()).expect("any process may catch SIGUSR1");
+    let (sender, has_notice) = watch::channel(false);
+    tokio::spawn(async move {
+        notices.recv().await;
+        tracing::info!(
+            "has been given notice, so it takes no more work and hands over its partials"
+        );
+        sender.send_replace(true);
+    });
+    End { at: follow_limit(limit, early).await, has_notice }
+}
 
 /// `limit` is the operator's. Otherwise Slurm is asked, and asked again since limits can change.
 /// The node leaves `early` before either.
-pub async fn follow(limit: Option<Duration>, early: Duration) -> End {
+async fn follow_limit(
+    limit: Option<Duration>,
+    early: Duration,
+) -> watch::Receiver<Option<Instant>> {
     let end_after = move |left: Duration| Instant::now().checked_add(left.saturating_sub(early));
     let Some(job) = env::var("SLURM_JOB_ID").ok().filter(|_| limit.is_none()) else {
         return watch::channel(limit.and_then(end_after)).1;
@@ -61,7 +86,8 @@ pub fn reason_to_leave(context: &Context, idle: Duration) -> Option<&'static str
 }
 
 pub fn time_left(end: &End) -> Option<Duration> {
-    end.borrow().map(|end| end - Instant::now())
+    let left = end.at.borrow().map(|end| end - Instant::now());
+    left.into_iter().chain(end.has_notice.borrow().then_some(ANY_MOMENT)).min()
 }
 
 /// `None` without an answer, and `Some(None)` for an allocation with no limit.
