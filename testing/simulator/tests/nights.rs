@@ -240,3 +240,16 @@ fn a_step_whose_costs_are_known_sends_no_more_partials_than_the_first() {
     assert!(second.uploads.count <= first.uploads.count, "{first}\n{second}");
     assert!(first.ratio() < 1.5 && second.ratio() < 1.5, "{first}\n{second}");
 }
+
+/// Two of oslo's nodes are taken every other second. Those that go first may have no mirrors.
+#[test]
+fn nodes_that_are_often_taken_lose_little_finished_work() {
+    let events = (3..30).map(|turn| {
+        let at_s = 2 * turn;
+        format!("{{ at_s = {at_s}, do = 'kill', what = 'nodes', site = 'oslo', fraction = 0.05, for_s = 0.5 }}")
+    });
+    let events = Vec::from_iter(events);
+    let night = night("wide-aperture.toml", &Vec::from_iter(events.iter().map(String::as_str)));
+    let repeated: u64 = night.sites.iter().map(|site| site.repeated).sum();
+    assert!(repeated < night.sites[1].chunks / 10, "{night}");
+}

@@ -10,7 +10,7 @@ use gridspan_model::{Chunk, ChunkSet, Site};
 
 use crate::{
     Flows, Problem, Quotas,
-    blocks::{Cutter, End, front, nearest_blocks},
+    blocks::{Cutter, End, count_blocks, front, nearest_blocks},
     supply::{Kind, Supply},
     tuning::*,
 };
@@ -231,13 +231,17 @@ impl Shares<'_> {
         let links_bind = self.links_bind(receiver, kind);
         let runs_low = lack > TOLERANCE && (links_bind || self.is_short(receiver));
 
+        let is_early = !self.problem.sites[&receiver].finale.is_empty()
+            && self.finish_s > EARLY_TAILS * self.tail_s(receiver, kind);
+        let discount = if is_early { EARLY_PRICE } else { 1.0 };
         let donors = surpluses.iter().filter(|it| it.1 >= 0.5);
         let donors = donors
             .map(|&(site, surplus)| (self.done_s(site, kind, 0.0) - self.finish_s, site, surplus));
         let due = donors.filter(|&(lateness_s, donor, surplus)| {
             let price_s = JITTER.as_secs_f64()
-                + self.problem.sites[&receiver].return_s
-                + self.splitting_s(donor, wanted.min(surplus));
+                + discount
+                    * (self.problem.sites[&receiver].return_s
+                        + self.splitting_s(donor, wanted.min(surplus)));
             let (quota, tail_s) = (self.quota(donor, kind), self.tail_s(donor, kind));
             // The last rounds are planned in whole chunks, so there an error no longer cancels out.
             let tolerance_s = TOLERANCE * (self.finish_s - 2.0 * tail_s).max(0.0);
@@ -265,13 +269,45 @@ impl Shares<'_> {
         let count = wanted.min(surplus).max(worthwhile);
         // The break-even size: the donor takes as long to compute this many chunks as the receiver
         // would take to send their partial.
-        let return_s = self.problem.sites[&receiver].return_s;
+        let return_s = discount * self.problem.sites[&receiver].return_s;
+        let grain = (discount * self.grain as f64).max(1.0);
         let even = return_s * self.load(donor, kind) / (self.finish_s + lateness_s.max(0.0));
         let is_urgent = lateness_s > RELIEF_PER_RETURN * return_s;
-        let worth_moving = (RELIEF_PER_RETURN * even).max(self.grain as f64);
-        let least_urgent = (self.grain as f64 / 2.0).clamp(even, RELIEF_PER_RETURN * even);
-        let mut take = |least| self.take((Some(donor), receiver), chunks, count, least);
-        (take(worth_moving) || is_urgent && take(least_urgent)).then_some(())
+        let worth_moving = (RELIEF_PER_RETURN * even).max(grain);
+        let least_urgent = (grain / 2.0).clamp(even, RELIEF_PER_RETURN * even);
+        // A late donor is better relieved of too much once, than of slivers again and again.
+        let takes_a_grain = is_urgent
+            && self.done_s(receiver, kind, self.grain as f64) < self.finish_s + lateness_s / 2.0;
+        let tries = [
+            Some((count, worth_moving)),
+            takes_a_grain.then_some((count.max(self.grain as f64), self.grain as f64)),
+            is_urgent.then_some((count, least_urgent)),
+        ];
+        let cut = |(count, least)| self.cut((Some(donor), receiver), chunks, count, least);
+        let mut cuts = tries.into_iter().flatten().map(cut);
+        let blocks = cuts.find(|blocks| {
+            let moved = ChunkSet::from_iter(blocks.iter().cloned());
+            let count = moved.count() as f64;
+            let starting_s = self.finish_s + lateness_s.max(0.0) - self.tail_s(donor, kind);
+            let spared_s = count * starting_s / self.load(donor, kind);
+            let sooner_s = self.finish_s + lateness_s - self.done_s(donor, kind, -count);
+            count > 0.0
+                && spared_s.max(sooner_s.min(lateness_s)) >= discount * self.pieces_s(donor, &moved)
+        })?;
+        blocks.into_iter().for_each(|block| self.give((Some(donor), receiver), block));
+        Some(())
+    }
+
+    /// How long the partials take that there would not be if these chunks stayed with the donor.
+    fn pieces_s(&self, donor: Site, moved: &ChunkSet) -> f64 {
+        let slots = &self.problem.sites[&donor];
+        let mut share = ChunkSet::from_iter(slots.assigned.ranges());
+        let before = count_blocks(&share);
+        // One relief must not pay for the pieces of several moves.
+        let earlier = self.moves.iter().filter(|earlier| earlier.from == Some(donor));
+        earlier.for_each(|earlier| share.remove(earlier.chunks.clone()));
+        let more = count_blocks(&share.without(moved)).saturating_sub(before);
+        more as f64 * slots.return_s + count_blocks(moved) as f64 * self.problem.least_return_s()
     }
 
     /// The time that the replicas spend on the further partials that a donor is left with. Taking
@@ -342,27 +378,30 @@ impl Shares<'_> {
     fn done_s(&self, site: Site, kind: usize, more: f64) -> f64 {
         let (slots, cost) = (&self.problem.sites[&site], self.cost(kind));
         let (count, each_s) = self.fetching(site, kind);
-        let fetching_s = match count + more {
+        let fetching_s = match (count + more).max(0.0) {
             0.0 => 0.0,
             count => count * each_s + slots.tail_s(cost),
         };
         slots.finish_s(self.load(site, kind) + more, cost).max(fetching_s)
     }
 
-    /// Moves about `count` of the owner's chunks `among` these, in blocks of `least` or more, and says
-    /// whether any moved. Those that the receiver has a copy of go first, and those that only the owner
-    /// has a copy of last.
-    fn take(
-        &mut self,
+    fn take(&mut self, ends: (Option<Site>, Site), among: &ChunkSet, count: f64, least: f64) {
+        self.cut(ends, among, count, least).into_iter().for_each(|block| self.give(ends, block));
+    }
+
+    /// About `count` of the owner's chunks `among` these, in blocks of `least` or more. Those that the
+    /// receiver has a copy of go first, then those that only the owner has a copy of, and its finale last.
+    fn cut(
+        &self,
         (owner, receiver): (Option<Site>, Site),
         among: &ChunkSet,
         count: f64,
         least: f64,
-    ) -> bool {
+    ) -> Vec<Range<Chunk>> {
         let sites = &self.problem.sites;
         let all = self.among(owner, among);
         if count < 0.5 || all.is_empty() {
-            return false;
+            return Vec::new();
         }
         let at_receiver = all.shared_with(&self.held(receiver));
         let elsewhere = all.without(&at_receiver);
@@ -374,14 +413,16 @@ impl Shares<'_> {
             least,
             if is_whole_share { FINE_TOLERANCE } else { TOLERANCE / 2.0 },
         );
-        for tier in [at_receiver, elsewhere.without(&at_owner), at_owner] {
+        let finale = owner.map(|site| sites[&site].finale.clone().into()).unwrap_or_default();
+        let tiers = [at_receiver, elsewhere.without(&at_owner), at_owner];
+        let last = self.among(owner, among).shared_with(&finale);
+        for tier in tiers.map(|tier| tier.without(&finale)).into_iter().chain([last]) {
             match owner {
                 None => cutter.cut(tier.ranges(), End::Front),
                 Some(site) => cutter.cut(sites[&site].assigned.among(&tier).rev(), End::Back),
             }
         }
-        cutter.blocks.iter().for_each(|block| self.give((owner, receiver), block.clone()));
-        !cutter.blocks.is_empty()
+        cutter.blocks
     }
 
     fn give(&mut self, (owner, receiver): (Option<Site>, Site), chunks: Range<Chunk>) {

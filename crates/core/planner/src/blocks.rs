@@ -83,6 +83,17 @@ pub(crate) fn front(range: Range<Chunk>, count: f64, error: f64, grain: u64) -> 
     range.start..end.unwrap_or(nearest(grain)).clamp(range.start, range.end)
 }
 
+/// How many partials these chunks end in, at least.
+pub(crate) fn count_blocks(chunks: &ChunkSet) -> u64 {
+    let in_range = |range: Range<Chunk>| {
+        // Blocks grow up to the range's roundest number, and shrink after it.
+        let level = (range.start ^ range.end).ilog2();
+        let roundest = range.end >> level << level;
+        u64::from((roundest - range.start).count_ones() + (range.end - roundest).count_ones())
+    };
+    chunks.ranges().map(in_range).sum()
+}
+
 /// The set with the ends of its ranges moved to the nearest multiples of `grain`.
 pub(crate) fn nearest_blocks(chunks: &ChunkSet, grain: u64) -> ChunkSet {
     let nearest = |chunk: Chunk| (chunk + grain / 2) / grain * grain;
@@ -97,6 +108,14 @@ mod tests {
         let mut cutter = Cutter::new(count, least, 0.25);
         cutter.cut(ranges.iter().rev().cloned(), End::Back);
         cutter.blocks
+    }
+
+    #[test]
+    fn blocks_are_counted_as_the_tree_has_them() {
+        for range in (0..40).flat_map(|start| (start + 1..40).map(move |end| start..end)) {
+            let chunks = ChunkSet::from(range);
+            assert_eq!(count_blocks(&chunks), Tree::new(64).subtrees(&chunks).len() as u64);
+        }
     }
 
     #[test]

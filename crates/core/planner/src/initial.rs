@@ -77,15 +77,18 @@ impl InitialState {
         let (home, bytes) = self.files;
         let files_s = max_flow(&self.network, home, site).time_for(bytes).as_secs_f64();
         let sending = self.network.outbound(site).time_for(self.output_bytes);
+        let return_s = if self.output_bytes > 0 { sending.as_secs_f64() } else { 0.0 };
         let mut slots = Slots {
             free: Vec::new(),
             idle: count as f64,
             queued: 0.0,
             pace,
             files_s: if bytes > 0 { files_s } else { 0.0 },
-            return_s: if self.output_bytes > 0 { sending.as_secs_f64() } else { 0.0 },
+            return_s,
+            last_return_s: return_s,
             held: self.cached.get(&site).cloned().unwrap_or_default(),
             assigned: ChunkQueue::default(),
+            finale: 0..0,
         };
         let has_source = self.sources.iter().any(|source| source.site == site);
         let in_hand = if has_source { u64::MAX } else { slots.held.count() };

@@ -10,6 +10,7 @@
 mod assign;
 mod blocks;
 mod bottleneck;
+mod finale;
 mod flows;
 mod initial;
 mod layout;
@@ -28,6 +29,7 @@ use std::collections::BTreeMap;
 
 pub use assign::Move;
 pub use bottleneck::{Bottleneck, Limit};
+pub use finale::FinaleChoice;
 pub use flows::{Flows, max_flow};
 use gridspan_model::{ChunkSet, Network, Rate, Site, cost::Costs, job::Source};
 pub use initial::InitialState;
@@ -71,6 +73,9 @@ pub struct Plan {
     /// An estimate of the solver's work for it, in rows visited.
     #[serde(skip)]
     pub effort: f64,
+    /// Idle slots are not worth the partials of a smaller block than this.
+    #[serde(skip)]
+    pub grain: u64,
     /// The changes that bring the sites' shares near enough to the plan.
     #[serde(skip)]
     pub moves: Vec<Move>,
@@ -141,6 +146,7 @@ impl Problem {
             plan.moves.retain(|it| it.from.is_none());
             (plan.finish_s, plan.moves) = longest_first::schedule(self, &plan.moves);
         }
+        plan.grain = self.grain();
         plan.stranded = supply.stranded;
         plan
     }

@@ -10,15 +10,17 @@ use gridspan_model::{Chunk, ChunkSet};
 pub struct ChunkQueue(Vec<Range<Chunk>>);
 
 impl ChunkQueue {
-    /// Drops what is not in `chunks`, and puts the new ones at the back. But a lone chunk goes to the
-    /// front: it has failed or lagged elsewhere, and its neighbours wait for it.
+    /// Drops what is not in `chunks`, and adds the new ones. A short stretch goes to the front: it has
+    /// failed or lagged elsewhere, so it may be costlier than is known, and its partial should have left
+    /// before the job's end.
     pub fn update(&mut self, chunks: &ChunkSet) {
         let mut new = chunks.clone();
         self.0 = self.among(chunks).collect();
         self.0.iter().for_each(|range| new.remove(range.clone()));
+        let had = chunks.count() - new.count();
         for range in new.ranges() {
             match range.end - range.start {
-                1 => self.0.insert(0, range),
+                count if count == 1 || count < had / 2 => self.0.insert(0, range),
                 _ => self.push(range),
             }
         }

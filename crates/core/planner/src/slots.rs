@@ -1,8 +1,8 @@
 //! How many whole chunks one site's slots can compute by a given time.
 
-use std::{f64::consts::PI, time::Duration};
+use std::{f64::consts::PI, ops::Range, time::Duration};
 
-use gridspan_model::{ChunkSet, cost::Pace};
+use gridspan_model::{Chunk, ChunkSet, cost::Pace};
 
 use crate::{
     ChunkQueue,
@@ -27,10 +27,14 @@ pub struct Slots {
     pub files_s: f64,
     /// How long one partial takes from here to the replicas.
     pub return_s: f64,
+    /// The same for its last partial, which has a whole round of chunks.
+    pub last_return_s: f64,
     /// Unstarted chunks that need not cross a link to get here.
     pub held: ChunkSet,
     /// Its present share.
     pub assigned: ChunkQueue,
+    /// The part of that which it runs last.
+    pub finale: Range<Chunk>,
 }
 
 impl Slots {
@@ -55,7 +59,7 @@ impl Slots {
 
     /// From the start of its last chunk until that chunk's output is on the replicas.
     pub fn tail_s(&self, cost: f64) -> f64 {
-        self.pace.slow.as_secs_f64() * cost + self.return_s
+        self.pace.slow.as_secs_f64() * cost + self.last_return_s
     }
 
     /// When it would be done with so many chunks of this cost.

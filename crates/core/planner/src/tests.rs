@@ -180,6 +180,8 @@ fn moves_from(first: u64, is_informed: bool) -> Vec<Move> {
         assigned.update(&chunks.into());
         let (free, held) = (vec![(16.0, 0.0)], ChunkSet::default());
         Slots {
+            finale: 0..0,
+            last_return_s: 0.01,
             free,
             idle: 0.0,
             queued: 0.0,

@@ -20,6 +20,13 @@ pub const FINE_TOLERANCE: f64 = 0.08;
 /// site is later than that and has no such block.
 pub const RELIEF_PER_RETURN: f64 = 8.0;
 
+/// A block that moves more than this many of its chunks' times before the job's end runs before its
+/// new site's finale…
+pub const EARLY_TAILS: f64 = 1.8;
+
+/// …so its partials cross while slots still work, and count for this part of their time.
+pub const EARLY_PRICE: f64 = 0.5;
+
 /// However large the partials, a job is cut into at least this many blocks for each site.
 pub const GRAINS_PER_SITE: u64 = 8;
 

@@ -93,6 +93,7 @@ impl Bounded for Directive {
                 &mut directive.to_cache,
                 &mut directive.delivered,
                 &mut directive.backups,
+                &mut directive.finale,
                 &mut directive.left_out,
                 &mut directive.comparisons.open,
                 &mut directive.comparisons.on_another_host,

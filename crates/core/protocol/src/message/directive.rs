@@ -67,6 +67,8 @@ pub struct JobDirective {
     pub saving_interval: Duration,
     /// The fewest chunks that such a partial holds, since an overloaded site's times mislead.
     pub least_early_chunks: u64,
+    /// The block of its share that the site is to run last.
+    pub finale: ChunkSet,
     /// How long the plan gives the whole job.
     pub finish_in: Duration,
     pub saved: ChunkSet,

@@ -7,7 +7,7 @@ use std::{
 
 use gridspan_model::{ChunkSet, JobId, Network, NodeId, Peer, Role, Site, Time};
 
-use super::{Effect, node_table::NodeTable, stripes::Stripes};
+use super::{Effect, losses::Losses, node_table::NodeTable, stripes::Stripes};
 use gridspan_protocol::message::{Reducers, ToNode};
 
 /// What every part of a gateway can see, and where it puts its effects.
@@ -28,6 +28,7 @@ pub struct SiteContext {
     pub has_news: bool,
     pub stripes: Stripes,
     pub tenancy: Arc<gridspan_protocol::site::Tenancy>,
+    pub losses: Losses,
     pub effects: VecDeque<Effect>,
 }
 
@@ -46,6 +47,7 @@ impl SiteContext {
             has_news: false,
             stripes: Stripes::default(),
             tenancy: Arc::default(),
+            losses: Losses::new(Time::default()),
             effects: VecDeque::new(),
         }
     }

@@ -9,6 +9,7 @@ mod hosts;
 mod interface;
 mod job;
 mod leader;
+mod losses;
 mod node_table;
 mod pace;
 mod partials;
@@ -254,6 +255,7 @@ impl Gateway {
             deposed.resign(&mut self.site);
         }
         self.site.emit(Effect::Leadership(epoch));
+        self.site.losses = losses::Losses::new(self.site.now);
         let nodes = self.sessions.values().filter(|hello| !self.hung_hosts.contains(&hello.host));
         self.leader = epoch.map(|epoch| Leader::new(&mut self.site, epoch, nodes));
     }

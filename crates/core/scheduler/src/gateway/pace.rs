@@ -137,7 +137,10 @@ impl PaceMeter {
         self.finished += 1;
         self.times.iter_mut().for_each(|times| times.push((chunk, finished.took)));
         // A chunk is backed up because it is long, so it would make the site seem slow.
-        if is_backup && self.is_known && !self.estimate.has_each_cost {
+        if is_backup
+            && self.is_known
+            && !(self.estimate.has_each_cost || self.estimate.is_early(chunk))
+        {
             return;
         }
         if chunk.is_multiple_of(self.spacing) {

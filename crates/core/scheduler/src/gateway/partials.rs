@@ -1,6 +1,7 @@
 //! The reduce's first tier: which node holds which partial, and who combines or uploads it.
 //!
 //! No chunk is ever in two entries. A duplicate is discarded, and a parent replaces its children.
+//! Where nodes are often lost, a partial that waits for its sibling gets a mirror on a second node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +22,9 @@ use super::{
 use crate::tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, RETRY_DELAY};
 use gridspan_protocol::message::{Part, ToNode, is_tiled};
 
+/// A mirror's node is sought among the holders of so many partials.
+const MIRROR_CANDIDATES: usize = 32;
+
 /// The partials of one job that a site's nodes hold.
 pub struct Partials {
     /// How long before a node leaves its partials are sent, whether or not they could grow.
@@ -37,7 +41,7 @@ pub struct Partials {
     bytes: u128,
     /// The chunks of all the entries.
     covered: ChunkSet,
-    /// Each entry's node and first chunk.
+    /// Each entry's first chunk, under its node and under its mirror's.
     by_node: BTreeSet<(NodeId, Chunk)>,
     /// The chunks of those that are on their way to the replicas, or there.
     leaving: ChunkSet,
@@ -59,6 +63,14 @@ struct Held {
     /// Those of them that a reducer took. Only these lengthen the wait before the next.
     deliveries: u32,
     state: State,
+    mirror: Option<Mirror>,
+}
+
+/// A second node's copy of a partial, which takes over if the first is lost.
+#[derive(Clone, Copy)]
+struct Mirror {
+    node: NodeId,
+    is_made: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,6 +81,7 @@ enum State {
         target: PartialId,
     },
     Uploading {
+        from: NodeId,
         to: Peer,
     },
     /// Delivered or not, it is sent again if no replica lists it by then.
@@ -76,6 +89,12 @@ enum State {
         to: Peer,
         until: Time,
     },
+}
+
+impl Held {
+    fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        [self.node].into_iter().chain(self.mirror.map(|mirror| mirror.node))
+    }
 }
 
 impl Partials {
@@ -108,10 +127,14 @@ impl Partials {
 
     pub fn accept(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
         let span = self.tree.span(id);
-        if let Some((_, held)) = self.held.range(..=span.start).next_back()
+        if let Some((_, held)) = self.held.range_mut(..=span.start).next_back()
             && self.tree.span(held.id).end >= span.end
         {
-            if (held.id, held.node) != (id, node) {
+            if let Some(mirror) = &mut held.mirror
+                && (held.id, mirror.node) == (id, node)
+            {
+                mirror.is_made = true;
+            } else if (held.id, held.node) != (id, node) {
                 cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
             }
             return;
@@ -121,7 +144,16 @@ impl Partials {
         let (since, bytes) = (cx.site.now, extent.bytes);
         self.held.insert(
             span.start,
-            Held { id, node, bytes, since, uploads: 0, deliveries: 0, state: State::Idle },
+            Held {
+                id,
+                node,
+                bytes,
+                since,
+                uploads: 0,
+                deliveries: 0,
+                state: State::Idle,
+                mirror: None,
+            },
         );
         self.bytes += u128::from(bytes);
         self.least_bytes = self.least_bytes.min(bytes);
@@ -142,34 +174,64 @@ impl Partials {
     pub fn lose(&mut self, node: NodeId) {
         let lost = self.by_node.range((node, 0)..=(node, Chunk::MAX));
         for at in lost.map(|&(_, at)| at).collect::<Vec<_>>() {
-            self.remove(at);
+            self.lose_copy(at, node);
         }
+    }
+
+    /// The entry that begins at this chunk is gone from one of its nodes.
+    fn lose_copy(&mut self, at: Chunk, node: NodeId) {
+        let held = self.held.get_mut(&at).expect("a copy has its entry");
+        match held.mirror {
+            Some(mirror) if mirror.node == node => held.mirror = None,
+            Some(mirror) if mirror.is_made => {
+                held.node = mirror.node;
+                held.mirror = None;
+                let state = held.state;
+                self.give_up_combine(state);
+            }
+            _ => drop(self.remove(at)),
+        }
+        self.by_node.remove(&(node, at));
+    }
+
+    /// The copy that is in use cannot be read.
+    fn discard_copy(&mut self, cx: &mut Context, at: Chunk) {
+        let Held { id, node, .. } = self.held[&at];
+        cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
+        self.lose_copy(at, node);
     }
 
     /// Gives up the entry that begins at this chunk.
     fn discard(&mut self, cx: &mut Context, at: Chunk) {
         if let Some(held) = self.remove(at) {
-            cx.tell(held.node, ToNode::Discard { job: cx.job, partial: held.id });
+            held.nodes()
+                .for_each(|node| cx.tell(node, ToNode::Discard { job: cx.job, partial: held.id }));
         }
     }
 
-    /// A combine that needed the entry is given up, and its other parts are free again.
     fn remove(&mut self, at: Chunk) -> Option<Held> {
         let held = self.held.remove(&at)?;
         self.bytes -= u128::from(held.bytes);
-        self.by_node.remove(&(held.node, at));
+        for node in held.nodes() {
+            assert!(self.by_node.remove(&(node, at)), "each copy is listed under its node");
+        }
         self.covered.remove(self.tree.span(held.id));
         self.removed.push(self.tree.span(held.id));
         self.leaving.remove(self.tree.span(held.id));
-        if let State::Combining { target, .. } = held.state {
-            let others = self.held.range_mut(self.tree.span(target));
-            others.filter(|(_, o)| o.state == held.state).for_each(|(_, o)| o.state = State::Idle);
-        }
+        self.give_up_combine(held.state);
         Some(held)
     }
 
+    /// If an entry in this state was being combined, the parts are free again.
+    fn give_up_combine(&mut self, state: State) {
+        if let State::Combining { target, .. } = state {
+            let parts = self.held.range_mut(self.tree.span(target)).map(|(_, part)| part);
+            parts.filter(|part| part.state == state).for_each(|part| part.state = State::Idle);
+        }
+    }
+
     /// A combine has failed for want of `unreadable`, or else for the node's own disk. Either way a
-    /// part is given up and computed again, rather than waited for.
+    /// part is taken from its mirror or computed again, rather than waited for.
     pub fn abort(
         &mut self,
         cx: &mut Context,
@@ -186,7 +248,7 @@ impl Partials {
                 && unreadable.map_or(held.node == at, |part| held.id == part)
         });
         if let Some((&first, _)) = culprit {
-            self.discard(cx, first);
+            self.discard_copy(cx, first);
         } else {
             let parts = self
                 .held
@@ -200,7 +262,7 @@ impl Partials {
         let Some(held) = self.held.get_mut(&id.first_chunk()).filter(|held| held.id == id) else {
             return;
         };
-        let State::Uploading { to } = held.state else { return };
+        let State::Uploading { from, to } = held.state else { return };
         let wait = match outcome {
             Ok(()) => {
                 held.deliveries += 1;
@@ -209,8 +271,10 @@ impl Partials {
                 }
                 DEFAULT_WAIT.saturating_mul(held.deliveries)
             }
-            Err(UploadFault::Undelivered) => RETRY_DELAY,
-            Err(UploadFault::Unreadable) => return self.discard(cx, id.first_chunk()),
+            Err(UploadFault::Unreadable) if from == held.node => {
+                return self.discard_copy(cx, id.first_chunk());
+            }
+            Err(UploadFault::Undelivered | UploadFault::Unreadable) => RETRY_DELAY,
         };
         held.state = State::Sent { to, until: cx.site.now + wait };
     }
@@ -229,7 +293,7 @@ impl Partials {
             let idle = match held.state {
                 State::Idle => true,
                 State::Combining { .. } => false,
-                State::Uploading { to } => !reducers.contains(&to),
+                State::Uploading { to, .. } => !reducers.contains(&to),
                 State::Sent { .. } if self.delivered.covers(&self.tree.span(held.id)) => false,
                 State::Sent { to, until } => !reducers.contains(&to) || cx.site.now >= until,
             };
@@ -250,11 +314,22 @@ impl Partials {
             if self.delivered.covers(&span) {
                 continue;
             }
-            let leaves_at = cx.node_table.get(held.node).and_then(|node| node.leaves_at);
+            let is_leaving = held.nodes().all(|node| self.is_leaving(cx, node));
+            let age = cx.site.now - held.since;
+            let sibling =
+                self.tree.sibling_and_parent(id).map(|(sibling, _)| self.tree.span(sibling));
+            let wait_s = policy.work_s(self.covered.gaps(sibling.unwrap_or(span.clone())));
+            let needs_mirror = held.mirror.is_none()
+                && span.end - span.start >= policy.least_mirrored
+                && (is_leaving
+                    || policy.deserves_mirror(
+                        span.clone(),
+                        held.bytes,
+                        wait_s + age.as_secs_f64(),
+                    ));
             let is_due = held.uploads > 0
-                || leaves_at.is_some_and(|end| end - cx.site.now <= self.handover_time)
-                || policy.shortens_end(span.clone(), held.bytes, self.least_bytes)
-                || policy.is_due(span, cx.site.now - held.since);
+                || policy.shortens_end(held.bytes, self.least_bytes, wait_s)
+                || policy.is_due(span, held.bytes, age, wait_s);
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {
                 let sibling = self.tree.span(sibling);
                 self.growth.allows(parent, held.bytes)
@@ -262,10 +337,39 @@ impl Partials {
                     && !self.leaving.touches(&sibling)
                     && !self.delivered.touches(&sibling)
             });
-            if is_due || !(self.combine(cx, id) || can_grow) {
+            if !is_due && !is_leaving && self.combine(cx, id) {
+                continue;
+            }
+            let waits = can_grow && !is_due;
+            let gets_mirror = waits && needs_mirror && self.mirror(cx, at).is_some();
+            if !waits || is_leaving && !gets_mirror {
                 self.upload(cx, at);
             }
         }
+    }
+
+    fn is_leaving(&self, cx: &Context, node: NodeId) -> bool {
+        let end = cx.node_table.get(node).and_then(|node| node.leaves_at);
+        end.is_some_and(|end| end - cx.site.now <= self.handover_time)
+    }
+
+    /// Has the holder of a nearby partial copy this one: on another host if possible, and not one that
+    /// is about to leave. A combine of one part is a copy.
+    fn mirror(&mut self, cx: &mut Context, at: Chunk) -> Option<()> {
+        let own = &cx.node_table.get(self.held[&at].node)?.hello;
+        let nearby =
+            self.held.range(at..).chain(self.held.range(..at).rev()).take(MIRROR_CANDIDATES);
+        let candidates = nearby
+            .map(|(_, held)| held.node)
+            .filter(|&node| node != own.node && !self.is_leaving(cx, node));
+        let candidates = candidates.filter_map(|node| Some(&cx.node_table.get(node)?.hello));
+        let node = candidates.min_by_key(|hello| hello.host == own.host)?.node;
+        let held = self.held.get_mut(&at).expect("it was just read");
+        held.mirror = Some(Mirror { node, is_made: false });
+        self.by_node.insert((node, at));
+        let parts = vec![Part { partial: held.id, from: Some(own.address) }];
+        cx.tell(node, ToNode::Combine { job: cx.job, target: held.id, parts });
+        Some(())
     }
 
     /// Climbs the tree for as long as the sibling is idle on some node, and has the holder of the
@@ -282,8 +386,11 @@ impl Partials {
             parts.push(held);
             target = parent;
         }
-        let Some(at) =
-            parts.iter().max_by_key(|p| p.bytes).map(|p| p.node).filter(|_| target != id)
+        let Some(at) = parts
+            .iter()
+            .max_by_key(|p| (!self.is_leaving(cx, p.node), p.bytes))
+            .map(|p| p.node)
+            .filter(|_| target != id)
         else {
             return false;
         };
@@ -308,7 +415,7 @@ impl Partials {
             return;
         };
         let to = reducers[held.uploads as usize % reducers.len()];
-        (held.state, held.uploads) = (State::Uploading { to }, held.uploads + 1);
+        (held.state, held.uploads) = (State::Uploading { from: held.node, to }, held.uploads + 1);
         self.leaving.insert(self.tree.span(held.id));
         cx.site.upload(cx.job, held.id, node.hello.address, to);
     }

@@ -15,16 +15,19 @@ use gridspan_protocol::estimate::Estimate;
 
 use super::{Effect, context::Context};
 use crate::tuning::{
-    BUSY_LINKS, FEW_ROUNDS, JITTER, LAST_ROUNDS, LOOKAHEAD_S, OVERHEAD, RETRY_DELAY,
+    BUSY_LINKS, FEW_ROUNDS, JITTER, LAST_ROUNDS, LOOKAHEAD_S, OVERHEAD, RETRY_DELAY, SLOW,
     SPARE_WINDOW_BYTES, TOLERANCE,
 };
 
-/// Each fetch is a stream with state at both ends; tiny chunks must not open thousands.
-const MOST_FETCHES: u64 = 256;
+/// Each fetch is a stream with state at both ends. Tiny chunks open the first of these numbers at most,
+/// or up to the second if the slots use more than that in a round trip.
+const MOST_FETCHES: [u64; 2] = [256, 4096];
 /// Bounds the bookkeeping when chunks are tiny.
 const MOST_BUFFERED: u64 = 32_768;
 /// Even huge chunks need one to arrive while another is loaded.
 const LEAST_BUFFERED: u64 = 2;
+/// Added to the rank of a chunk that is not kept for the end. It is above any cost's rank.
+const BEFORE_FINALE: u64 = 1 << 32;
 
 /// One job's input at one site.
 pub struct Prefetcher {
@@ -33,6 +36,8 @@ pub struct Prefetcher {
     needs_sources: bool,
     knows_cache: bool,
     assigned: ChunkQueue,
+    /// The chunks that run last, unless they are too long for that.
+    pub finale: ChunkSet,
     /// Here, whether or not a node has been sent for them.
     kept: ChunkSet,
     /// Here, and waiting for a slot.
@@ -82,13 +87,18 @@ impl SlotDemand {
         let needed = self.chunk_time.map_or(1.0, |time| round.div_duration_f64(time));
         let part = (needed / BUSY_LINKS).min(1.0);
         let chunks = (window_bytes / self.chunk_bytes).max(LEAST_BUFFERED) as f64 * part;
-        (chunks.ceil() as u64).clamp(LEAST_BUFFERED, MOST_FETCHES)
+        (chunks.ceil() as u64).max(LEAST_BUFFERED)
+    }
+
+    /// How many chunks the slots use in this time, or none until that is known.
+    fn used_in(&self, seconds: f64) -> u64 {
+        let rounds = self.chunk_time.map_or(0.0, |time| seconds / time.as_secs_f64());
+        (self.slots as f64 * rounds) as u64
     }
 
     /// The chunks that the slots will ask for before a fetch could bring them.
     fn soon(&self) -> u64 {
-        let rounds = self.chunk_time.map_or(0.0, |time| LOOKAHEAD_S / time.as_secs_f64());
-        let ahead = ((self.slots as f64 * rounds) as u64).min(MOST_BUFFERED);
+        let ahead = self.used_in(LOOKAHEAD_S).min(MOST_BUFFERED);
         self.idle_slots + ahead + self.slots.min(1)
     }
 }
@@ -97,12 +107,13 @@ impl Prefetcher {
     pub fn new(survey: &Survey, site: Site) -> Self {
         let sources = survey.sources_for(site);
         let queues = sources.into_iter().map(|it| SourceQueue::new(it.site, it.chunks)).collect();
-        let (assigned, kept, ready) = Default::default();
+        let (assigned, finale, kept, ready) = Default::default();
         Self {
             queues,
             needs_sources: survey.is_exported(),
             knows_cache: false,
             assigned,
+            finale,
             kept,
             ready,
             room: 0,
@@ -193,6 +204,9 @@ impl Prefetcher {
         let is_strict = estimate.has_each_cost && rounds < FEW_ROUNDS as f64;
         let step = rounds * if is_strict { OVERHEAD } else { 1.0 / f64::from(LAST_ROUNDS) };
         let step = step.clamp(1e-3, 2.0);
+        // Shorter chunks run in their own order, so that blocks are finished and can leave, and the
+        // others stay whole in case they are to move.
+        let least_hurried = if is_strict && !self.finale.is_empty() { rounds / SLOW } else { 0.0 };
         for queue in &mut self.queues {
             let mut chunks = waiting.shared_with(&queue.chunks);
             queue.weight = chunks.count();
@@ -200,10 +214,18 @@ impl Prefetcher {
                 chunks.ranges().flat_map(|it| estimate.early(it)).map(|it| it..it + 1).collect();
             let samples = samples.with(&chunks.shared_with(urgent));
             chunks = chunks.without(&samples);
+            let finale = chunks.shared_with(&self.finale);
+            chunks = chunks.without(&finale);
             let stretches =
                 self.assigned.among(&chunks).flat_map(|range| estimate.costs.within(range));
             queue.order = self.assigned.among(&samples).map(|range| (u64::MAX, range)).collect();
-            queue.order.extend(stretches.map(|(range, cost)| ((cost / step) as u64, range)));
+            let rank = |cost: f64| if cost > least_hurried { (cost / step) as u64 } else { 0 };
+            queue.order.extend(stretches.map(|(range, cost)| (BEFORE_FINALE + rank(cost), range)));
+            let finale = finale.ranges().flat_map(|range| estimate.costs.within(range));
+            queue.order.extend(finale.map(|(range, cost)| {
+                let is_too_long = cost > SLOW * rounds.max(1.0);
+                (if is_too_long { BEFORE_FINALE } else { 0 } + (cost / step) as u64, range)
+            }));
             queue.order.sort_by_key(|&(rank, _)| Reverse(rank));
         }
     }
@@ -242,12 +264,15 @@ impl Prefetcher {
         // A relayed route has two links and their queues. More would only fill the source's memory.
         let round_trip =
             cx.site.network.links.iter().map(|it| it.round_trip).max().unwrap_or_default();
+        let delay = round_trip.saturating_mul(2).saturating_add(JITTER);
+        let most =
+            demand.used_in(2.0 * round_trip.as_secs_f64()).clamp(MOST_FETCHES[0], MOST_FETCHES[1]);
         let needed_bytes = inbound
-            .bytes_in(round_trip.saturating_mul(2).saturating_add(JITTER))
+            .bytes_in(delay)
             .max(2 * SPARE_WINDOW_BYTES)
             .max(demand.chunk_bytes.saturating_mul(2 * LEAST_BUFFERED));
         let [window, in_flight] =
-            [SPARE_WINDOW_BYTES, needed_bytes].map(|it| demand.paced(it, inbound));
+            [SPARE_WINDOW_BYTES, needed_bytes].map(|it| demand.paced(it, inbound).min(most));
 
         let ahead =
             ((total as f64 * (1.0 - TOLERANCE)) as u64).max(demand.slots + demand.idle_slots);
@@ -257,13 +282,13 @@ impl Prefetcher {
                 && let Some(confirmed) = cx.site.confirmed.get(&cx.job)
             {
                 let usable = waiting.shared_with(confirmed);
-                let needed = queue.needed_next(&usable, &self.kept, demand.soon(), MOST_FETCHES);
+                let needed = queue.needed_next(&usable, &self.kept, demand.soon(), most);
                 queue.start_fetches(cx, me, needed, Priority::Normal);
             }
             let Some(from) = queue.gateway.filter(|_| demand.slots > 0) else { continue };
             let part = |chunks: u64| (chunks * queue.weight).div_ceil(total).max(LEAST_BUFFERED);
             let (soon, ahead) = (part(demand.soon().min(self.room)), part(ahead.min(self.room)));
-            let in_flight = if is_local { MOST_FETCHES } else { part(in_flight) };
+            let in_flight = if is_local { most } else { part(in_flight) };
             if demand.has_files || is_local {
                 let needed = queue.needed_next(waiting, &self.kept, soon, in_flight);
                 queue.start_fetches(cx, from, needed, Priority::Normal);

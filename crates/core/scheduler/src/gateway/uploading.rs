@@ -2,11 +2,14 @@
 
 use std::{ops::Range, time::Duration};
 
-use gridspan_model::{Chunk, Peer};
+use gridspan_model::{Chunk, Peer, Rate};
 use gridspan_protocol::{estimate::Estimate, message::LARGE_BYTES};
 
 use super::context::SiteContext;
-use crate::tuning::{LONGEST_UNSAVED_S, SLOW_ROUND};
+use crate::tuning::{LOADING_TIME, LONGEST_UNSAVED_S, SLOW_ROUND};
+
+/// What copying a partial to another node is taken to cost, in a slot's time.
+const MIRRORING_RATE: Rate = Rate { bytes_per_second: 2e9 };
 
 /// What a site stands to lose by keeping a partial, against the cost of saving it.
 pub struct UploadPolicy<'a> {
@@ -19,33 +22,46 @@ pub struct UploadPolicy<'a> {
     pub least_chunks: u64,
     /// How long the plan gives the whole job.
     pub finish_in: Duration,
+    /// The slot's time that is expected to be lost with an ordinary chunk's output, for each second
+    /// that only one node has it.
+    pub loss_rate: f64,
+    /// The fewest chunks that a mirror may have.
+    pub least_mirrored: u64,
 }
 
 impl UploadPolicy<'_> {
-    /// Whether a partial should leave although its sibling is coming. The sibling takes about as
-    /// long as the partial did, and a straggler a quarter as long again as it has so far. All that
-    /// time the work is at risk.
-    pub fn is_due(&self, chunks: Range<Chunk>, age: Duration) -> bool {
+    /// Whether a partial should leave although its sibling is coming. The site needs `wait_s` for
+    /// that, or twice as long if it works on something else too, and a straggler a quarter as long again
+    /// as it has so far. All that time the work is at risk.
+    pub fn is_due(&self, chunks: Range<Chunk>, bytes: u64, age: Duration, wait_s: f64) -> bool {
         // A sample is the first chunk of a block. If it left alone, the rest of that block could
         // not be combined into one partial.
         let is_sample = chunks.end == chunks.start + 1 && self.estimate.is_early(chunks.start);
         let is_small =
             chunks.end - chunks.start < self.least_chunks && age.as_secs_f64() < LONGEST_UNSAVED_S;
-        let work_s = self.work_s(chunks);
+        let work_s = self.work_s([chunks]);
+        // A small partial costs so little that it need not count on a sibling that is nearly done.
+        let wait_s = if bytes < LARGE_BYTES { work_s } else { work_s.min(2.0 * wait_s) };
         let half_s = self.saving_interval.max(SLOW_ROUND).as_secs_f64() / 2.0;
-        !is_sample && !is_small && work_s * (work_s + age.as_secs_f64() / 4.0) >= half_s * half_s
+        !is_sample && !is_small && work_s * (wait_s + age.as_secs_f64() / 4.0) >= half_s * half_s
     }
 
     /// Whether a partial should leave so that the job's end has less to send. That is so if its
     /// sibling will take half of the time that is left, and if most of it lies beyond what one
     /// chunk writes, which is all that the sibling may overlap.
-    pub fn shortens_end(&self, chunks: Range<Chunk>, bytes: u64, output_bytes: u64) -> bool {
-        bytes / 2 > output_bytes.max(LARGE_BYTES / 8)
-            && 2.0 * self.work_s(chunks) > self.finish_in.as_secs_f64()
+    pub fn shortens_end(&self, bytes: u64, output_bytes: u64, wait_s: f64) -> bool {
+        bytes / 2 > output_bytes.max(LARGE_BYTES / 8) && 2.0 * wait_s > self.finish_in.as_secs_f64()
     }
 
-    fn work_s(&self, chunks: Range<Chunk>) -> f64 {
-        self.chunk_s.unwrap_or(0.0) * self.estimate.costs.total([chunks])
+    /// Whether a second node should have a partial that waits for its sibling.
+    pub fn deserves_mirror(&self, chunks: Range<Chunk>, bytes: u64, exposed_s: f64) -> bool {
+        let copying = LOADING_TIME.saturating_add(MIRRORING_RATE.time_for(bytes));
+        self.loss_rate * self.estimate.costs.total([chunks]) * exposed_s > copying.as_secs_f64()
+    }
+
+    /// The whole site's time for these chunks.
+    pub fn work_s(&self, chunks: impl IntoIterator<Item = Range<Chunk>>) -> f64 {
+        self.chunk_s.unwrap_or(0.0) * self.estimate.costs.total(chunks)
     }
 }
 

@@ -63,7 +63,9 @@ impl ScheduledJob {
             let wins = if is_blind {
                 is_free && self.needs_timing(now, chunk)
             } else {
-                time.max(queue) < left
+                // `left` allows for a long chunk, which would be as long for its copy.
+                let pace = openings.pace.scaled(self.learner.estimate().costs.of(chunk));
+                time.max(queue).saturating_add(pace.slow.saturating_sub(pace.mean)) < left
             };
             if wins {
                 *copied.entry(first_site).or_default() += 1;

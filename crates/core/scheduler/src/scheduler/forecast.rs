@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
-use gridspan_planner::{Flows, Move, Plan, Problem, Slots, open_links};
+use gridspan_planner::{FinaleChoice, Flows, Move, Plan, Problem, Slots, open_links};
+use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
 use crate::View;
@@ -73,11 +74,14 @@ impl ScheduledJob {
                 share.paces = share.paces.iter().copied().step_by(2).collect();
             }
         }
+        let is_listed =
+            is_informed && self.learner.estimate().has_each_cost && self.has_few_rounds();
+        if is_informed && self.output_bytes() >= LARGE_BYTES {
+            self.choose_finales(&unstarted, fraction, is_listed);
+        }
         let network = open_links(view.network, &self.sources, self.work.needs.may_relay);
         let routes = self.routes(&network);
         let slots = |(site, share)| (site, self.slots_at(now, &routes, site, share, fraction));
-        let is_listed =
-            is_informed && self.learner.estimate().has_each_cost && self.has_few_rounds();
         let problem = Problem {
             is_listed,
             network: network.clone().into_owned(),
@@ -92,6 +96,23 @@ impl ScheduledJob {
         };
         let guess_s = self.plan.finish_s - age.as_secs_f64();
         Some(Question::Shares { problem, guess_s })
+    }
+
+    fn choose_finales(&mut self, unstarted: &ChunkSet, fraction: f64, is_listed: bool) {
+        let costs = &self.learner.estimate().costs;
+        for share in self.shares.values_mut() {
+            let waiting = &ChunkSet::from_iter(share.queue.among(unstarted));
+            let slots = (share.report.slots as f64 * fraction) as u64;
+            let choice = FinaleChoice {
+                tree: self.tree,
+                costs,
+                waiting,
+                cached: &share.report.cached,
+                slots,
+                is_listed,
+            };
+            share.finale = choice.revise(share.finale.clone());
+        }
     }
 
     /// Takes up a plan that was asked for at `asked_at`. Returns whether any chunks move.
@@ -146,6 +167,8 @@ impl ScheduledJob {
         let busy = self.busy_slots(site).map(|(count, left)| {
             (f64::from(count) * ((slots + idle) / running).min(1.0), left.as_secs_f64() - age_s)
         });
+        let return_s = share.saving_time.as_secs_f64();
+        let growth = self.returned_bytes() as f64 / self.output_bytes().max(1) as f64;
         let mut at = Slots {
             free: busy.filter(|&(count, _)| count > 0.0).collect(),
             idle,
@@ -155,9 +178,11 @@ impl ScheduledJob {
                 .files_time(routes, site, share)
                 .saturating_sub(report.stalled)
                 .as_secs_f64(),
-            return_s: share.saving_time.as_secs_f64(),
+            return_s,
+            last_return_s: return_s * (1.0 + slots.min(self.expected_of(site) as f64) * growth),
             held: report.buffered.clone().with(self.cached_at(site, share)),
             assigned: share.queue.clone(),
+            finale: share.finale.clone(),
         };
         let has_source = self.sources.iter().any(|source| source.site == site);
         let ready_in_s = self.readiness(routes, site, share).as_secs_f64() - age_s;
@@ -223,6 +248,7 @@ impl ScheduledJob {
 
     pub(super) fn note_saving_times(&mut self, view: View, selection: &ReducerSelection) {
         let bytes = self.output_bytes();
+        let has_output = bytes > 0 || self.shares.values().any(|share| !share.computed.is_empty());
         let costly_bytes = self.costly_output_bytes();
         let chunks_per_save = INPUT_PER_PARTIAL * costly_bytes as f64 / self.chunk_bytes as f64;
         for (&site, share) in &mut self.shares {
@@ -235,6 +261,8 @@ impl ScheduledJob {
             let round_s = share.report.pace.map_or(0.0, |pace| pace.mean.as_secs_f64());
             let for_bytes_s = chunks_per_save * round_s / share.report.slots.max(1) as f64;
             let interval_s = interval_s.max(for_bytes_s.min(LONGEST_UNSAVED_S));
+            // A site's first outputs must not leave one by one before their size is known here.
+            let interval_s = if has_output { interval_s } else { LONGEST_UNSAVED_S };
             share.saving_interval = Duration::from_secs_f64(interval_s.min(LONGEST_INTERVAL_S));
         }
     }

@@ -371,6 +371,7 @@ impl ScheduledJob {
     fn follow_up(&mut self, now: Time, view: View) {
         self.back_up_lagging(now, view.network);
         self.note_first_chunks(now);
+        self.resample();
         self.compare_outputs();
         for (chunk, why) in self.judge_failures(now) {
             self.note_fault(view, None, why.clone());
@@ -420,6 +421,7 @@ impl ScheduledJob {
             estimate: (version != Some(self.estimate.0)).then(|| self.estimate.clone()),
             saving_interval: share.map(|share| share.saving_interval).unwrap_or_default(),
             least_early_chunks: share.map_or(0, |share| share.least_early_chunks),
+            finale: share.map(|share| share.finale.clone().into()).unwrap_or_default(),
             finish_in: Duration::from_secs_f64(self.plan.finish_s),
             saved: self.ledger.saved(),
             delivered: share

@@ -23,6 +23,7 @@ mod ledger;
 mod paces;
 mod planning;
 mod reducers;
+mod resampling;
 mod salvage;
 mod share;
 mod sites;

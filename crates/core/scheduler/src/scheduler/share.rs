@@ -1,6 +1,6 @@
 //! One site's part in one job: what the site has said and shown. The ledger has its chunks.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use gridspan_model::{Chunk, ChunkSet, Time, cost::Pace};
 use gridspan_planner::ChunkQueue;
@@ -11,6 +11,8 @@ use gridspan_protocol::message::JobReport;
 pub struct Share {
     /// Its chunks at the last plan, in order.
     pub queue: ChunkQueue,
+    /// The block that it runs last.
+    pub finale: Range<Chunk>,
     /// The site's latest report; until its first, a guess.
     pub report: JobReport,
     pub reported_at: Time,
@@ -32,6 +34,8 @@ pub struct Share {
     pub ages: BTreeMap<Chunk, Duration>,
     /// When it was first given chunks that it could compute.
     pub first_chunks_at: Option<Time>,
+    /// Its first pace has been compared with the other sites'.
+    pub is_pace_checked: bool,
 }
 
 impl Share {

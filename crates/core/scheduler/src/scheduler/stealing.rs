@@ -94,6 +94,7 @@ impl ScheduledJob {
                 Some((worth, Move { from: Some(donor), to: taker, chunks }))
             })
         });
+        let offers = offers.filter(|(worth, _)| *worth >= self.plan.grain as f64);
         offers.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, offer)| offer)
     }
 }

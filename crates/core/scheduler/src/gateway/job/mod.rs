@@ -212,6 +212,7 @@ impl SiteJob {
                 (share, directive.saved, directive.finish_in);
             (self.knows_share, self.unverified.comparisons) = (true, directive.comparisons);
             self.partials.delivered = directive.delivered;
+            self.prefetcher.finale = directive.finale;
             self.attempts.set_backups(directive.backups);
             self.saving_interval = directive.saving_interval;
             self.least_early_chunks = directive.least_early_chunks;
@@ -296,6 +297,10 @@ impl SiteJob {
             saving_interval: self.saving_interval,
             least_chunks: self.least_early_chunks,
             finish_in: self.finish_in,
+            loss_rate: cx.site.losses.rate(cx.site.now)
+                * chunk_time.unwrap_or_default().as_secs_f64(),
+            // A new leader would take a single output's mirror for an output that has no digest.
+            least_mirrored: if self.work.acceptance.verify.is_some() { 2 } else { 1 },
         };
         self.partials.advance(cx, &self.coming, &policy);
         let demand = SlotDemand {

@@ -344,7 +344,8 @@ impl SiteJob {
         });
         let mut found = found
             .filter(|it| match it.left {
-                Some(left) => is_ending || left > self.finish_in,
+                // Its repeat must begin in time even if it turns out to be a long one.
+                Some(left) => is_ending || left.saturating_mul(OUTLIER) > self.finish_in,
                 None => !Bug::UntimedNeverLate.is_planted(),
             })
             .peekable();

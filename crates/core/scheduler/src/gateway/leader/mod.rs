@@ -156,7 +156,12 @@ impl Leader {
             | Event::Confirmed { .. } => {}
             Event::Deferred(_) | Event::Warmed | Event::CacheCleared => {}
             Event::NodeJoined(hello) => self.request_inventory(site, hello),
-            Event::NodeLeft(node) => drop(self.lose(node)),
+            Event::NodeLeft(node) => {
+                if self.node_table.get(node).is_some_and(|gone| gone.running().next().is_some()) {
+                    site.losses.note(site.now, self.node_table.count());
+                }
+                self.lose(node);
+            }
             Event::NodeSaid(node, FromNode::Inventory(inventories, time_left)) => {
                 self.admit(site, node, inventories);
                 self.node_table.set_time_left(site.now, node, time_left);

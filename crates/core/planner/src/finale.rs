@@ -1,0 +1,49 @@
+//! The block with which a site ends its share.
+//!
+//! Every subtree that has a chunk in a site's last round leaves as a partial after the job's last
+//! chunk, when nothing hides its time on the links. So a site keeps one whole subtree for that round.
+//! The rest of its share, however many pieces it is in, has then left a round earlier.
+
+use std::{cmp::Reverse, ops::Range};
+
+use gridspan_model::{Chunk, ChunkSet, Tree, cost::Costs};
+
+use crate::tuning::SLOW;
+
+/// A shorter share has no round to spare, and a listed one needs a round more to even out its slots.
+const LEAST_ROUNDS: u64 = 2;
+
+/// What one site's finale is chosen from.
+pub struct FinaleChoice<'a> {
+    pub tree: Tree,
+    pub costs: &'a Costs,
+    /// The unstarted chunks of its share.
+    pub waiting: &'a ChunkSet,
+    /// Those that need not cross a link. Other sites would rather take the rest.
+    pub cached: &'a ChunkSet,
+    pub slots: u64,
+    /// Whether the plan counts on the site running its longest chunks first.
+    pub is_listed: bool,
+}
+
+impl FinaleChoice<'_> {
+    /// The `present` one stays unless a larger one is to be had.
+    pub fn revise(&self, present: Range<Chunk>) -> Range<Chunk> {
+        let round = 1 << (self.slots.max(1) as f64).log2().round() as u32;
+        let left: u64 =
+            self.waiting.within(present.clone()).map(|part| part.end - part.start).sum();
+        let least_rounds = LEAST_ROUNDS + u64::from(self.is_listed);
+        if left >= round || self.waiting.count() < least_rounds * self.slots {
+            return present;
+        }
+        let subtrees = self.tree.subtrees(self.waiting).into_iter().map(|id| self.tree.span(id));
+        let ranked = subtrees.filter_map(|subtree| {
+            let size = round.min(subtree.end - subtree.start);
+            let block = subtree.end - size..subtree.end;
+            let rank = (size, self.cached.covers(&block), Reverse(subtree.end - subtree.start));
+            (self.costs.total([block.clone()]) < SLOW * size as f64).then_some((rank, block))
+        });
+        let best = ranked.max_by_key(|(rank, _)| *rank).filter(|((size, ..), _)| *size > left);
+        best.map_or(present, |(_, block)| block)
+    }
+}

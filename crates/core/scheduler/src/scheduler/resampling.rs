@@ -1,0 +1,49 @@
+//! Times a seemingly slow site's samples again at another site.
+//!
+//! A site measures its samples against its own pace. If its whole share lies in a costly stretch, it
+//! finds them ordinary and itself slow. That is common where sites are many and shares are short. Its
+//! chunks would then move to other sites as ordinary ones, and run there last.
+
+use gridspan_model::Site;
+
+use super::job::ScheduledJob;
+use crate::tuning::SLOW;
+
+/// Of one site. Each costs a chunk's time and a partial.
+const MOST_RESAMPLED: usize = 8;
+
+impl ScheduledJob {
+    pub(super) fn resample(&mut self) {
+        if self.learner.estimate().stride.is_none() || !self.is_informed() {
+            return;
+        }
+        let timed =
+            self.present().filter_map(|(site, share)| Some((share.report.pace?.mean, site)));
+        let mut timed = Vec::from_iter(timed);
+        timed.sort();
+        let Some(&(median, _)) = timed.get(timed.len().saturating_sub(1) / 2) else { return };
+        let is_slow = |mean| mean > median.mul_f64(SLOW);
+        let judges = timed.iter().filter(|&&(mean, _)| !is_slow(mean)).map(|&(_, site)| site);
+        let Some(judge) = judges.max_by_key(|site: &Site| self.shares[site].report.slots) else {
+            return;
+        };
+        // A site whose first chunks are costly takes long to know its pace.
+        let untimed = self.present().filter(|(_, share)| share.report.pace.is_none());
+        let overdue = untimed.map(|(site, share)| (share.report.running_for, site));
+        timed.extend(overdue.filter(|&(age, _)| is_slow(age)));
+        for (mean, site) in timed {
+            let share = self.shares.get_mut(&site).expect("it is present");
+            // A site that slows down later has shown what its ordinary pace is.
+            if std::mem::replace(&mut share.is_pace_checked, true) || !is_slow(mean) {
+                continue;
+            }
+            let started = share.report.started.ranges();
+            let samples =
+                Vec::from_iter(started.flat_map(|range| self.learner.estimate().early(range)));
+            // A longer share is unlikely to be costly throughout.
+            if samples.len() <= MOST_RESAMPLED {
+                samples.into_iter().for_each(|chunk| self.ledger.add(chunk, judge));
+            }
+        }
+    }
+}
