@@ -59,6 +59,8 @@ pub struct World {
     pub has_sliding_outputs: bool,
     /// Even results of a few megabytes go to the store hosts.
     pub spreads_all_results: bool,
+    /// Those that are small enough ride in the log.
+    pub has_small_results: bool,
     pub upgrade: Upgrade,
     pub history: History,
     pub totals: Totals,
@@ -114,6 +116,7 @@ impl World {
             has_large_results: false,
             has_sliding_outputs: false,
             spreads_all_results: false,
+            has_small_results: false,
             upgrade: Upgrade::default(),
             history: History::default(),
             totals: Totals::new(topology.sites.len()),

@@ -47,6 +47,16 @@ fn so_do_seeds_with_sick_parts() {
 }
 
 #[test]
+fn so_do_seeds_whose_results_ride_in_the_log() {
+    for first in [0, BAD_SHOTS].map(|base| base + Verdict::WITH_SMALL_RESULTS.start) {
+        let campaign = Campaign::run(first..first + 100, |failure| println!("{failure}"));
+        assert!(campaign.failures.is_empty(), "{campaign}");
+        let carried = campaign.faults.noted("a log had a result before its store did");
+        assert!(carried > 100, "too tame:\n{campaign}");
+    }
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let hash = |seed| Verdict::of_seed(seed, Trace::Hash(Box::default())).hash;
     for seed in (0..10).chain(Verdict::FIRST_WITH_RANKS..Verdict::FIRST_WITH_RANKS + 3) {

@@ -82,6 +82,9 @@ impl Verdict {
     /// The same holds from this far into the seeds with bad shots.
     pub const FIRST_WITH_SLOTS: u64 = 1_000_000_000;
 
+    /// In these seeds results are so small that they ride in the log.
+    pub const WITH_SMALL_RESULTS: Range<u64> = 400_000_000..500_000_000;
+
     /// In these seeds results are large. So they are made in tiles.
     pub const WITH_LARGE_RESULTS: Range<u64> = 500_000_000..Self::FIRST_WITH_SLOTS;
 
@@ -125,6 +128,7 @@ impl Verdict {
         world.has_sliding_outputs =
             Self::WITH_SLIDING_OUTPUTS.contains(&(seed % repairs::FIRST_SEED));
         world.spreads_all_results = Self::WITH_STORE_HOSTS.contains(&(seed % repairs::FIRST_SEED));
+        world.has_small_results = Self::WITH_SMALL_RESULTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_bad_shots = seed >= repairs::FIRST_SEED;
         if has_node_sets {
             scenario::limit_some_allocations(&mut world);

@@ -194,6 +194,7 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
         outputs: Outputs::Exact {
             job,
             cell_bytes: large_cell_bytes
+                .or(world.has_small_results.then_some(8))
                 .unwrap_or_else(|| 64 * log_uniform(1.0..150.0, random) as u64 + index as u64),
         },
         doomed,

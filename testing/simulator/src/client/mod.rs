@@ -18,7 +18,10 @@ use gridspan_model::{
     status::{JobRecord, Outcome},
 };
 use gridspan_nemesis::Phase;
-use gridspan_protocol::request::{JobStatus, Request, Response};
+use gridspan_protocol::{
+    carried::Carried,
+    request::{JobStatus, Request, Response},
+};
 use gridspan_scheduler::replica::Ticket;
 
 use self::client_api::Exchange;
@@ -39,6 +42,8 @@ type Callback<T> = Box<dyn FnOnce(&mut World, T)>;
 pub struct Clients {
     /// Every copy of a result that has ever been synced.
     pub synced: BTreeSet<(Blob, Pid)>,
+    /// The results that some replica has offered to the log.
+    pub offered: Carried,
     /// How each job was first seen to have ended, and when.
     pub endings: BTreeMap<String, (Duration, Outcome)>,
     /// The latest that any client was told.

@@ -104,6 +104,9 @@ impl World {
         priority: Priority,
         done: impl FnOnce(&mut Self, Result<(), String>) + 'static,
     ) {
+        if let Some(value) = self.carried_result(incarnation, blob) {
+            return self.write_blob(incarnation, blob, value, Duration::ZERO, done);
+        }
         self.load_blob((incarnation, priority), blob, sources, move |world, found| match found {
             Some(value) => world.write_blob(
                 incarnation,
@@ -127,8 +130,11 @@ impl World {
         let Some(source) = sources.pop() else {
             return self.later(me, Duration::ZERO, |world| done(world, None));
         };
-        let read =
-            move |world: &mut Self, source| Some((blob.bytes, world.read_blob(source, blob)?));
+        let read = move |world: &mut Self, source| {
+            let copy =
+                world.carried_result(source, blob).or_else(|| world.read_blob(source, blob))?;
+            Some((blob.bytes, copy))
+        };
         self.download(
             (me, self.members[&source], priority),
             read,

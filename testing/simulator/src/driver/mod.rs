@@ -2,6 +2,7 @@
 
 mod blob_store;
 mod cache;
+mod carried;
 mod disk;
 mod files;
 mod gateway;

@@ -231,7 +231,11 @@ impl World {
                 let blob = self.replica(incarnation).jobs[&job].blob(&result);
                 let inputs = result.inputs;
                 let time = time.max(self.topology.host_rate(WRITE_RATE).time_for(blob.bytes));
+                let values = result.values.clone();
                 self.write_blob(incarnation, blob, result, time, move |world, outcome| {
+                    if outcome.is_ok() {
+                        world.offer_result(incarnation, blob, &values);
+                    }
                     let outcome = outcome.map(|()| (blob, inputs)).map_err(CombineFault::Disk);
                     world.tell_reducer(incarnation, Event::Finished { job, outcome });
                 });

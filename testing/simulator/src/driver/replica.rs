@@ -11,6 +11,7 @@ use gridspan_model::{
     membership::{Member, Membership, Version},
 };
 use gridspan_nemesis::Fault;
+use gridspan_protocol::carried::Carried;
 use gridspan_scheduler::{
     replica::{Effect, Event, Replica, Start, Write, WriteNumber, scrubber},
     scheduler::{Questions, TICK},
@@ -40,6 +41,7 @@ pub struct ReplicaDriver {
     pub(super) pulls: BTreeMap<(JobId, PartialId), StreamId>,
     pub(super) tiles: BTreeMap<JobId, super::tiles::Tiles>,
     pub stores: super::stores::Stores,
+    pub(super) carried: Carried,
     /// Written and not yet synced.
     writes: VecDeque<(WriteNumber, Write)>,
 }
@@ -107,6 +109,7 @@ impl World {
             tiles,
             writes,
             stores: self.new_stores(me),
+            carried: Carried::default(),
         }));
         self.later(incarnation, Duration::ZERO, move |world| {
             world.tell_replica(incarnation, Event::Membership(world.membership().into()));
@@ -171,7 +174,7 @@ impl World {
                 }
                 Effect::Reducer(effect) => self.route_effect(incarnation, effect),
                 Effect::Restock(order) => self.restock(incarnation, order),
-                Effect::Carried(_) => unreachable!("simulated blobs have no bytes to offer"),
+                Effect::Carried(all) => self.store_carried(incarnation, all),
                 Effect::Plan(questions) => self.plan(incarnation, questions),
                 Effect::BlobStore(effect) => self.serve_scrubber(incarnation, effect),
             }
@@ -212,9 +215,10 @@ impl World {
             }
             let writes: Vec<_> = world.replica(incarnation).writes.drain(..batch).collect();
             let last = writes[batch - 1].0;
-            writes
-                .into_iter()
-                .for_each(|(_, write)| write.apply_to(&mut world.disk(incarnation).log));
+            for (_, write) in writes {
+                world.note_synced_results(incarnation, &write);
+                write.apply_to(&mut world.disk(incarnation).log);
+            }
             if !world.replica(incarnation).writes.is_empty() {
                 world.sync_log(incarnation);
             }
