@@ -25,6 +25,7 @@ use super::{
     reducers::{self, ReducerSelection},
     share::Share,
     skips::Skips,
+    small::Reach,
     stalls::Stall,
     thrashing::FruitlessMoves,
     verify::Verifier,
@@ -51,6 +52,7 @@ pub struct ScheduledJob {
     estimate: (u64, Arc<Estimate>),
     pub(super) shares: BTreeMap<Site, Share>,
     pub(super) ledger: Ledger,
+    pub(super) reach: Reach,
     pub(super) plan: Plan,
     pub(super) planned_at: Time,
     /// A plan that is not stale is kept for at least this long.
@@ -131,6 +133,7 @@ impl ScheduledJob {
 
             shares: BTreeMap::new(),
             ledger: Ledger::new(work.chunks()),
+            reach: Reach::Undecided,
             plan: Plan::default(),
             planned_at: now,
             plan_pause: Duration::ZERO,
@@ -335,7 +338,7 @@ impl ScheduledJob {
         self.update_presence(now, view, site_cores);
         self.note_saving_times(view, selection);
         self.learning &= !learnt && self.present().any(|(_, share)| !share.has_reported);
-        if self.learning {
+        if self.learning || self.reach != Reach::Planned {
             return None;
         }
         self.set_sites_aside(view);
@@ -381,6 +384,9 @@ impl ScheduledJob {
 
     fn update_presence(&mut self, now: Time, view: View, site_cores: &BTreeMap<Site, u64>) {
         for (&site, &cores) in site_cores {
+            if !self.is_known_at(site) {
+                continue;
+            }
             let share = self.shares.entry(site).or_insert_with(|| Share {
                 reported_at: now,
                 present: true,

@@ -28,6 +28,7 @@ mod salvage;
 mod share;
 mod sites;
 mod skips;
+mod small;
 mod stalls;
 mod stealing;
 mod thrashing;
@@ -49,7 +50,7 @@ use job::ScheduledJob;
 pub use planning::{Answers, Questions};
 use sites::Sites;
 
-use crate::tuning::{REPORT_TIMEOUT, ROUND};
+use crate::tuning::{REPORT_TIMEOUT, ROUND, SLOW_ROUND};
 use crate::{View, catalog::Command, gang::GangScheduler, message::Message, reducer::Reducer};
 use gridspan_protocol::{
     carried::Carried,
@@ -278,6 +279,7 @@ impl Scheduler {
         let learnt = now - self.began >= REPORT_TIMEOUT;
         let plan_pause = PLAN_PAUSE_EACH * fair_shares.len().saturating_sub(FEW_JOBS) as u32;
         let mut of_jobs = Vec::new();
+        let mut loads = small::Loads::of(self.jobs.values());
         for (job, run) in &mut self.jobs {
             run.note_saved(now, &reducer.inventories(now, view, *job));
             if let Some(&fair_share) = fair_shares.get(job) {
@@ -285,6 +287,8 @@ impl Scheduler {
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
                 run.plan_pause = plan_pause;
+                let sites = (&self.sites, &site_cores);
+                run.revise_reach(now, view, sites, &mut loads, SLOW_ROUND + plan_pause);
                 let question =
                     run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
                 of_jobs.extend(question.map(|question| (*job, question)));
@@ -349,7 +353,7 @@ impl Scheduler {
     fn directive(&mut self, now: Time, view: View, gateway: Peer, open: Vec<JobId>) -> Directive {
         let leadership = view.catalog.leadership(gateway.site);
         let leads = leadership.is_some_and(|leadership| leadership.gateway == gateway);
-        let jobs = self.jobs.values().filter(|run| leads && run.is_admitted());
+        let jobs = self.jobs.values().filter(|run| leads && run.is_admitted() && run.is_known_at(gateway.site));
         let directives = jobs.map(|run| {
             let with_spec = self.sites.needs_spec(now, gateway, run.job(), &run.spec);
             let mut directive = run.directive_for(gateway.site, with_spec);
