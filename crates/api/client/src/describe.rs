@@ -10,6 +10,7 @@ use gridspan_model::{
         Blob, Crop, Divisible, Earlier, Listing, ListingWriter, NamedFile, Origin, Selection,
         SiteFile, Split, Survey, Work,
     },
+    software,
 };
 use gridspan_protocol::client_api::{ApiRequest, Inspected, Inspection};
 use gridspan_storage::input::{self, FileSource};
@@ -80,7 +81,8 @@ impl Client {
                 // The nodes get the very boxes that were checked here.
                 Some(crop) => uploaded(self.upload_all(&crop.text).await?),
                 None if job.is_archive(name) || job.temporary_files.contains(name) => {
-                    uploaded(self.upload_path(&location.path).await?)
+                    let digest = job.software_digest.filter(|_| name == software::FILE_NAME);
+                    uploaded(self.upload_known(&location.path, digest).await?)
                 }
                 None if let Some(earlier) = job.chain.files.get(name) => {
                     uploaded(self.place_result(earlier, job.chain.is_waiting).await?)

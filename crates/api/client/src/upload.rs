@@ -20,7 +20,7 @@ use crate::{Client, Error, gateways::STEP_BYTES};
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 
 /// A smaller file is sent again in no time, which also has the replicas check their copies.
-const LEAST_SPARED_BYTES: u64 = 8 << 20;
+const LEAST_SPARED_BYTES: u64 = 1 << 20;
 
 tokio::task_local! {
     /// What has been sent, or is being sent, for the job that is being prepared.
@@ -98,8 +98,17 @@ impl Client {
     }
 
     pub(crate) async fn upload_path(&self, path: &Path) -> Result<Blob, Error> {
+        self.upload_known(path, None).await
+    }
+
+    /// A file whose digest is known is read only if it must be sent.
+    pub(crate) async fn upload_known(&self, path: &Path, digest: Option<Digest>) -> Result<Blob, Error> {
         let file = FileSource::unrestricted(self.site).describe(path.into());
-        self.upload(file.map_err(Error::Invalid)?).await
+        let file = file.map_err(Error::Invalid)?;
+        match digest {
+            Some(digest) => self.upload_as(file, digest).await,
+            None => self.upload(file).await,
+        }
     }
 
     pub(crate) async fn upload(&self, file: SiteFile) -> Result<Blob, Error> {
@@ -107,6 +116,10 @@ impl Client {
         let hashed = tokio::task::spawn_blocking(move || digest_of(&path)).await;
         let digest = hashed.expect("hashing does not panic");
         let digest = digest.map_err(|error| Error::in_file(&file.path, error))?;
+        self.upload_as(file, digest).await
+    }
+
+    async fn upload_as(&self, file: SiteFile, digest: Digest) -> Result<Blob, Error> {
         let blob = Blob { digest, bytes: file.bytes };
         // If a second reading differs, the upload says so.
         if can_carry(blob.bytes)

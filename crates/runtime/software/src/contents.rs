@@ -3,6 +3,7 @@
 use std::{
     io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_model::{
@@ -17,7 +18,7 @@ pub struct Contents {
     /// Each file's name in the job, and its path.
     pub files: Vec<(String, PathBuf)>,
     pub software: Option<Installed>,
-    unpacked: Vec<Unpacked>,
+    unpacked: Vec<Arc<Unpacked>>,
 }
 
 impl Contents {
@@ -49,7 +50,7 @@ impl Contents {
                 };
                 let unpacked = store.install(&path).map_err(explain)?;
                 path = unpacked.path();
-                contents.unpacked.push(unpacked);
+                contents.unpacked.push(unpacked.into());
             }
             match kind {
                 Some(kind) => {
@@ -59,6 +60,12 @@ impl Contents {
             }
         }
         Ok(contents)
+    }
+
+    /// For software that was not among the files, since it has been unpacked already.
+    pub fn add_software(&mut self, kind: Software, unpacked: Arc<Unpacked>) {
+        self.software = Some(Installed { kind, path: unpacked.path(), wrapper: Vec::new() });
+        self.unpacked.push(unpacked);
     }
 
     /// Those of all that was unpacked.

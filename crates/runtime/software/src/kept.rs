@@ -10,13 +10,17 @@ use std::{
     time::SystemTime,
 };
 
-use gridspan_model::{codec, software::Platform};
+use gridspan_model::{Digest, codec, software::Platform};
 use tempfile::{Builder, TempPath};
 
 use crate::fingerprint::{Fingerprint, hash};
 
 /// Smaller software is packed in no time.
 pub const LEAST_BYTES: u64 = 8 << 20;
+
+/// An archive that has not been written to is searched for rot this often. One that is sent is hashed
+/// on its way in any case.
+const CHECK_EVERY_S: u64 = 300;
 
 const MOST_KEPT: usize = 4;
 
@@ -40,14 +44,23 @@ impl Kept {
         (tree.bytes >= LEAST_BYTES).then_some(Self(folder()?.join(&tree.exact)))
     }
 
-    /// The archive, which another program may evict without harm, and what it needs of a node.
-    pub fn take(&self) -> io::Result<(TempPath, Platform)> {
+    /// The archive, which another program may evict without harm, what it needs of a node, and its
+    /// digest.
+    pub fn take(&self) -> io::Result<(TempPath, Platform, Digest)> {
         let (digest, needs): ([u8; 32], _) = codec::decode(&fs::read(self.0.join("about"))?)?;
         let link = |path: &Path| fs::hard_link(self.0.join("archive"), path);
         let archive = Builder::new().make_in(self.0.with_file_name(""), link)?.into_temp_path();
         File::open(&self.0)?.set_modified(SystemTime::now())?;
-        let is_sound = hash(&archive)? == digest;
-        is_sound.then_some((archive, needs)).ok_or(io::ErrorKind::InvalidData.into())
+        let about = archive.metadata()?;
+        let period = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / CHECK_EVERY_S;
+        let check = format!("{:?}", (digest, about.len(), about.modified()?, period));
+        if fs::read_to_string(self.0.join("checked")).ok().as_ref() != Some(&check) {
+            if hash(&archive)? != digest {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            let _ = fs::write(self.0.join("checked"), check);
+        }
+        Ok((archive, needs, Digest(digest)))
     }
 
     pub fn keep(&self, archive: &Path, needs: &Platform) -> io::Result<()> {

@@ -39,6 +39,8 @@ pub struct Packed {
     pub needs: Platform,
     /// `None` for an image file, which travels as it is.
     pub archive: Option<TempPath>,
+    /// Of the archive, if that was kept from an earlier job.
+    pub digest: Option<Digest>,
     /// Of a folder: the same for as long as it computes the same, although its archive may differ.
     pub essence: Option<Digest>,
     tree: Tree,
@@ -53,7 +55,7 @@ pub fn pack(path: &Path) -> Result<Packed> {
     if is_image(&File::open(path)?)? {
         let needs = Platform { features: [Feature::Wrapper].into(), ..Platform::default() };
         let (archive, essence, tree, root) = Default::default();
-        return Ok(Packed { kind: Software::Image, needs, archive, essence, tree, root });
+        return Ok(Packed { kind: Software::Image, needs, archive, digest: None, essence, tree, root });
     }
     // Only root can make the devices of a root file system, which are no part of its software.
     pack_archive(path, &[]).or_else(|error| {
@@ -162,21 +164,21 @@ fn pack_software(folder: &Path, lasts: bool) -> Result<Packed> {
     };
     ensure!(!tree.is_empty(), "it is empty");
     let fingerprint = || lasts.then(|| Fingerprint::of(&tree, &root).ok()).flatten();
-    let ((archive, needs), state) = in_one_state(listed, &tree, || {
+    let ((archive, needs, digest), state) = in_one_state(listed, &tree, || {
         let state = fingerprint();
         let kept = state.as_ref().and_then(Kept::of);
-        if let Some(found) = kept.as_ref().and_then(|kept| kept.take().ok()) {
-            return Ok((found, state));
+        if let Some((archive, needs, digest)) = kept.as_ref().and_then(|kept| kept.take().ok()) {
+            return Ok(((archive, needs, Some(digest)), state));
         }
         let (archive, needs) = write_software(kind, tree.clone(), &root, interpreter)?;
         // If a file changed meanwhile, the archive is of neither state.
         let state = state.filter(|it| fingerprint().as_ref() == Some(it));
         // A full cache only costs the next job time.
         let _ = kept.filter(|_| state.is_some()).map(|it| it.keep(&archive, &needs));
-        Ok(((archive, needs), state))
+        Ok(((archive, needs, None), state))
     })?;
     let essence = state.map(|it| it.essence);
-    Ok(Packed { kind, needs, archive: Some(archive), essence, tree, root })
+    Ok(Packed { kind, needs, archive: Some(archive), digest, essence, tree, root })
 }
 
 fn write_software(

@@ -14,9 +14,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use gridspan_model::Digest;
 use rustix::fs::{StatVfsMountFlags, statvfs};
 
-use crate::{Seal, archive, relocation, shared_folder};
+use crate::{Seal, archive, fingerprint::hash, relocation, shared_folder};
 
 /// Where the files lie in an archive's folder.
 const TREE: &str = "tree";
@@ -75,15 +76,28 @@ impl Store {
 
     /// Unpacks `archive`, unless it is here and every byte of it is as it was unpacked.
     pub fn install(&self, archive: &Path) -> io::Result<Unpacked> {
-        let digest = blake3::Hasher::new().update_reader(File::open(archive)?)?.finalize();
-        // Short, since the path goes into scripts' first lines and into binaries.
-        let name = &digest.to_hex()[..40];
+        let name = &name_of(Digest(hash(archive)?.into()));
         if let Some(store) = self.in_memory(archive, name)
             && let Ok(unpacked) = store.install_as(archive, name)
         {
             return Ok(unpacked);
         }
         self.install_as(archive, name)
+    }
+
+    /// What the archive with this digest has been unpacked to, if every byte of it is as it was.
+    pub fn find(&self, archive: Digest) -> Option<Unpacked> {
+        let name = name_of(archive);
+        let in_memory = self.memory.as_ref().map(|memory| self.part_in(memory.folder.clone()));
+        let stores = in_memory.iter().chain([self]);
+        stores.filter(|store| Seal::exists(&store.folder.join(&name).join(TREE))).find_map(|store| {
+            let (claim, _turn) = store.enter(&name).ok()?;
+            Some(Unpacked { seal: Seal::open(&claim.entry.join(TREE)).ok()?, claim })
+        })
+    }
+
+    fn part_in(&self, memory: PathBuf) -> Self {
+        Self { folder: memory, kept: self.kept.min(KEPT_IN_MEMORY), memory: None }
     }
 
     /// The store in memory, if the archive is there already or fits there.
@@ -93,7 +107,7 @@ impl Store {
         let room_bytes = limit_bytes.min(system.f_bavail.saturating_mul(system.f_frsize) / 2);
         let is_suitable = !system.f_flag.contains(StatVfsMountFlags::NOEXEC)
             && (folder.join(name).exists() || archive::fits_in(archive, room_bytes).ok()?);
-        is_suitable.then(|| Self { folder, kept: self.kept.min(KEPT_IN_MEMORY), memory: None })
+        is_suitable.then(|| self.part_in(folder))
     }
 
     fn install_as(&self, archive: &Path, name: &str) -> io::Result<Unpacked> {
@@ -138,6 +152,11 @@ impl Store {
         turn.lock()?;
         Ok((Claim { entry: entry.canonicalize()?, lock, store: self.clone() }, turn))
     }
+}
+
+/// Short, since the path goes into scripts' first lines and into binaries.
+fn name_of(archive: Digest) -> String {
+    blake3::Hash::from(archive.0).to_hex()[..40].into()
 }
 
 impl Unpacked {

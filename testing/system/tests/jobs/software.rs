@@ -87,6 +87,31 @@ fn software_is_unpacked_once_a_host_even_for_a_later_job() {
 }
 
 #[test]
+fn a_host_fetches_software_again_only_if_its_copy_has_changed() {
+    let workstation = Workstation::on(&THREE_SITES.replace("nodes = 2", "nodes = 1"));
+    workstation.run("mkdir tool; echo good > tool/table");
+    let run = || {
+        let kernel = "sh -c 'echo $(cat {software}/table) {software}/table'";
+        let said = lines(&workstation, &format!("--sites west --software tool -- {kernel}"));
+        let table =
+            said.first().filter(|_| said.len() == 1).and_then(|line| line.strip_prefix("good "));
+        table.unwrap_or_else(|| panic!("{said:?}")).to_owned()
+    };
+    let fetches = || {
+        let ways = ["a file has arrived", "a file has come from the cache"];
+        ways.iter().map(|message| workstation.lab.logged(message).len()).sum::<usize>()
+    };
+    let table = run();
+    gridspan_lab::testing::wait_until("the first fetch is logged", || fetches() == 1);
+    assert_eq!(run(), table);
+    assert_eq!(fetches(), 1);
+
+    fs::write(table, "evil\n").unwrap();
+    run();
+    gridspan_lab::testing::wait_until("it is fetched again", || fetches() > 1);
+}
+
+#[test]
 fn a_virtual_environment_runs_away_from_where_it_was_made() {
     let workstation = Workstation::new();
     // The first has the system's Python, and the second one that only this site has.

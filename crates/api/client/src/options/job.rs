@@ -45,6 +45,8 @@ pub struct ValidJob {
     pub software: Option<PathBuf>,
     /// Known once the software is packed.
     pub software_essence: Option<Digest>,
+    /// Of the software's archive, if packing has said.
+    pub software_digest: Option<Digest>,
     /// Of the folders with Python's modules, by name. Known once they are packed.
     pub folder_essences: Vec<(String, Digest)>,
     pub crops: Vec<WantedCrop>,
@@ -131,6 +133,7 @@ impl ValidJob {
             temporary_files: Vec::new(),
             software: options.software,
             software_essence: None,
+            software_digest: None,
             folder_essences: Vec::new(),
             needs,
             skip_failed: options.skip_failed.unwrap_or(0),

@@ -127,6 +127,7 @@ impl ValidJob {
         self.files.push((FILE_NAME.into(), Location { site: None, path: file }));
         (self.kernel.software, self.needs.platform) = (Some(packed.kind), packed.needs);
         self.software_essence = packed.essence;
+        self.software_digest = packed.digest;
         Ok(packed.archive)
     }
 

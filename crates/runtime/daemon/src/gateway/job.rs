@@ -25,6 +25,7 @@ use super::{
     cache::SurveyCache,
     manifest::ManifestReader,
 };
+use crate::node::software::archive_of;
 
 /// A running mean of compression is over about this many chunks.
 const CHUNKS_AVERAGED: f64 = 16.0;
@@ -57,6 +58,8 @@ pub struct GatewayJob {
     pub left_out_hashed: Mutex<Option<LeftOut>>,
     /// Set once this site is to fetch the files that begin at other sites.
     pub wants_files: CancellationToken,
+    /// Set once a host or a site has asked for the archive of the job's software.
+    pub wants_software: CancellationToken,
     /// The files that this site has begun to fetch.
     pub files: watch::Sender<HashMap<FileId, SharedFile>>,
     pub allotments: Allotments,
@@ -111,7 +114,19 @@ impl GatewayJob {
             fetched,
             compression_ratio,
             wants_files: CancellationToken::new(),
+            wants_software: CancellationToken::new(),
             files,
+        }
+    }
+
+    /// Whether the file is fetched only if somebody asks, since hosts may have it unpacked.
+    pub fn is_software(&self, file: FileId) -> bool {
+        archive_of(&self.work).is_some_and(|(archive, _)| archive == file)
+    }
+
+    pub fn note_demand(&self, file: FileId) {
+        if self.is_software(file) {
+            self.wants_software.cancel();
         }
     }
 

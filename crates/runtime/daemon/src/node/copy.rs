@@ -13,10 +13,10 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use gridspan_blob::{Blob, Store};
-use gridspan_model::{JobId, blocks::Blocks, job::Divisible};
-use gridspan_software::Seal;
+use gridspan_model::{FileId, JobId, blocks::Blocks, job::Divisible};
+use gridspan_software::{Seal, Unpacked};
 
-use super::{Context, host::HostJob};
+use super::{Context, host::HostJob, software::archive_of};
 use crate::{
     download::Download,
     tasks::{BackgroundDrop, blocking},
@@ -35,6 +35,8 @@ pub struct HostCopy {
     pub folder: PathBuf,
     pub files: Vec<Arc<Download>>,
     paths: Vec<PathBuf>,
+    /// Stands in for its archive, which is then not among the `files`.
+    _software: BackgroundDrop<Option<Arc<Unpacked>>>,
 }
 
 impl JobFiles {
@@ -61,16 +63,26 @@ impl JobFiles {
         if let Some(copy) = self.own_copy().filter(is_sound) {
             return Ok(copy);
         }
+        let (spared, software) = self.unpacked_software(context).await.unzip();
         let folder = self.on_host.new_copy(&self.work, memory_bytes)?;
-        let paths: Vec<_> = self.paths_in(&folder).collect();
-        let files = self.work.file_ids().zip(paths.clone()).map(|(id, path)| async move {
+        let all = self.work.file_ids().zip(self.paths_in(&folder));
+        let (ids, paths): (Vec<_>, Vec<_>) = all.filter(|&(id, _)| Some(id) != spared).unzip();
+        let files = ids.into_iter().zip(paths.clone()).map(|(id, path)| async move {
             let blob =
                 create(&context.store, path, self.work.copied_bytes(self.work.file(id))).await?;
             io::Result::Ok(Download::new(job, id, blob))
         });
         let files = try_join_all(Vec::from_iter(files)).await;
         let files = files.inspect_err(|_| drop(fs::remove_dir_all(&folder)))?;
-        Ok(self.own.lock().unwrap().insert(Arc::new(HostCopy { folder, files, paths })).clone())
+        let copy = HostCopy { folder, files, paths, _software: BackgroundDrop::new(software) };
+        Ok(self.own.lock().unwrap().insert(Arc::new(copy)).clone())
+    }
+
+    async fn unpacked_software(&self, context: &Context) -> Option<(FileId, Arc<Unpacked>)> {
+        let (file, digest) = archive_of(&self.work)?;
+        let open = context.open_software.clone();
+        let store = context.software();
+        Some((file, blocking(move || open.find(&store, digest)).await?))
     }
 }
 

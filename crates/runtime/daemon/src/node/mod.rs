@@ -25,6 +25,7 @@ mod reads;
 mod scope;
 mod serve;
 mod session;
+pub(crate) mod software;
 mod states;
 mod terms;
 mod tiles;
@@ -121,6 +122,7 @@ pub struct Context {
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
+    open_software: Arc<software::OpenSoftware>,
     digests: states::Digests,
     disturbed: rank_reads::DisturbedJobs,
     /// By user, the latest first.
@@ -216,6 +218,7 @@ pub async fn run(
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
+        open_software: Arc::default(),
         digests: states::Digests::default(),
         disturbed: rank_reads::DisturbedJobs::default(),
         compiled: Mutex::default(),

@@ -104,6 +104,6 @@ fn find_file(context: &Context, job: JobId, file: FileId) -> Option<Arc<Download
     let job = context.job(job)?;
     match job.work.crop_of(&job.work.files.get(file.0)?.name) {
         Some(_) => job.tiles.of_file(file),
-        None => job.files.own_copy()?.files.get(file.0).cloned(),
+        None => job.files.own_copy()?.files.iter().find(|copy| copy.file == file).cloned(),
     }
 }

@@ -11,10 +11,10 @@ use gridspan_model::{
     config::NodeConfig,
     software::{Feature, Platform},
 };
-use gridspan_software::{Contents, Seal};
+use gridspan_software::{Contents, Seal, Store};
 use tokio::sync::{Mutex, OnceCell};
 
-use super::{Context, copy::JobFiles};
+use super::{Context, copy::JobFiles, software::archive_of};
 use crate::tasks::{BackgroundDrop, blocking};
 
 /// What kernels are given of one copy of the job's files.
@@ -52,18 +52,29 @@ impl Latest {
             return Ok(unpacked.clone());
         }
         let (work, folder) = (files.work.clone(), copy.to_owned());
-        let files: Vec<_> =
+        let mut files: Vec<_> =
             work.files.iter().map(|it| it.name.clone()).zip(files.paths_in(copy)).collect();
         let (host_data, wrapper) =
             (context.options.host_data.clone(), context.home.config.node.wrapper.clone());
         let has_archives = work.kernel.software.is_some() || !work.kernel.folders.is_empty();
         let memory_bytes = context.hello.resources.spare_memory_bytes(&work.needs);
         let memory = has_archives.then(|| context.host.for_unpacking(memory_bytes)).flatten();
+        let archive = archive_of(&work).map(|(file, digest)| (digest, files.remove(file.0).1));
+        let open_software = context.open_software.clone();
         let open = move || {
             let seal = Seal::open(&folder).inspect_err(|_| Seal::remove(&folder))?;
-            let contents =
-                Contents::unpack(&work.kernel, files, &host_data, memory.as_ref(), &wrapper);
-            io::Result::Ok((seal, contents?))
+            let mut contents =
+                Contents::unpack(&work.kernel, files, &host_data, memory.as_ref(), &wrapper)?;
+            if let Some(((digest, path), kind)) = archive.zip(work.kernel.software) {
+                let store = Store::for_software(&host_data, memory.as_ref());
+                let installed = open_software.install(&store, digest, &path);
+                // The copy was made without the archive, which is needed after all.
+                if installed.is_err() && !path.exists() {
+                    Seal::remove(&folder);
+                }
+                contents.add_software(kind, installed?);
+            }
+            io::Result::Ok((seal, contents))
         };
         let (seal, contents) = blocking(open).await?;
         let unpacked = Unpacked {

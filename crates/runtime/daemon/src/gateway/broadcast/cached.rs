@@ -29,6 +29,9 @@ pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -
     if origin(&job.work, file_id) != context.fabric.peer().site {
         job.wants_files.cancelled().await;
     }
+    if job.is_software(file_id) {
+        job.wants_software.cancelled().await;
+    }
     let Some(cache) = FileCache::open(context, named, job.owner.user()).await.map(Arc::new) else {
         return join(context, job, file_id, None).await;
     };

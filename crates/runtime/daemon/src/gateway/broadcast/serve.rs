@@ -28,6 +28,12 @@ async fn find_file(job: Arc<GatewayJob>, file: FileId) -> io::Result<SharedFile>
     Ok(found.map_err(io::Error::other)?[&file].clone())
 }
 
+async fn demand_file(context: &Context, job: JobId, file: FileId) -> io::Result<SharedFile> {
+    let job = find_job(context, job).await?;
+    job.note_demand(file);
+    find_file(job, file).await
+}
+
 fn admit(file: &SharedFile, caller: Peer) -> io::Result<()> {
     let sites = &file.carriage.sites;
     let is_allowed = sites.is_empty() || sites.contains(&caller.site);
@@ -51,7 +57,7 @@ pub async fn give(
     };
     let copy = match leader {
         Some(leader) => carrier::find(context, leader, job, file).await?,
-        None => find_file(find_job(context, job).await?, file).await?,
+        None => demand_file(context, job, file).await?,
     };
     admit(&copy, caller)?;
     if let Some(from) = from {
@@ -70,7 +76,7 @@ pub async fn serve_carrier(
     (job, file): (JobId, FileId),
     mut stream: Stream,
 ) -> io::Result<()> {
-    let copy = find_file(find_job(context, job).await?, file).await?;
+    let copy = demand_file(context, job, file).await?;
     wire::write(&mut stream, &*copy.carriage).await?;
     copy.download.closed.run_until_cancelled(stream.read_u8()).await;
     Ok(())
@@ -93,6 +99,7 @@ pub async fn serve_holdings(
         Role::Node => within(INTRA_SITE_STALL, wire::read(&mut stream)).await?,
         _ => Vec::new(),
     };
+    host.inspect(|_| job.note_demand(file));
     let wants_files = job.wants_files.clone();
     let (mut from_caller, mut to_caller) = tokio::io::split(stream);
     let listening = async {
