@@ -102,7 +102,11 @@ impl Client {
     }
 
     /// A file whose digest is known is read only if it must be sent.
-    pub(crate) async fn upload_known(&self, path: &Path, digest: Option<Digest>) -> Result<Blob, Error> {
+    pub(crate) async fn upload_known(
+        &self,
+        path: &Path,
+        digest: Option<Digest>,
+    ) -> Result<Blob, Error> {
         let file = FileSource::unrestricted(self.site).describe(path.into());
         let file = file.map_err(Error::Invalid)?;
         match digest {

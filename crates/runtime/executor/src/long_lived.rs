@@ -7,7 +7,7 @@ use std::{
     os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gridspan_kernel::channel;
@@ -45,6 +45,8 @@ struct LongLived {
     /// It seemed to be an ordinary kernel, and can be given no further chunk.
     is_closed: bool,
     devices: Devices,
+    /// When it was last looked at, and its processor time then, unless it has had a chunk since.
+    rested: Option<(Instant, Duration)>,
     /// The runner whose files it has.
     serves: u64,
     sandbox: Sandbox,
@@ -62,6 +64,20 @@ impl IdleKernels {
     /// Stops a kernel whose devices are wanted. False if there is none.
     pub(crate) fn stop_one(&self, is_wanted: impl Fn(&Devices) -> bool) -> bool {
         self.kernels.lock().unwrap().extract_if(.., |it| is_wanted(&it.devices)).next().is_some()
+    }
+
+    /// The memory that they hold.
+    pub fn memory_bytes(&self) -> u64 {
+        self.kernels.lock().unwrap().iter().map(|kernel| kernel.sandbox.memory_bytes()).sum()
+    }
+
+    /// Stops those that have had no chunk since the last call, and yet have kept a core half busy.
+    pub fn stop_restless(&self) {
+        self.kernels.lock().unwrap().retain_mut(|kernel| {
+            let used = kernel.sandbox.processor_time();
+            let earlier = kernel.rested.replace((Instant::now(), used));
+            earlier.is_none_or(|(then, before)| used.saturating_sub(before) < then.elapsed() / 2)
+        });
     }
 
     pub fn stop(&self) {
@@ -102,6 +118,7 @@ impl Runner {
             link_boxes(task, links.path())?;
         }
         kernel.process.printed = task.printed.clone();
+        kernel.rested = None;
         // If it has died, the wait below says how.
         let _ = channel::send(&kernel.channel, task.number, files, &task.variables);
         let unproved = kernel.unproved.as_ref();
@@ -205,6 +222,7 @@ impl Runner {
                 unproved,
                 is_closed: false,
                 devices,
+                rested: None,
                 serves,
                 sandbox,
                 links,

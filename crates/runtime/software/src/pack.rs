@@ -55,7 +55,15 @@ pub fn pack(path: &Path) -> Result<Packed> {
     if is_image(&File::open(path)?)? {
         let needs = Platform { features: [Feature::Wrapper].into(), ..Platform::default() };
         let (archive, essence, tree, root) = Default::default();
-        return Ok(Packed { kind: Software::Image, needs, archive, digest: None, essence, tree, root });
+        return Ok(Packed {
+            kind: Software::Image,
+            needs,
+            archive,
+            digest: None,
+            essence,
+            tree,
+            root,
+        });
     }
     // Only root can make the devices of a root file system, which are no part of its software.
     pack_archive(path, &[]).or_else(|error| {

@@ -90,10 +90,12 @@ impl Store {
         let name = name_of(archive);
         let in_memory = self.memory.as_ref().map(|memory| self.part_in(memory.folder.clone()));
         let stores = in_memory.iter().chain([self]);
-        stores.filter(|store| Seal::exists(&store.folder.join(&name).join(TREE))).find_map(|store| {
-            let (claim, _turn) = store.enter(&name).ok()?;
-            Some(Unpacked { seal: Seal::open(&claim.entry.join(TREE)).ok()?, claim })
-        })
+        stores.filter(|store| Seal::exists(&store.folder.join(&name).join(TREE))).find_map(
+            |store| {
+                let (claim, _turn) = store.enter(&name).ok()?;
+                Some(Unpacked { seal: Seal::open(&claim.entry.join(TREE)).ok()?, claim })
+            },
+        )
     }
 
     fn part_in(&self, memory: PathBuf) -> Self {

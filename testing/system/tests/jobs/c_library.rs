@@ -106,12 +106,10 @@ fn a_warm_kernel_serves_only_its_own_users_next_job_and_only_if_it_asks_for_it()
     let first = run("ann", "salt", "");
     assert_eq!(run("ann", "sandstone", ""), first);
     assert_ne!(run("eve", "salt", ""), first);
-    // It has made way for the other user's job.
-    let second = run("ann", "salt", "");
-    assert_ne!(second, first);
+    assert_eq!(run("ann", "salt", ""), first);
 
     build(&workstation, "cc -O1", source, "warm");
-    assert_ne!(run("ann", "salt", ""), second);
+    assert_ne!(run("ann", "salt", ""), first);
     assert_ne!(run("ann", "salt", "unaware"), run("ann", "shale", "unaware"));
 }
 

@@ -353,7 +353,10 @@ impl Scheduler {
     fn directive(&mut self, now: Time, view: View, gateway: Peer, open: Vec<JobId>) -> Directive {
         let leadership = view.catalog.leadership(gateway.site);
         let leads = leadership.is_some_and(|leadership| leadership.gateway == gateway);
-        let jobs = self.jobs.values().filter(|run| leads && run.is_admitted() && run.is_known_at(gateway.site));
+        let jobs = self
+            .jobs
+            .values()
+            .filter(|run| leads && run.is_admitted() && run.is_known_at(gateway.site));
         let directives = jobs.map(|run| {
             let with_spec = self.sites.needs_spec(now, gateway, run.job(), &run.spec);
             let mut directive = run.directive_for(gateway.site, with_spec);

@@ -210,10 +210,10 @@ impl Context {
         settings.lines().find_map(|line| line.strip_prefix("home = ")).map(PathBuf::from)
     }
 
-    /// Kernels of jobs that have ended may not wait beside other work. Where sandboxes do not keep
+    /// Kernels of jobs that have ended must leave room for other work. Where sandboxes do not keep
     /// users apart, neither may any long-lived kernel wait beside another user's programs.
     pub fn make_way_for(&self, is_welcome: impl Fn(&super::NodeJob) -> bool) {
-        self.warm.make_way();
+        self.warm.make_way(self);
         if !self.isolation.isolates_users() {
             for job in self.jobs.lock().unwrap().values().filter(|job| !is_welcome(job)) {
                 job.runner

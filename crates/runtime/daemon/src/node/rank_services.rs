@@ -71,6 +71,7 @@ impl Services for Context {
     }
 
     fn stop_idle_kernels(&self) {
+        self.warm.stop_waiting();
         self.make_way_for(|_| false);
     }
 

@@ -97,15 +97,19 @@ async fn hold(
 /// Ends with the session.
 async fn report_usage(queue: mpsc::WeakSender<FromNode>) -> Option<()> {
     loop {
-        let text = std::fs::read_to_string("/proc/meminfo").ok()?;
-        let mib = |key: &str| {
-            let kib = text.split_once(key)?.1.split_whitespace().next()?;
-            Some(kib.parse::<u64>().ok()? >> 10)
-        };
-        let total_mib = mib("MemTotal:")?;
-        let used_mib = total_mib.saturating_sub(mib("MemAvailable:")?);
-        let usage = Usage { used_mib, total_mib };
+        let usage = host_usage()?;
         let _ = queue.upgrade()?.try_send(FromNode::Usage(usage));
         sleep(USAGE_INTERVAL).await;
     }
+}
+
+pub fn host_usage() -> Option<Usage> {
+    let text = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let mib = |key: &str| {
+        let kib = text.split_once(key)?.1.split_whitespace().next()?;
+        Some(kib.parse::<u64>().ok()? >> 10)
+    };
+    let total_mib = mib("MemTotal:")?;
+    let used_mib = total_mib.saturating_sub(mib("MemAvailable:")?);
+    Some(Usage { used_mib, total_mib })
 }

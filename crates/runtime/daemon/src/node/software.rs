@@ -42,7 +42,12 @@ impl OpenSoftware {
     }
 
     /// It blocks.
-    pub fn install(&self, store: &Store, archive: Digest, path: &Path) -> io::Result<Arc<Unpacked>> {
+    pub fn install(
+        &self,
+        store: &Store,
+        archive: Digest,
+        path: &Path,
+    ) -> io::Result<Arc<Unpacked>> {
         match self.find(store, archive) {
             Some(software) => Ok(software),
             None => Ok(self.remember(archive, Arc::new(store.install(path)?))),

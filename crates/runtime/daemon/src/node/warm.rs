@@ -1,10 +1,11 @@
 //! Long-lived kernels that wait on the node for their user's next job.
 //!
 //! Jobs share kernels only if they agree in all that a kernel starts with, apart from the bytes of
-//! their plain files of data. Waiting kernels hold no slot, so they are stopped as soon as the node has
-//! other work.
+//! their plain files of data. Waiting kernels hold no slot, so beside other work they stay only while
+//! there is memory to spare and they do not compute.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeSet,
     fs::{self, File},
     io::{self, Read},
@@ -19,14 +20,28 @@ use gridspan_model::{
     job::{Crop, Kernel, Program},
     software::Software,
 };
+use gridspan_protocol::message::Usage;
 use gridspan_software::shared_folder::is_in_memory;
 use tokio::time::sleep;
 
-use super::{Context, containment::Covered, host::SharedFolder, scope::ELF, unpacked::Unpacked};
+use super::{
+    Context, containment::Covered, host::SharedFolder, job::NodeJob, scope::ELF,
+    session::host_usage, unpacked::Unpacked,
+};
+use crate::tasks::BackgroundDrop;
 
 /// Long enough for an optimiser's step between two jobs, or for a user to look at a result.
 const KEPT_FOR: Duration = Duration::from_secs(600);
-const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Each kernel takes descriptors and a sandbox, however little memory it has.
+const MOST_WAITING_POOLS: usize = 8;
+
+/// Waiting kernels may have this part of the memory that the open jobs' chunks have not asked for.
+const PARTS_OF_SPARE_MEMORY: u64 = 2;
+
+/// Chunks need not say what they will take, so this part of the host's memory must also be free.
+const PARTS_TO_STAY_FREE: u64 = 4;
 
 /// All of a node's warm kernels.
 #[derive(Default)]
@@ -40,6 +55,8 @@ struct Pool {
     /// The runners of those jobs that are open hold it too.
     kernels: Arc<IdleKernels>,
     used: Instant,
+    /// What its kernels held when they were last weighed.
+    memory_bytes: Option<u64>,
     /// Keeps the software and the folders that they run from.
     _unpacked: Arc<Unpacked>,
     links: SharedFolder,
@@ -54,9 +71,12 @@ impl WarmKernels {
         files: &Arc<Unpacked>,
     ) -> io::Result<Arc<IdleKernels>> {
         let mut pools = self.0.lock().unwrap();
-        let fits =
-            |pool: &&Pool| pool.key == key && pool.covered == *covered && pool.links.is_in_place();
-        if let Some(pool) = pools.iter().find(fits) {
+        let fits = |pool: &&mut Pool| {
+            pool.key == key && pool.covered == *covered && pool.links.is_in_place()
+        };
+        if let Some(pool) = pools.iter_mut().find(fits) {
+            pool.used = Instant::now();
+            pool.memory_bytes = None;
             return Ok(pool.kernels.clone());
         }
         let links = context.host.folder_beside(&files.copy)?;
@@ -68,6 +88,7 @@ impl WarmKernels {
             covered: covered.clone(),
             kernels: kernels.clone(),
             used,
+            memory_bytes: None,
             _unpacked,
             links,
         });
@@ -91,9 +112,37 @@ impl WarmKernels {
     }
 
     /// Stops those that no open job uses.
-    pub fn make_way(&self) {
+    pub fn stop_waiting(&self) {
         self.0.lock().unwrap().retain(Pool::is_in_use);
     }
+
+    /// Stops those that have waited longest, until the rest leave room for the open jobs.
+    pub fn make_way(&self, context: &Context) {
+        if self.0.lock().unwrap().iter().all(Pool::is_in_use) {
+            return;
+        }
+        let Some(mut room_bytes) = room_beside_jobs(context) else { return };
+        let mut pools = self.0.lock().unwrap();
+        pools.sort_by_key(|pool| Reverse(pool.used));
+        let mut places = 0..MOST_WAITING_POOLS;
+        pools.retain_mut(|pool| {
+            pool.is_in_use() || {
+                let bytes = *pool.memory_bytes.get_or_insert_with(|| pool.kernels.memory_bytes());
+                let fits = bytes < room_bytes && places.next().is_some();
+                room_bytes -= if fits { bytes } else { 0 };
+                fits
+            }
+        });
+    }
+}
+
+/// How much memory waiting kernels may hold. `None` if the node has no job.
+fn room_beside_jobs(context: &Context) -> Option<u64> {
+    let spare = |job: &Arc<NodeJob>| context.hello.resources.spare_memory_bytes(&job.work.needs);
+    let spare_bytes = context.jobs.lock().unwrap().values().map(spare).min()?;
+    let has_free =
+        |host: Usage| host.total_mib - host.used_mib > host.total_mib / PARTS_TO_STAY_FREE;
+    Some(if host_usage().is_some_and(has_free) { spare_bytes / PARTS_OF_SPARE_MEMORY } else { 0 })
 }
 
 impl Pool {
@@ -109,7 +158,14 @@ pub async fn expire(context: Arc<Context>) {
         let membership = context.fabric.credentials().membership();
         let is_revoked =
             |user: User| membership.as_ref().is_some_and(|it| it.is_revoked(user.peer()));
+        context.warm.make_way(&context);
+        let has_jobs = !context.jobs.lock().unwrap().is_empty();
+        drop(context.open_software.take_unused(KEPT_FOR).map(BackgroundDrop::new));
         context.warm.0.lock().unwrap().retain_mut(|pool| {
+            if has_jobs && !pool.is_in_use() {
+                pool.kernels.stop_restless();
+                pool.memory_bytes = None;
+            }
             pool.used = if pool.is_in_use() { Instant::now() } else { pool.used };
             pool.is_in_use() || (pool.used.elapsed() < KEPT_FOR && !is_revoked(pool.owner))
         });

@@ -409,6 +409,10 @@ impl Sandbox {
         usage::descendants_of(self.subreaper).into_iter().filter_map(usage::processor_time).sum()
     }
 
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        usage::descendants_of(self.subreaper).into_iter().filter_map(usage::memory_bytes).sum()
+    }
+
     /// A test, which blocks, of whether one of its programs may have this file open.
     pub(crate) fn may_have_open(&self, file: fs::Metadata) -> impl FnOnce() -> bool + use<> {
         let subreaper = self.subreaper;

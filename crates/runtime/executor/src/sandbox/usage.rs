@@ -157,7 +157,7 @@ impl Meter {
         let shared = shared + segments + files.values().sum::<u64>();
         let bytes = |id, file, name| Some(field(id, file, name)? << 10);
         let private = |id| bytes(id, "status", "RssAnon:");
-        let quick = |&id: &Pid| Some(private(id)? + bytes(id, "status", "RssShmem:")?);
+        let quick = |&id: &Pid| memory_bytes(id);
         let slow = |&id: &Pid| {
             let private = bytes(id, "smaps_rollup", "Pss_Anon:").or_else(|| private(id))?;
             Some(private + shared_memory::mapped_bytes(id, &files, !self.has_own_shared_memory))
@@ -308,6 +308,11 @@ pub(super) fn processor_time(process: Pid) -> Option<Duration> {
     let times = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(4);
     let ticks: u64 = times.filter_map(|it| it.parse::<u64>().ok()).sum();
     Some(Duration::from_millis(ticks * TICK_MS))
+}
+
+/// What no file on a disk backs. Shared pages count for each process.
+pub(super) fn memory_bytes(process: Pid) -> Option<u64> {
+    Some((field(process, "status", "RssAnon:")? + field(process, "status", "RssShmem:")?) << 10)
 }
 
 /// Also true if that cannot be seen.
