@@ -25,13 +25,13 @@ def record_survey(velocity):
     earth.write_survey("survey.sgy", job.result())
 
 
-def compare_with_survey(velocity):
+def compare_with_survey(velocity, submit=gridspan.submit, **more):
     def shot(chunk):
         return acoustic.compare(chunk.arrays["vp"], *earth.read_shot(chunk.path))
 
     results = {"misfit": "f8", "gradient": ("f4", SHAPE), "illumination": ("f4", SHAPE)}
-    return gridspan.submit(shot, input="survey.sgy", split="segy:fldr", broadcast={"vp": velocity},
-                           results=results, warm=True).result()
+    return submit(shot, input="survey.sgy", split="segy:fldr", broadcast={"vp": velocity},
+                  results=results, warm=True, **more).result()
 
 
 def invert(start, iterations):

@@ -125,6 +125,7 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         work,
         uploaded_from: Vec::new(),
         keep: None,
+        is_lease: false,
 submission: Default::default(),
 globs: Default::default(),
 programs: Default::default(),

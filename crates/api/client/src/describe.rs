@@ -21,6 +21,7 @@ use crate::{
     globs::Matched,
     installations::{OwnPrograms, own_programs},
     survey::WantedInput,
+    upload::carrying_small_files,
 };
 
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
@@ -80,9 +81,13 @@ impl Client {
             let (origin, rules) = match listed {
                 // The nodes get the very boxes that were checked here.
                 Some(crop) => uploaded(self.upload_all(&crop.text).await?),
+                None if job.is_archive(name) && name == software::FILE_NAME => {
+                    // Hosts keep it, so it is not carried with every job.
+                    let upload = self.upload_known(&location.path, job.software_digest);
+                    uploaded(carrying_small_files(0, upload).await.0?)
+                }
                 None if job.is_archive(name) || job.temporary_files.contains(name) => {
-                    let digest = job.software_digest.filter(|_| name == software::FILE_NAME);
-                    uploaded(self.upload_known(&location.path, digest).await?)
+                    uploaded(self.upload_path(&location.path).await?)
                 }
                 None if let Some(earlier) = job.chain.files.get(name) => {
                     uploaded(self.place_result(earlier, job.chain.is_waiting).await?)

@@ -25,6 +25,7 @@ mod gateways;
 mod globs;
 mod identities;
 mod installations;
+mod lease;
 pub mod local;
 mod mpi;
 mod named_stage;
@@ -54,6 +55,7 @@ pub use gridspan_protocol::{
     call::ChunkLogs,
     request::{ClusterStatus, JobStatus, JobSummary},
 };
+pub use lease::{Lease, Step};
 #[cfg(feature = "fuzzing")]
 pub use mpi::folder::fuzzing;
 pub use mpi::{Delivery, DirectoryMarker, MpiOptions, echo};

@@ -13,7 +13,7 @@ use gridspan_model::{
     version::Since,
 };
 use gridspan_protocol::{
-    carried::Carried,
+    carried::{Carried, MOST_CARRIED_BYTES},
     request::{JobStatus, Request, Response, different_job, is_different_job},
     series::Reuse,
 };
@@ -82,7 +82,7 @@ impl Client {
         let described = async {
             let describing = Box::pin(self.describe_with(job, &wanted));
             let (described, carried) = match job.series {
-                None => carrying_small_files(describing).await,
+                None => carrying_small_files(MOST_CARRIED_BYTES, describing).await,
                 Some(_) => (describing.await, Carried::default()),
             };
             let described = described?;
@@ -239,6 +239,28 @@ impl Client {
         tokio::try_join!(work, async { self.confirm().await.map(|()| Instant::now()) })
     }
 
+    pub(crate) fn plain_spec(&self, id: &str, work: Work) -> JobSpec {
+        // The gateway puts in the owner that the certificate names.
+        let owner = Peer { site: self.site, role: Role::User, name: self.site.0 };
+        let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        // A generator in this process would give each of its forks the same numbers.
+        let submission = SubmissionId(OsRng.try_next_u64().expect("Linux has random numbers"));
+        JobSpec {
+            name: id.into(),
+            owner,
+            priority: 0,
+            submitted_at,
+            parent: None,
+            work,
+            uploaded_from: Vec::new(),
+            submission: Since(Some(submission)),
+            globs: Since::default(),
+            programs: OwnPrograms::new(),
+            keep: None,
+            is_lease: false,
+        }
+    }
+
     async fn propose(
         &self,
         id: &str,
@@ -247,24 +269,16 @@ impl Client {
         (reuse, carried): (Option<Reuse>, Carried),
         (work, confirmed): (Work, Instant),
     ) -> Result<Submitted, Error> {
-        // The gateway puts in the owner that the certificate names.
-        let owner = Peer { site: self.site, role: Role::User, name: self.site.0 };
-        let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        // A generator in this process would give each of its forks the same numbers.
-        let submission = SubmissionId(OsRng.try_next_u64().expect("Linux has random numbers"));
         let spec = JobSpec {
-            name: id.into(),
-            owner,
             priority,
-            submitted_at,
-            parent: None,
-            work,
             uploaded_from,
-            submission: Since(Some(submission)),
             globs: Since(globs),
             programs,
             keep,
+            ..self.plain_spec(id, work)
         };
+        let submitted_at = spec.submitted_at;
+        let submission = spec.submission.expect("it has just been drawn");
         if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {
             let why = "the arguments and environment are too long: put them in a file";
             return Err(Error::Invalid(why.into()));

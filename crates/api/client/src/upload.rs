@@ -7,7 +7,7 @@ use gridspan_model::{
     job::{Blob, Divisible, SiteFile},
 };
 use gridspan_protocol::{
-    carried::{Carried, MOST_CARRIED_BYTES},
+    carried::Carried,
     client_api::ApiRequest,
     request::{MOST_KEPT_UPLOADS, Request},
 };
@@ -27,15 +27,21 @@ tokio::task_local! {
     static UPLOADS: RefCell<Vec<Blob>>;
     /// What is to go with the submission itself.
     static CARRIED: RefCell<Carried>;
+    /// The most that this may come to.
+    static ROOM_BYTES: u64;
 }
 
 /// Runs `work`, and returns its small uploads in place of sending them.
-pub(crate) async fn carrying_small_files<T>(work: impl Future<Output = T>) -> (T, Carried) {
+pub(crate) async fn carrying_small_files<T>(
+    room_bytes: u64,
+    work: impl Future<Output = T>,
+) -> (T, Carried) {
+    let work = ROOM_BYTES.scope(room_bytes, work);
     CARRIED.scope(RefCell::default(), async { (work.await, CARRIED.with(RefCell::take)) }).await
 }
 
 fn can_carry(bytes: u64) -> bool {
-    let room = CARRIED.try_with(|carried| MOST_CARRIED_BYTES - carried.borrow().bytes());
+    let room = CARRIED.try_with(|carried| ROOM_BYTES.get() - carried.borrow().bytes());
     room.is_ok_and(|room| (1..=room).contains(&bytes))
 }
 

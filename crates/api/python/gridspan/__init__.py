@@ -20,6 +20,7 @@ from ._future import Future
 from ._jobs import attach, fetch_partial, fetch_range, remove, resume, submit
 from ._kernel import Chunk, chunks, next_job
 from ._lab import Lab
+from ._lease import Lease, lease
 from ._native import checkpoint
 from ._results import Result
 
@@ -33,6 +34,7 @@ __all__ = [
     "JobFailed",
     "Lab",
     "LabError",
+    "Lease",
     "OutcomeUnknown",
     "Refused",
     "Result",
@@ -41,6 +43,7 @@ __all__ = [
     "chunks",
     "fetch_partial",
     "fetch_range",
+    "lease",
     "next_job",
     "remove",
     "resume",

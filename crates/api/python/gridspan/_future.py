@@ -26,7 +26,7 @@ class Future(concurrent.futures.Future[Any]):
     def __init__(
         self,
         id: str,
-        job: _native.Client | _native.LocalJob,
+        job: _native.Client | _native.LocalJob | _native.Step,
         layout: Layout,
         progress_bar: bool | None,
         tidy: Callable[[], None] = lambda: None,
@@ -40,7 +40,7 @@ class Future(concurrent.futures.Future[Any]):
         self._is_cancelling = False
         self._outcome: Literal["cancelled", "ended"] | None = None
         self._collector = threading.Thread(target=self._collect, daemon=True)
-        if isinstance(job, _native.LocalJob):
+        if not isinstance(job, _native.Client):
             atexit.register(self._abandon)
         self._collector.start()
 
@@ -56,7 +56,7 @@ class Future(concurrent.futures.Future[Any]):
 
     def progress(self) -> tuple[int, int]:
         """How many chunks have been computed, and how many the job has."""
-        if isinstance(self._job, _native.LocalJob):
+        if not isinstance(self._job, _native.Client):
             return self._job.latest()[:2]
         return self._job.progress(self.id)
 
@@ -73,7 +73,7 @@ class Future(concurrent.futures.Future[Any]):
                 self._is_cancelling = True
                 is_first = self._outcome is None
                 if is_first:
-                    if isinstance(self._job, _native.LocalJob):
+                    if not isinstance(self._job, _native.Client):
                         self._job.cancel()
                     elif not self._job.cancel(self.id):
                         return False
@@ -118,8 +118,8 @@ class Future(concurrent.futures.Future[Any]):
         return self._layout.output
 
     def _client(self, done: str) -> _native.Client:
-        if isinstance(self._job, _native.LocalJob):
-            raise InvalidJob(f"a local job keeps nothing, so it cannot be {done}: submit it again")
+        if not isinstance(self._job, _native.Client):
+            raise InvalidJob(f"a local or unsaved job keeps nothing, so it cannot be {done}: submit it again")
         return self._job
 
     def _show_progress(self, deadline: float) -> None:
@@ -145,7 +145,7 @@ class Future(concurrent.futures.Future[Any]):
 
     def _collect(self) -> None:
         try:
-            if isinstance(self._job, _native.LocalJob):
+            if not isinstance(self._job, _native.Client):
                 output = self._job.run(self._layout.output)
             else:
                 output = self._job.result(self.id, self._layout.output)
@@ -167,7 +167,7 @@ class Future(concurrent.futures.Future[Any]):
             return self._outcome == "ended"
 
     def _abandon(self) -> None:
-        """A local job ends with its program, and leaves no kernel or file behind."""
+        """A local or unsaved job ends with its program, and leaves no kernel or file behind."""
         self.cancel()
         self._collector.join()
 

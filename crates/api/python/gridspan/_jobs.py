@@ -6,6 +6,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, Literal
 
@@ -32,6 +33,9 @@ _UNSTEADY = (
     "`cache_clear()` before each job. `gridspan.attach` gives the earlier job as it is"
 )
 _MOST_NAMED = 20
+
+# Set while a lease submits a job that is not to be saved.
+unsaved_on: ContextVar[_native.Lease | None] = ContextVar("unsaved_on", default=None)
 
 
 def submit(
@@ -175,6 +179,9 @@ def submit(
             needs_client = any(path.startswith(("job:", "stage:")) for path in [*files.values(), *inputs])
             job = _native.LocalJob(options, connect(home) if needs_client else None)
             return Future(id or "local", job, layout, progress_bar, cleanup.pop_all().close)
+        if lease := unsaved_on.get():
+            step = _native.Step(options, list(temporary), lease)
+            return Future(step.id, step, layout, progress_bar)
         client = connect(home)
         try:
             return Future(client.submit(options, list(temporary)), client, layout, progress_bar)

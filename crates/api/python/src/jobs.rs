@@ -21,14 +21,14 @@ use crate::{
 /// What a result lacks: in words, and the chunks' numbers.
 type Shortfall = Option<(String, Vec<u64>)>;
 /// A job's results, and what they lack.
-type Output = (Vec<ResultFile>, Shortfall);
+pub type Output = (Vec<ResultFile>, Shortfall);
 /// The chunks that are computed, all chunks, and why the job is waiting, if it is.
-type Snapshot = (u64, u64, Option<String>);
+pub type Snapshot = (u64, u64, Option<String>);
 
 /// A user's handle on the consortium. Each future has its own.
 #[pyclass(frozen, weakref)]
 pub struct Client {
-    client: gridspan_client::Client,
+    pub client: gridspan_client::Client,
     /// Of the job that `result` is waiting for.
     latest: Mutex<Snapshot>,
     /// Why the consortium is gone for good, as a closed lab is.
@@ -50,9 +50,7 @@ impl Client {
 
     fn submit(&self, py: Python, options: Vec<String>, temporary: Vec<String>) -> PyResult<String> {
         let job = ValidJob { temporary_files: temporary, ..job(options)? };
-        for warning in block_on(py, async || self.client.submit(&job).await)?.warnings {
-            PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(warning)?, 1)?;
-        }
+        pass_on(py, block_on(py, async || self.client.submit(&job).await)?.warnings)?;
         Ok(job.id)
     }
 
@@ -139,7 +137,7 @@ impl Client {
 }
 
 impl Client {
-    async fn unless_gone<T>(
+    pub async fn unless_gone<T>(
         &self,
         call: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
@@ -225,8 +223,13 @@ impl LocalJob {
     }
 }
 
+pub fn pass_on(py: Python, warnings: Vec<String>) -> PyResult<()> {
+    let kind = py.get_type::<PyRuntimeWarning>();
+    warnings.into_iter().try_for_each(|warning| PyErr::warn(py, &kind, &CString::new(warning)?, 1))
+}
+
 /// Python shows each text only once, so it names the job.
-fn warn(py: Python, id: &str, progress: &Progress) -> PyResult<()> {
+pub fn warn(py: Python, id: &str, progress: &Progress) -> PyResult<()> {
     let Some(text) = progress.warning() else { return Ok(()) };
     PyErr::warn(
         py,
@@ -236,7 +239,7 @@ fn warn(py: Python, id: &str, progress: &Progress) -> PyResult<()> {
     )
 }
 
-fn shortfall<T>(outcome: Result<T, Error>) -> Result<Shortfall, Error> {
+pub fn shortfall<T>(outcome: Result<T, Error>) -> Result<Shortfall, Error> {
     match outcome {
         Err(Error::Incomplete { why, missing }) => {
             Ok(Some((why, missing.ranges().flatten().collect())))
@@ -245,6 +248,6 @@ fn shortfall<T>(outcome: Result<T, Error>) -> Result<Shortfall, Error> {
     }
 }
 
-fn job(options: Vec<String>) -> PyResult<ValidJob> {
+pub fn job(options: Vec<String>) -> PyResult<ValidJob> {
     JobOptions::from_words(options).and_then(JobOptions::check).map_err(raise)
 }

@@ -5,6 +5,7 @@
 mod calls;
 mod jobs;
 mod kernel;
+mod lease;
 mod sink;
 
 #[pyo3::pymodule]
@@ -13,5 +14,6 @@ mod _native {
     use crate::{
         jobs::{Client, LocalJob},
         kernel::{Chunks, checkpoint},
+        lease::{Lease, Step},
     };
 }

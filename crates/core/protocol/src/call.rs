@@ -79,6 +79,8 @@ pub enum Call {
     Caches { clear: Option<Filter> },
     /// Asks a site's leader what it could stage of a survey, and then tells it which chunks to.
     Stage { access: Access, survey: Survey },
+    /// Passes a user's [`ApiRequest::Step`](crate::client_api::ApiRequest::Step) on to a site's leader.
+    Step(crate::lease::Part),
     /// Asks a node or a replica for a partial. A replica answers this and the next two first with an
     /// `Option<Peer>`: the store host to ask instead.
     Partial { job: JobId, partial: PartialId },
@@ -319,7 +321,7 @@ impl Call {
                 User,
                 Gateway,
             ) => true,
-            (Self::Inspect(_) | Self::Base(_), Gateway, Gateway) => true,
+            (Self::Inspect(_) | Self::Base(_) | Self::Step(_), Gateway, Gateway) => true,
             (Self::Read(..), Node, Gateway) | (Self::Present(..), Gateway, Node) => is_same_site,
             (Self::Present(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,

@@ -40,6 +40,8 @@ pub enum ApiRequest {
     Upload(Blob),
     /// Answered with whether the user has uploaded it so lately that the replicas must still keep it.
     WasSent(Blob),
+    /// Has the site's leader compute it. Answered with one [`News`](crate::lease::News) after another.
+    Step(Site, crate::lease::Part),
     /// Answered with `()`, and then as many of these bytes as the job's result has.
     Download {
         job: String,

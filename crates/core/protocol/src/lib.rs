@@ -14,6 +14,7 @@ pub mod exports;
 pub mod gang;
 pub mod get;
 pub mod health;
+pub mod lease;
 pub mod message;
 pub mod reads;
 pub mod recovery;

@@ -97,6 +97,8 @@ pub enum Request {
     /// As `Submit`, with those of the job's uploads that have not been sent to the replicas.
     SubmitWithFiles(Arc<JobSpec>, Carried),
     Chain(crate::chain::ChainRequest),
+    /// Keeps the user's lease of this number from ending. Answered with its `Grant`.
+    Renew(JobId),
 }
 
 /// What an operator asks about all users' jobs.
@@ -161,6 +163,8 @@ pub enum Response {
     LastGlob(Option<Glob>),
     /// Answers `Read`.
     Verdict(crate::reads::Verdict),
+    /// `None` until the sites have said what they can give.
+    Grant(Option<crate::lease::Grant>),
 }
 
 /// The open jobs, or those that have ended, as an operator sees them.

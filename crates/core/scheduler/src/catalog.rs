@@ -182,6 +182,7 @@ impl Entry {
     /// Its work, if it is divisible and has ended without a result.
     pub(crate) fn resumable(&self) -> Option<&Arc<Divisible>> {
         self.divisible()
+            .filter(|_| !self.spec.is_lease)
             .filter(|_| self.ending.as_ref().is_some_and(|it| it.outcome.result().is_none()))
     }
 

@@ -109,6 +109,7 @@ pub fn arrive_as(
         parent: None,
         uploaded_from: Vec::new(),
         keep: None,
+        is_lease: false,
         submission: Default::default(),
         globs: Default::default(),
         programs: Default::default(),

@@ -88,6 +88,7 @@ impl World {
             | Request::Cancel(job)
             | Request::CancelJob(job, _)
             | Request::JobRecord(job) => job,
+            Request::Renew(_) => "ada.lease",
             _ => "",
         };
         let user = match pending.request {

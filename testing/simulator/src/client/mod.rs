@@ -125,6 +125,7 @@ impl World {
                     parent: None,
                     uploaded_from: Vec::new(),
                     keep: None,
+                    is_lease: false,
                     submission: Default::default(),
                     globs: Default::default(),
                     programs: Default::default(),

@@ -183,6 +183,7 @@ impl World {
                     to,
                 );
             }
+            Effect::GiveUpStep(..) => unreachable!("simulated clients save every job"),
             Effect::Close(job) => {
                 let open =
                     self.gateway(incarnation).jobs.remove(&job).expect("only open jobs are closed");

@@ -5,6 +5,7 @@ mod blame;
 mod costs;
 mod kept_work;
 mod large_sites;
+mod leases;
 mod mishaps;
 mod node_sets;
 mod preemption;
@@ -22,7 +23,7 @@ use gridspan_checkers::CheckedJob;
 use gridspan_model::{
     Needs, Role,
     cost::Costs,
-    job::Percentage,
+    job::{JobSpec, Percentage, Work},
     status::{JobRecord, Outcome},
     workload::{Compute, Dtype, Hot, Image, Topology},
 };
@@ -192,6 +193,23 @@ impl World {
     fn saves_within(&mut self, job: &str, limit_s: f64) {
         let outcome = self.outcome_within(job, limit_s);
         assert!(matches!(outcome, Outcome::Saved(_)), "{outcome:?}");
+    }
+
+    fn spec(&self, name: &str, work: Work) -> JobSpec {
+        JobSpec {
+            name: name.into(),
+            owner: crate::client::user(self, name),
+            priority: 0,
+            submitted_at: self.now,
+            parent: None,
+            uploaded_from: Vec::new(),
+            keep: None,
+            is_lease: false,
+            submission: Default::default(),
+            globs: Default::default(),
+            programs: Default::default(),
+            work,
+        }
     }
 
     fn answer(&mut self, request: Request) -> Response {

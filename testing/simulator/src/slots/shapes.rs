@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::job::{JobSpec, Work};
-
 use super::*;
 
 #[test]
@@ -84,20 +82,7 @@ fn a_job_that_fits_nowhere_is_refused_with_the_reason() {
     ];
     for (job, reason) in cases {
         let work = Work::Divisible(job.enter(&mut world).work.clone());
-        let (name, owner) = ("job".into(), crate::client::user(&world, "job"));
-        let spec = JobSpec {
-            name,
-            owner,
-            priority: 0,
-            submitted_at: world.now,
-            parent: None,
-            uploaded_from: Vec::new(),
-            keep: None,
-            submission: Default::default(),
-            globs: Default::default(),
-            programs: Default::default(),
-            work,
-        };
+        let spec = world.spec("job", work);
         let answer = world.answer(Request::Submit(spec.into()));
         assert!(matches!(&answer, Response::Rejected(why) if why.contains(reason)), "{answer:?}");
     }

@@ -83,3 +83,20 @@ def test_a_local_job_ends_with_its_program():
     program = f"import gridspan, time; gridspan.submit(lambda _: time.sleep(600), local=True, **{JOB})"
     subprocess.run([sys.executable, "-c", program], check=True)
     assert os.listdir("tmp") == []
+
+
+def test_an_unsaved_step_is_computed_again_if_it_is_lost_on_the_way():
+    def gated(chunk):
+        Path(f"{gate}-{chunk.site}").touch()
+        while not gate.exists():
+            time.sleep(0.05)
+        return chunk.array("i8")
+
+    with gridspan.Lab(nodes=1, rtt_ms=2) as lab, gridspan.lease(slots=3) as lease:
+        for victim in ("leader", "site"):
+            gate = Path(lab._environment["GRIDSPAN_LAB"], "world/shared", victim)
+            step = lease.submit(gated, save=False, **JOB)
+            wait_until(Path(f"{gate}-site2").exists)
+            lab.event(do="kill", what=victim, site="site2")
+            gate.touch()
+            assert step.result() == [28]

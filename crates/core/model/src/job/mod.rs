@@ -61,6 +61,9 @@ pub struct JobSpec {
     /// The job is removed once it has had a result for this long.
     #[serde(default)]
     pub keep: Option<Duration>,
+    /// It computes nothing, and keeps a slot for each of its chunks while its owner renews it.
+    #[serde(default)]
+    pub is_lease: bool,
 }
 
 /// The two kinds of job.
@@ -366,6 +369,15 @@ impl Divisible {
     pub fn may_reach(&self, network: &Network, site: Site) -> bool {
         let holders = self.survey.holders().chain(self.exported_files().map(|file| file.site));
         self.needs.may_relay || network.links_all(holders, site)
+    }
+
+    /// The site that reads the file from its source. Any site can read an uploaded file from the
+    /// replicas, so it is the survey's first, which the job needs anyway.
+    pub fn origin_of(&self, file: &NamedFile) -> Site {
+        match &file.origin {
+            Origin::Exported(exported) => exported.site,
+            Origin::Uploaded(_) => self.survey.stretches[0].site,
+        }
     }
 
     pub fn file_ids(&self) -> impl Iterator<Item = FileId> + use<> {

@@ -55,6 +55,8 @@ pub struct JobDirective {
     pub is_input_touched: bool,
     /// The job's description. It is sent only until the site has reported on the job.
     pub spec: Option<Arc<JobSpec>>,
+    /// For a lease: how many slots the site is to keep for its user.
+    pub leased_slots: Option<u64>,
     /// The job's claim on slots, against the other jobs'.
     pub entitlement: Entitlement,
     /// What the site must get onto the replicas, lowest first. `None` from

@@ -49,6 +49,8 @@ pub struct JobReport {
     pub charge: u64,
     /// Those of the slots that no job is using.
     pub idle_slots: u64,
+    /// For a lease: those of the slots that are within its user's fair share.
+    pub leasable_slots: u64,
     pub has_files: bool,
     /// For how long the site has had chunks to compute, and none dispatched.
     pub stalled: Duration,

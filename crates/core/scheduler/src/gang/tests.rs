@@ -91,6 +91,7 @@ impl Consortium {
             parent: None,
             uploaded_from: Vec::new(),
             keep: None,
+            is_lease: false,
             submission: Default::default(),
             globs: Default::default(),
             programs: Default::default(),

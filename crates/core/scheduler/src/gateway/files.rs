@@ -2,19 +2,14 @@
 
 use gridspan_model::{
     FileId, Site,
-    job::{Divisible, Origin},
+    job::Divisible,
 };
 
 /// A file of up to this size may lie in memory.
 const SMALL_BYTES: u64 = 1 << 20;
 
-/// The site that reads the file from its source. Any site can read an uploaded file from the
-/// replicas, so it is the survey's first, which the job needs anyway.
 pub fn origin(work: &Divisible, file: FileId) -> Site {
-    match &work.file(file).origin {
-        Origin::Exported(exported) => exported.site,
-        Origin::Uploaded(_) => work.survey.stretches[0].site,
-    }
+    work.origin_of(work.file(file))
 }
 
 /// The sizes of the files that a site keeps whole: those that begin there, and the others.

@@ -10,6 +10,7 @@ use crate::{gang::GangEffect, message::Message};
 use gridspan_protocol::{
     cache::Warming,
     gang::{GangId, GangStatus},
+    lease::Part,
     message::{FromNode, Hello, ToNode},
 };
 
@@ -26,6 +27,10 @@ pub enum Event {
     NodeJoined(Hello),
     NodeSaid(NodeId, FromNode),
     NodeLeft(NodeId),
+    /// A client wants this computed. No step of its number is open.
+    Step(Part),
+    /// Follows each `Step`, however that has gone.
+    StepEnded(JobId),
     /// A gang's status here has changed.
     Gang(GangId, GangStatus),
     /// Ends a `Fetch`, unless the chunk was released in the meantime.
@@ -127,7 +132,7 @@ pub enum Effect {
         chunk: Chunk,
     },
     /// Stream a partial from a node to a replica, through the gateway `via`. Replaces an upload of
-    /// it that is under way.
+    /// it that is under way. A step's goes to its client instead, and is not answered.
     Upload {
         job: JobId,
         partial: PartialId,
@@ -135,6 +140,8 @@ pub enum Effect {
         from: SocketAddr,
         to: Peer,
     },
+    /// Tell the step's client why it cannot be finished here.
+    GiveUpStep(JobId, String),
     /// Stop all work on the job, and remove what it left here.
     Close(JobId),
     /// Fetch into the site's cache, with what the links have to spare, those of the chunks that are

@@ -189,6 +189,9 @@ impl Gateway {
                 self.warmer.apply_directive(directive, self.leader.is_some());
             }
             Event::Deferred(warming) => self.warmer.add(warming.clone()),
+            Event::Step(part) if self.leader.is_none() => {
+                self.site.emit(Effect::GiveUpStep(part.job(), "the site has another leader".into()))
+            }
             Event::Warmed => self.warmer.finish(),
             Event::CacheCleared => self.warmer.clear(),
             Event::Confirmed { job, chunks } => {

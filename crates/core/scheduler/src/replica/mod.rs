@@ -35,7 +35,7 @@ use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 pub use interface::*;
 pub use kept_work::{Restock, Restocked, Stock};
 pub(crate) use validate::validate_divisible;
-pub use validate::validate_survey;
+pub use validate::{validate, validate_survey};
 
 use self::{
     kept_work::KeptWork, requests::Requests, room::Rooms, scrubber::Scrubber, sealing::Seals,

@@ -55,6 +55,9 @@ const TIME_TO_COUNT_COPIES: Duration = Duration::from_secs(3);
 /// Every open job takes room in each replica's memory, and in every snapshot of the log.
 pub(super) const MOST_OPEN_JOBS_A_USER: usize = 20_000;
 
+/// A lease is never queued, and is open at every site.
+const MOST_LEASES_A_USER: usize = 16;
+
 /// While fewer divisible jobs than this have been started, a new one is started as it is accepted,
 /// which saves it a write. Each takes some of every round of the scheduler, even if it must wait.
 pub(super) const STARTED_AT_ONCE: usize = 128;
@@ -159,6 +162,7 @@ impl Replica {
             environment,
             roll_calls: &mut self.roll_calls,
             renewals: Vec::new(),
+            renewed_leases: Vec::new(),
             confirmed_at,
             attached,
             confirmation: None,
@@ -181,7 +185,9 @@ impl Replica {
                 return !last;
             }
         });
-        for blobs in pass.renewals.chunks(PAGE_BLOBS).map(<[_]>::to_vec).collect::<Vec<_>>() {
+        let Pass { renewals, renewed_leases, .. } = pass;
+        renewed_leases.into_iter().for_each(|job| lead.scheduler.renew(now, job));
+        for blobs in renewals.chunks(PAGE_BLOBS).map(<[_]>::to_vec).collect::<Vec<_>>() {
             self.ask_replicas(now, Question { blobs, pin: UPLOAD_LEASE, ..Question::default() });
         }
     }
@@ -196,6 +202,7 @@ struct Pass<'a> {
     roll_calls: &'a mut RollCalls,
     /// The uploads whose leases are to begin again.
     renewals: Vec<Blob>,
+    renewed_leases: Vec<JobId>,
     confirmed_at: &'a mut Option<Time>,
     attached: &'a mut VecDeque<SubmissionId>,
     /// The one confirmation that serves all that are new in this pass.
@@ -269,6 +276,7 @@ impl Pass<'_> {
                 self.renewals.extend(blobs.iter().take(MOST_KEPT_UPLOADS));
                 return Step::End(Response::Confirmed);
             }
+            &Request::Renew(job) => return Step::End(self.renew(open.user, job)),
             Request::MayName(files) => {
                 return Step::End(may_name(self.catalog(), open.user, files));
             }
@@ -380,12 +388,25 @@ impl Pass<'_> {
         }
     }
 
+    fn renew(&mut self, user: Peer, job: JobId) -> Response {
+        let entry = self.catalog().job(job).filter(|entry| entry.belongs_to(user));
+        if !entry.is_some_and(|entry| entry.spec.is_lease && entry.ending.is_none()) {
+            return Response::Rejected("the lease has ended".into());
+        }
+        self.renewed_leases.push(job);
+        Response::Grant(self.known.scheduler.grant_of(job))
+    }
+
     /// A job that ranks submit is never queued, since they hold their slots while they wait for it.
     fn acceptance(&self, spec: &Arc<JobSpec>) -> Command {
         let uncommitted = self.log.last_entry().saturating_sub(self.log.applied()) as usize;
         let is_crowded = self.catalog().count(Class::Started) + uncommitted >= STARTED_AT_ONCE
             || self.catalog().count(Class::QueuedOf(spec.owner)) > 0;
-        match is_crowded && spec.parent.is_none() && spec.work.divisible().is_some() {
+        match is_crowded
+            && !spec.is_lease
+            && spec.parent.is_none()
+            && spec.work.divisible().is_some()
+        {
             true => Command::Enqueue(spec.clone()),
             false => Command::Submit(spec.clone()),
         }
@@ -511,6 +532,14 @@ impl Pass<'_> {
                 .is_some_and(|it| catalog.has_removed(it) || self.attached.contains(&it))
             {
                 let why = format!("job {} was accepted, and has been removed since", spec.name);
+                return Step::End(Response::Rejected(why));
+            }
+            let own = || catalog.divisible_jobs().filter(|(_, other, _)| other.owner == spec.owner);
+            if spec.is_lease
+                && own().filter(|(_, other, _)| other.is_lease).count() >= MOST_LEASES_A_USER
+            {
+                let why =
+                    format!("you have {MOST_LEASES_A_USER} leases, which is the most for one user");
                 return Step::End(Response::Rejected(why));
             }
             if let Some(why) = catalog.objection_to_globs(spec) {

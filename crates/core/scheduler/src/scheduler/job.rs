@@ -20,6 +20,7 @@ use super::{
     fairness::{FairShare, OpenJob},
     inheritance::Inherited,
     job_history::JobHistory,
+    lease::Lease,
     ledger::Ledger,
     planning::{Answer, Question},
     reducers::{self, ReducerSelection},
@@ -53,6 +54,7 @@ pub struct ScheduledJob {
     pub(super) shares: BTreeMap<Site, Share>,
     pub(super) ledger: Ledger,
     pub(super) reach: Reach,
+    pub(super) lease: Option<Lease>,
     pub(super) plan: Plan,
     pub(super) planned_at: Time,
     /// A plan that is not stale is kept for at least this long.
@@ -134,6 +136,7 @@ impl ScheduledJob {
             shares: BTreeMap::new(),
             ledger: Ledger::new(work.chunks()),
             reach: Reach::Undecided,
+            lease: spec.is_lease.then(|| Lease::new(now)),
             plan: Plan::default(),
             planned_at: now,
             plan_pause: Duration::ZERO,
@@ -182,7 +185,7 @@ impl ScheduledJob {
     }
 
     pub fn has_work_left(&self) -> bool {
-        !self.ledger.unstarted().is_empty()
+        !self.spec.is_lease && !self.ledger.unstarted().is_empty()
     }
 
     pub fn has_unsaved_chunks(&self, site: Site) -> bool {
@@ -219,7 +222,7 @@ impl ScheduledJob {
             running: self.present().map(|(_, share)| share.report.charge as f64).sum(),
             chunk_time: self.present().filter_map(|(_, it)| Some(it.report.pace?.mean)).max(),
             file_bytes: self.work.file_bytes(),
-            admitted: self.is_admitted() || !self.shares.is_empty(),
+            admitted: self.is_admitted() || !self.shares.is_empty() || self.spec.is_lease,
             has_work_left: self.has_work_left() && !self.stall.is_lasting,
             is_stalled: self.stall.is_lasting,
             lacks_a_site: self.stall.lost_source.is_some(),
@@ -342,6 +345,10 @@ impl ScheduledJob {
             return None;
         }
         self.set_sites_aside(view);
+        if self.spec.is_lease {
+            self.revise_lease(now, view);
+            return None;
+        }
         self.follow_up(now, view);
         let is_pausing = !self.plan_is_stale && now - self.planned_at < self.plan_pause;
         if self.asked_at.is_some() || is_pausing {
@@ -417,6 +424,7 @@ impl ScheduledJob {
             parent: None,
             left_out: self.left_out.clone(),
             spec: with_spec.then(|| self.spec.clone()),
+            leased_slots: self.lease.as_ref().map(|lease| lease.slots_at(site)),
             entitlement: self.entitlement.unwrap_or_default(),
             preempted: self.preempted.clone(),
             comparisons: self.comparisons_for(site),

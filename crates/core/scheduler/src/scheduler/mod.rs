@@ -19,6 +19,7 @@ mod gateway_room;
 mod inheritance;
 mod job;
 mod job_history;
+mod lease;
 mod ledger;
 mod paces;
 mod planning;

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Site, Time, job::Origin};
+use gridspan_model::{Site, Time};
 
 use super::{job::ScheduledJob, sites::Sites};
 use crate::{View, tuning::SLOW_ROUND};
@@ -108,16 +108,14 @@ impl ScheduledJob {
     fn serving_sites(&self) -> impl Iterator<Item = Site> {
         let survey = &self.work.survey;
         let inputs = survey.stretches.iter().filter(|_| !*survey.has_no_input);
-        let files = self.work.files.iter().map(|file| match &file.origin {
-            Origin::Exported(exported) => exported.site,
-            Origin::Uploaded(_) => survey.stretches[0].site,
-        });
+        let files = self.work.files.iter().map(|file| self.work.origin_of(file));
         inputs.map(|stretch| stretch.site).chain(files)
     }
 
     fn is_small(&self) -> bool {
         let paces = self.earlier.iter().flat_map(|earlier| earlier.paces.values());
         !self.learning
+            && !self.spec.is_lease
             && self.work.survey.bytes() <= MOST_INPUT_BYTES
             && self.ledger.unassigned().count() == self.tree.chunks()
             && self.spec.parent.is_none()

@@ -7,7 +7,10 @@ use futures::FutureExt;
 use gridspan_model::{
     Chunk, ChunkSet, FileId, HostId, JobId, NodeId, PartialId, Peer, Time, status::MemoryUse,
 };
-use gridspan_protocol::message::{FromNode, ToNode};
+use gridspan_protocol::{
+    lease::is_step,
+    message::{FromNode, ToNode},
+};
 use gridspan_scheduler::{
     gateway::{Effect, Event, Gateway, TICK},
     message::Message,
@@ -166,6 +169,8 @@ impl Driver {
                     self.handle(Event::Confirmed { job, chunks })
                 }
             }
+            Notification::Step(part) => self.handle(Event::Step(part)),
+            Notification::StepEnded(job) => self.handle(Event::StepEnded(job)),
             Notification::Deferred(warming) => self.handle(Event::Deferred(warming)),
             Notification::Gang(gang, status) => self.handle(Event::Gang(gang, status)),
             Notification::BroadcastFailed(job, fault) => {
@@ -258,6 +263,10 @@ impl Driver {
                 self.tasks.stop((job, Task::Fetch(chunk)));
                 self.job(job).chunks.lock().unwrap().remove(&chunk);
             }
+            Effect::GiveUpStep(job, why) => context.steps.tell(job, Err(why)),
+            Effect::Upload { job, partial, from, .. } if is_step(job) => {
+                context.steps.tell(job, Ok((partial, from)))
+            }
             Effect::Upload { job, partial, via, from, to } => {
                 let user = self.job(job).owner.user();
                 let task = upload::upload(context, Upload { job, partial, from, to, user }, via);
@@ -269,6 +278,7 @@ impl Driver {
                 self.warming.start((), cache::warm(context, warming).map(|()| Event::Warmed));
             }
             Effect::Close(job) => {
+                context.steps.tell(job, Err("the site has another leader".into()));
                 self.tasks.stop_all(|&(owner, _)| owner == job);
                 context.jobs.send_modify(|jobs| drop(jobs.remove(&job)));
             }

@@ -26,6 +26,7 @@ mod relay;
 mod serve;
 mod session;
 mod site;
+mod steps;
 mod throughput;
 mod upload;
 mod verification;
@@ -86,6 +87,7 @@ pub struct Context {
     checkups: checkups::Checkups,
     file_lister: FileLister,
     programs: programs::Reported,
+    steps: steps::Steps,
     chunk_logs: Arc<chunk_logs::Kept>,
     jobs: watch::Sender<HashMap<JobId, Arc<GatewayJob>>>,
     connections: Connections,
@@ -138,6 +140,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         checkups: <_>::default(),
         file_lister,
         programs: <_>::default(),
+        steps: <_>::default(),
         chunk_logs: Arc::default(),
         jobs: watch::Sender::default(),
         cache: SiteCache::new(cache, memory),

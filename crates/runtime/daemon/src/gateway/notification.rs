@@ -6,6 +6,7 @@ use gridspan_model::{ChunkSet, JobId, NodeId};
 use gridspan_protocol::{
     cache::Warming,
     gang::{GangId, GangStatus},
+    lease::Part,
     message::{FromNode, Hello, ToNode},
 };
 use gridspan_scheduler::gateway::{Occupancy, SourceFault};
@@ -18,6 +19,8 @@ pub enum Notification {
     Left(SessionId),
     BroadcastFailed(JobId, SourceFault),
     Cached(JobId, ChunkSet),
+    Step(Part),
+    StepEnded(JobId),
     Deferred(Arc<Warming>),
     Gang(GangId, GangStatus),
     Confirmed(JobId, ChunkSet),

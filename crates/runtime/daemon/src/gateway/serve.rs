@@ -7,6 +7,7 @@ use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
     health::Examination,
+    lease::is_step,
     reads::Present,
     request::Request,
 };
@@ -15,7 +16,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::{
     Context, accounts::queries, base, broadcast, cache, chunk_logs, client_api, exports, fetch,
-    held, holds, hosts, overview, programs, relay, session, site, upload,
+    held, holds, hosts, overview, programs, relay, session, site, steps, upload,
 };
 use crate::{
     calls, get, health,
@@ -93,6 +94,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::Hash(request, cached) => {
             calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
+        }
+        Call::Step(part) => steps::serve(&context, part, stream).await,
+        Call::Read(job, report) if is_step(job) => {
+            calls::reply_after(stream, async { context.steps.admit(job, me.site, report) }).await
         }
         Call::Read(job, report) => {
             calls::reply_after(stream, programs::admit(&context, job, report)).await

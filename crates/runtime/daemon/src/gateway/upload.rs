@@ -76,17 +76,27 @@ async fn host_for(fabric: &Fabric, replica: Peer, job: JobId, bytes: u64) -> io:
     Ok(if calls::may_serve(host, replica) { host } else { replica })
 }
 
+/// A stream on which the node is about to send the partial, and its length.
+pub async fn open_partial(
+    context: &Context,
+    node: SocketAddr,
+    job: JobId,
+    partial: PartialId,
+) -> io::Result<(Stream, u64)> {
+    let mut stream =
+        calls::call_node(&context.fabric, node, &Call::Partial { job, partial }).await?;
+    transfer::wait_until_ready(&mut stream, INTRA_SITE_STALL).await?;
+    let bytes = transfer::receive_length(&mut stream, INTRA_SITE_STALL).await?;
+    Ok((stream, bytes))
+}
+
 /// Returns the replica's answer.
 async fn carry(
     context: &Context,
     Upload { job, partial, from, to, user }: Upload,
 ) -> Result<Result<(), UploadFault>, TransferError> {
-    let node = calls::call_node(&context.fabric, from, &Call::Partial { job, partial }).await;
-    let mut node = node.map_err(TransferError::Source)?;
-    transfer::wait_until_ready(&mut node, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
-    let bytes = transfer::receive_length(&mut node, INTRA_SITE_STALL)
-        .await
-        .map_err(TransferError::Source)?;
+    let (mut node, bytes) =
+        open_partial(context, from, job, partial).await.map_err(TransferError::Source)?;
     let begin = async {
         let to = host_for(&context.fabric, to, job, bytes).await?;
         let route = calls::route_for(&context.fabric, context.fabric.peer().site, to.site, bytes);

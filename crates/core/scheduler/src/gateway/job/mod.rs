@@ -313,6 +313,19 @@ impl SiteJob {
         self.prefetcher.fetch(cx, &self.unplaced, demand);
     }
 
+    pub fn chunks(&self) -> u64 {
+        self.tree.chunks()
+    }
+
+    /// Why the site may not finish its share without the scheduler's help. It uses up a report.
+    pub fn trouble(&mut self, now: Time) -> Option<String> {
+        let report = self.report(now);
+        let lacks_slots = self.is_reviewed && report.slots == 0 && !self.share.is_empty();
+        (report.failure.or(report.waiting_for))
+            .or(self.attempts.any_failed().then(|| "a chunk has failed".into()))
+            .or(lacks_slots.then(|| "the site has no slot for it".into()))
+    }
+
     pub fn has_unsaved_chunks(&self) -> bool {
         let mut own = self.share.ranges().chain(self.started.ranges());
         own.any(|range| !self.saved.covers(&range))

@@ -43,7 +43,7 @@ impl Leader {
         self.note_starts(site.now);
         for (id, node) in served {
             self.starvation.note_running(id, self.node_table.usage_of_job(id).running);
-            if self.may_keep_slots(id) {
+            if self.may_keep_slots(id) && !self.would_queue_on_kept_cores(id, node) {
                 self.with_job(site, id, |job, cx| job.queue_ahead(cx, node));
             }
             self.touched.insert(id);
@@ -61,6 +61,7 @@ impl Leader {
             held.saturating_sub(self.node_table.usage_of_job(id).running)
         };
         let unused: u64 = self.starvation.holders().filter(outranks).map(unused).sum();
+        let unused = unused + self.cores_kept_from(job);
         unused > 0
             && self.node_table.running() + job.mean_charge() as u64 + unused
                 > self.cores_for_chunks()

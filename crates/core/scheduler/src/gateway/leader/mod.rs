@@ -5,6 +5,7 @@
 
 mod dispatch;
 mod gangs;
+mod leases;
 mod occupancy;
 mod preemption;
 mod ranking;
@@ -17,6 +18,7 @@ use std::{
 };
 
 use gridspan_model::{Chunk, Epoch, HostId, JobId, NodeId, Time, job::Work, planted::Bug};
+use leases::Leases;
 use preemption::Preemption;
 use ranking::Ranking;
 use review::{Review, Totals};
@@ -33,7 +35,8 @@ use crate::tuning::{ANSWER_TIME, ROUND, SLICE};
 use crate::{message::Message, worker};
 use gridspan_protocol::{
     gang::GangId,
-    message::{Directive, FromNode, Hello, JobInventory, Report, ToNode},
+    lease::is_step,
+    message::{Directive, FromNode, Hello, JobInventory, JobReport, Report, ToNode},
 };
 
 /// The decisions of the gateway that leads a site.
@@ -55,6 +58,7 @@ pub struct Leader {
     holders: BTreeMap<JobId, BTreeSet<NodeId>>,
     ranking: Ranking,
     starvation: Starvation,
+    leases: Leases,
     preemption: Option<Preemption>,
     jobs: BTreeMap<JobId, SiteJob>,
     /// The jobs that the present event has concerned.
@@ -89,6 +93,7 @@ impl Leader {
             holders: BTreeMap::new(),
             ranking: Ranking::default(),
             starvation: Starvation::default(),
+            leases: Leases::default(),
             preemption: None,
             jobs: BTreeMap::new(),
             touched: BTreeSet::new(),
@@ -155,6 +160,8 @@ impl Leader {
             | Event::Cached { .. }
             | Event::Confirmed { .. } => {}
             Event::Deferred(_) | Event::Warmed | Event::CacheCleared => {}
+            Event::Step(part) => self.begin_step(site, part),
+            Event::StepEnded(job) => self.end_step(site, job),
             Event::NodeJoined(hello) => self.request_inventory(site, hello),
             Event::NodeLeft(node) => {
                 if self.node_table.get(node).is_some_and(|gone| gone.running().next().is_some()) {
@@ -191,12 +198,15 @@ impl Leader {
         report.nodes = self.node_table.count() + self.count_late_nodes(site.now);
         if let Some(totals) = &self.totals {
             (report.cores, report.node_kinds) = (totals.cores, Some(totals.node_kinds.clone()));
-            report.gangs.availability = Some(self.availability(site));
-            let jobs = self
-                .jobs
-                .iter_mut()
-                .filter(|(_, job)| job.is_reviewed)
-                .map(|(&id, job)| (id, job.report(site.now)));
+            report.gangs.availability =
+                Some(self.availability(site));
+            let jobs =
+                self.jobs.iter_mut().filter(|(id, job)| job.is_reviewed && !is_step(**id)).map(
+                    |(&id, job)| {
+                        let leasable_slots = self.leases.leasable_slots(id);
+                        (id, JobReport { leasable_slots, ..job.report(site.now) })
+                    },
+                );
             report.jobs = jobs.collect();
         }
     }
@@ -245,6 +255,7 @@ impl Leader {
         self.left_out = incomplete.map(|it| (it.job, it.left_out.clone())).collect();
         for job_directive in directive.jobs {
             let id = job_directive.job;
+            self.leases.follow(site.now, &job_directive);
             if let Some(spec) = job_directive.spec.as_ref().filter(|_| !self.jobs.contains_key(&id))
                 && let Work::Divisible(work) = &spec.work
                 && !self.has_ended(id)
@@ -269,7 +280,7 @@ impl Leader {
     }
 
     fn has_ended(&self, job: JobId) -> bool {
-        job < self.next_job && !self.open.contains(&job)
+        has_ended(job, (self.next_job, &self.open), &self.leases)
     }
 
     fn forget_ended_jobs(&mut self, site: &mut SiteContext) {
@@ -297,8 +308,9 @@ impl Leader {
 
     /// Has the node forget the jobs that have ended.
     fn forget_ended_jobs_on(&mut self, site: &mut SiteContext, node: NodeId) {
-        for job in
-            self.node_table.forget(node, |job| job < self.next_job && !self.open.contains(&job))
+        for job in self
+            .node_table
+            .forget(node, |job| has_ended(job, (self.next_job, &self.open), &self.leases))
         {
             site.emit(Effect::Tell(node, ToNode::Forget(job)));
         }
@@ -395,4 +407,9 @@ impl Leader {
             }
         }
     }
+}
+
+/// A step ends with the leader that began it.
+fn has_ended(job: JobId, (next_job, open): (JobId, &BTreeSet<JobId>), leases: &Leases) -> bool {
+    if is_step(job) { !leases.has_step(job) } else { job < next_job && !open.contains(&job) }
 }

@@ -98,6 +98,7 @@ impl Leader {
             &self.node_table,
             &self.starvation,
         );
+        self.review_leases(site);
         self.review_reservations(site.now);
         self.dispatch(site, None);
         for (&id, job) in &mut self.jobs {

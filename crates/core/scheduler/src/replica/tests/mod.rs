@@ -62,6 +62,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         parent: None,
         uploaded_from: Vec::new(),
         keep: None,
+        is_lease: false,
         submission: Default::default(),
         globs: Default::default(),
         programs: Default::default(),

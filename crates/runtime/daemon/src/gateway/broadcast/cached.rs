@@ -23,6 +23,11 @@ const SLOW_DISK: Rate = Rate { bytes_per_second: 50e6 };
 /// A file whose name or stamp is new is asked for at once, and may still turn out to be cached.
 pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -> SourceFault {
     let (context, job, named) = (&context, &job, job.work.file(file_id));
+    if let Some(file) =
+        context.steps.get(job.id).and_then(|step| step.carried.get(&file_id).cloned())
+    {
+        return join(context, job, file_id, Some(file)).await;
+    }
     if job.work.crop_of(&named.name).is_some() {
         return join(context, job, file_id, None).await;
     }

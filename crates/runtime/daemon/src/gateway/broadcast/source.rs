@@ -13,7 +13,9 @@ use gridspan_model::{
     export::{Access, OnTouch},
     job::{ChunkLocation, Origin, SiteFile},
 };
-use gridspan_protocol::{cache::Terms, call::Read, recovery::TOUCHED, request::Request};
+use gridspan_protocol::{
+    cache::Terms, call::Read, lease::is_step, recovery::TOUCHED, request::Request,
+};
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::io::AsyncReadExt;
 use tokio_util::sync::CancellationToken;
@@ -164,7 +166,9 @@ async fn update(mut hasher: Box<blake3::Hasher>, bytes: Bytes) -> Box<blake3::Ha
 /// Logs the digest, for a job that resumes this one. This may outlast the job, which can fail
 /// within a second.
 async fn record_digest(context: Arc<Context>, job: JobId, file: FileId, digest: Digest) {
-    relay::record(&context, Request::FileRead(job, file, digest)).await;
+    if !is_step(job) {
+        relay::record(&context, Request::FileRead(job, file, digest)).await;
+    }
 }
 
 /// One block of the file.

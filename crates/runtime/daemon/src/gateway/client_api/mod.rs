@@ -55,6 +55,9 @@ pub async fn serve(
             super::cache::stage(context, user, survey, needs, stream).await
         }
         ApiRequest::Upload(blob) => blob_store::upload(context, user, blob, stream).await,
+        ApiRequest::Step(site, part) => {
+            return super::steps::forward(context, user, (site, part), stream).await;
+        }
         ApiRequest::WasSent(blob) => {
             let was_sent = context.uploads.is_leased(user.user(), blob.digest);
             heartbeat::answer(stream, async { Ok::<_, ApiError>(was_sent) }).await

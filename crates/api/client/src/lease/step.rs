@@ -1,0 +1,275 @@
+//! An unsaved step. The client divides it among the lease's sites, and combines their partials by the
+//! job's own tree, so the bits are those of a saved job.
+//!
+//! It judges no failure. A step that meets any trouble is run again as an ordinary job, under all the
+//! rules that those have, and that job is removed once its result is here.
+
+use std::{
+    collections::BTreeMap,
+    io::Write,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
+use gridspan_model::{
+    Chunk, ChunkSet, PartialId, Site,
+    job::{Blob, Divisible, JobSpec, Origin, Output, Work},
+    status::Progress,
+};
+use gridspan_protocol::{
+    carried::Carried,
+    client_api::ApiRequest,
+    lease::{Compared, Grant, MOST_STEP_BYTES, News, Part, can_be_step},
+    request::Request,
+};
+use gridspan_storage::partial::Partials;
+use tempfile::TempDir;
+use tokio::time::{Instant, timeout};
+
+use super::Lease;
+use crate::{
+    Client, Error, JobStatus, ValidJob,
+    client::job_in,
+    describe::Described,
+    gateways::{Connection, STEP_BYTES},
+    upload::carrying_small_files,
+};
+
+/// Once one site has finished, the others get so many times as long, and no less than the least. A
+/// kernel that takes longer may hang, and only the scheduler repeats such a chunk elsewhere.
+const PATIENCE_TIMES: u32 = 8;
+const LEAST_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The result of a step that has become a job goes after this long, if its client dies first.
+const KEEP: Duration = Duration::from_secs(3600);
+
+/// A job that has been described, and whose result is to be saved nowhere.
+pub struct Step {
+    spec: Arc<JobSpec>,
+    work: Arc<Divisible>,
+    /// Its files that no replica has.
+    carried: Carried,
+    /// For the user to read.
+    pub warnings: Vec<String>,
+    progress: Mutex<Progress>,
+    may_be_a_job: Mutex<bool>,
+}
+
+/// What the sites have sent so far.
+struct Harvest {
+    partials: Partials,
+    arrived: Mutex<BTreeMap<Chunk, PartialId>>,
+    _folder: TempDir,
+}
+
+impl Step {
+    pub fn id(&self) -> &str {
+        &self.spec.name
+    }
+
+    pub fn output(&self) -> &Output {
+        &self.work.output
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.progress.lock().unwrap().clone()
+    }
+
+    fn carried_bytes(&self, origin: &Origin) -> Option<&[u8]> {
+        let Origin::Uploaded(blob) = origin else { return None };
+        self.carried.get(blob).map(|bytes| &bytes[..])
+    }
+
+    /// Each site's share. One that only serves files to the others has an empty one.
+    fn shares(&self, mut grant: Grant) -> Result<BTreeMap<Site, ChunkSet>, Error> {
+        grant.retain(|&(site, _)| self.work.needs.allows_site(site));
+        if grant.is_empty() || !can_be_step(&self.work) {
+            return Err(Error::Unavailable("the step needs the scheduler".into()));
+        }
+        let served =
+            self.work.files.iter().filter(|file| self.carried_bytes(&file.origin).is_none());
+        let servers = served.map(|file| (self.work.origin_of(file), ChunkSet::default()));
+        Ok(servers.chain(divide(self.work.chunks(), &grant)).collect())
+    }
+}
+
+/// The nearest sites that can compute the chunks in the fewest rounds.
+fn divide(chunks: u64, grant: &Grant) -> impl Iterator<Item = (Site, ChunkSet)> {
+    let rounds = chunks.div_ceil(grant.iter().map(|(_, slots)| slots).sum::<u64>().max(1));
+    grant.iter().scan(0, move |next, &(site, slots)| {
+        let first = std::mem::replace(next, chunks.min(*next + rounds * slots));
+        (first < chunks).then(|| (site, (first..*next).into()))
+    })
+}
+
+impl Client {
+    /// Reads all that the job needs of this machine.
+    pub async fn prepare_step(&self, lease: &Lease, job: &ValidJob) -> Result<Step, Error> {
+        lease.grant()?;
+        let wanted = job.wanted_input(self.site);
+        let describing = self.keeping_uploads(self.describe_with(job, &wanted));
+        let (described, all) = carrying_small_files(MOST_STEP_BYTES, describing).await;
+        let Described { work, warnings, programs, .. } = described?;
+        if let Some(home) = &self.home {
+            let matched = wanted.globs.into_inner().unwrap();
+            if !job.accepts_lost_files {
+                matched.iter().try_for_each(|glob| glob.require_no_loss(home))?;
+            }
+            matched.iter().for_each(|glob| _ = glob.record(home));
+        }
+        // Gateways read a long list of inputs from the replicas.
+        self.upload_carried(&all, work.survey.manifest.stored()).await?;
+        let work = Arc::new(work);
+        let spec = self.plain_spec(&job.id, Work::Divisible(work.clone()));
+        let spec = Arc::new(JobSpec { programs, priority: job.priority, keep: Some(KEEP), ..spec });
+        let progress = Progress { chunks: work.chunks(), ..Progress::default() }.into();
+        Ok(Step { spec, work, carried: all, warnings, progress, may_be_a_job: false.into() })
+    }
+
+    /// Writes the step's result to `sink`. Unless this succeeds or is
+    /// [`Incomplete`](Error::Incomplete), discard what was written. If the future is dropped, call
+    /// [`abandon_step`](Self::abandon_step).
+    pub async fn run_step(
+        &self,
+        lease: &Lease,
+        step: &Step,
+        sink: &mut impl Write,
+    ) -> Result<(), Error> {
+        if let Ok(Harvest { partials, arrived, _folder }) = self.harvest(lease, step).await {
+            let parts = Vec::from_iter(arrived.into_inner().unwrap().into_values());
+            let failed = |error| Error::Failed(format!("job {} failed: {error}", step.id()));
+            return partials.finish(&parts, sink).map(drop).map_err(failed);
+        }
+        self.renew(lease).await?;
+        self.run_as_job(step, sink).await
+    }
+
+    /// Stops and removes the job that the step has become, if it has.
+    pub async fn abandon_step(&self, step: &Step) {
+        if *step.may_be_a_job.lock().unwrap() && self.cancel(step.id()).await.is_ok() {
+            let _ = self.remove(step.id()).await;
+        }
+    }
+
+    async fn harvest(&self, lease: &Lease, step: &Step) -> Result<Harvest, Error> {
+        let shares = step.shares(lease.grant()?)?;
+        let work = &step.work;
+        let carried =
+            work.file_ids().filter(|&id| step.carried_bytes(&work.file(id).origin).is_some());
+        let blank = Part {
+            lease: lease.job,
+            nonce: step.spec.submission.expect("every new job has one").0,
+            spec: step.spec.clone(),
+            share: ChunkSet::default(),
+            carried: carried.collect(),
+        };
+        let folder = TempDir::with_prefix("gridspan-").map_err(Error::in_scratch)?;
+        let partials =
+            Partials::new(folder.path().into(), blank.job(), work.tree(), work.output.clone());
+        let partials = partials.map_err(Error::in_scratch)?;
+        let harvest = Harvest { partials, arrived: Mutex::default(), _folder: folder };
+        let run =
+            |(site, share)| self.run_part(site, Part { share, ..blank.clone() }, step, &harvest);
+        let mut parts = FuturesUnordered::from_iter(shares.into_iter().map(run));
+
+        let began = Instant::now();
+        let mut patience = Duration::MAX;
+        let mut register = Compared::default();
+        // A site drops the step's files when its connection closes.
+        let mut connections = Vec::new();
+        let late = |_| Error::Unavailable("a site is late".into());
+        while let Some((compared, connection)) =
+            timeout(patience, parts.try_next()).await.map_err(late)??
+        {
+            if !register.merge(compared) {
+                return Err(Error::Unavailable(
+                    "the sites have different versions of a file".into(),
+                ));
+            }
+            connections.push(connection);
+            if step.progress().computed > 0 {
+                patience = LEAST_PATIENCE.max(began.elapsed() * PATIENCE_TIMES);
+            }
+        }
+        drop(parts);
+        Ok(harvest)
+    }
+
+    async fn run_part(
+        &self,
+        site: Site,
+        part: Part,
+        step: &Step,
+        harvest: &Harvest,
+    ) -> Result<(Compared, Connection), Error> {
+        let mut connection = self.gateways.open(&ApiRequest::Step(site, part)).await?;
+        for bytes in step.work.files.iter().filter_map(|file| step.carried_bytes(&file.origin)) {
+            for piece in bytes.chunks(STEP_BYTES) {
+                connection.send_bytes(piece).await?;
+            }
+        }
+        loop {
+            let (id, bytes) = match connection.answer().await? {
+                News::Partial(id, bytes) => (id, bytes),
+                News::Done(compared) => return Ok((compared, connection)),
+            };
+            let mut file = harvest.partials.scratch().map_err(Error::in_scratch)?;
+            connection
+                .receive_bytes(bytes, |piece| file.write_all(piece).map_err(Error::in_scratch))
+                .await?;
+            let extent = harvest.partials.adopt(id, file);
+            let extent = extent.map_err(|error| Error::Unavailable(error.to_string()))?;
+            let span = step.work.tree().span(id);
+            harvest.arrived.lock().unwrap().insert(span.start, id);
+            let progress = &mut *step.progress.lock().unwrap();
+            progress.computed += span.end - span.start;
+            let first_nan = extent.first_nan.map(|chunk| step.work.survey.number_of(chunk));
+            progress.first_nan = progress.first_nan.into_iter().chain(first_nan).min();
+        }
+    }
+
+    /// A job that fails is kept, with its kernels' messages.
+    async fn run_as_job(&self, step: &Step, sink: &mut impl Write) -> Result<(), Error> {
+        self.upload_carried(&step.carried, step.carried.blobs()).await?;
+        *step.may_be_a_job.lock().unwrap() = true;
+        job_in(self.change(Request::Submit(step.spec.clone())).await?, step.id())?;
+        let note = |status: &JobStatus| {
+            step.progress.lock().unwrap().clone_from(&status.job_record.progress)
+        };
+        let status = self.watch(step.id(), |update| update.into_iter().for_each(note)).await?;
+        note(&status);
+        self.collect(step.id(), Self::output_of(&status)?, sink).await?;
+        let _ = self.change(Request::remove(&status)).await;
+        Self::result_of(&status).map(drop)
+    }
+
+    async fn upload_carried(
+        &self,
+        all: &Carried,
+        blobs: impl IntoIterator<Item = Blob>,
+    ) -> Result<(), Error> {
+        let uploads = blobs.into_iter().filter_map(|blob| Some(self.upload_all(all.get(&blob)?)));
+        try_join_all(Vec::from_iter(uploads)).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_takes_the_nearest_sites_that_give_it_the_fewest_rounds() {
+        let grant = Vec::from(
+            [("a", 4), ("b", 2), ("c", 2)].map(|(site, slots)| (site.parse().unwrap(), slots)),
+        );
+        let ends = |chunks| {
+            Vec::from_iter(divide(chunks, &grant).flat_map(|(_, share)| {
+                Vec::from_iter(share.ranges().flat_map(|range| [range.start, range.end]))
+            }))
+        };
+        assert_eq!(ends(3), [0, 3]);
+        assert_eq!(ends(7), [0, 4, 4, 6, 6, 7]);
+        assert_eq!(ends(9), [0, 8, 8, 9]);
+    }
+}

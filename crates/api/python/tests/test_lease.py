@@ -1,0 +1,72 @@
+"""Leases, and steps that are not saved. Runs at the site `north` of a lab."""
+
+import json
+import os
+import subprocess
+import time
+
+import gridspan
+import numpy
+import pytest
+
+ONE = {"tasks": 1, "dtype": "i8", "shape": 1, "software": False}
+
+
+def number_of(id):
+    return json.loads(subprocess.check_output(["gridspan", "status", id, "--json"]))["number"]
+
+
+def test_an_unsaved_step_has_the_bits_of_a_job_and_the_log_never_hears_of_it():
+    rng = numpy.random.default_rng(1)
+    (rng.standard_normal((11, 50_000)) * 10.0 ** rng.integers(-4, 4, (11, 1))).astype("f4").tofile("shots.bin")
+    numpy.save("bias.npy", rng.random(50_000, "f4"))
+
+    def shot(chunk):
+        image = chunk.array("f4") * chunk.arrays["model"] + numpy.load(chunk.files["bias"])
+        return {"image": image, "sites": [chunk.site == site for site in ("north", "east", "west")]}
+
+    job = {"input": "shots.bin", "split": "bytes:200000", "results": {"image": ("f4", 50_000), "sites": ("i8", 3)}}
+    with gridspan.lease(slots=9) as lease:
+        assert lease.sites == {"north": 1, "east": 2, "west": 1}
+        for _ in range(2):
+            job.update(broadcast={"model": rng.random(50_000, "f4"), "bias": "bias.npy"}, software=False)
+            step = lease.submit(shot, save=False, **job)
+            assert step.result()["sites"].tolist() == [3, 6, 2]
+        saved = lease.submit(shot, **job)
+        assert saved.result()["image"].tobytes() == step.result()["image"].tobytes()
+        assert number_of(saved.id) == number_of(lease.id) + 1
+    assert step.progress() == (11, 11)
+    for id in (step.id, lease.id):
+        with pytest.raises(gridspan.InvalidJob, match="no job"):
+            gridspan.attach(id).result()
+
+
+def test_a_step_that_fails_is_judged_as_a_job_is():
+    def not_at_north(chunk):
+        assert chunk.site != "north"
+        return [chunk.number]
+
+    with gridspan.lease(slots=4) as lease:
+        assert lease.submit(not_at_north, save=False, **dict(ONE, tasks=4)).result() == [6]
+        with pytest.raises(gridspan.JobFailed, match="ZeroDivisionError"):
+            lease.submit(lambda _: 1 / 0, save=False, **ONE).result()
+
+
+def test_kernels_stay_warm_and_steps_are_refused_once_the_lease_has_ended():
+    def born(_):
+        return [int(os.environ.setdefault("BORN", str(time.time_ns())))]
+
+    with gridspan.lease(slots=1, sites="west") as lease:
+        assert len({lease.submit(born, save=save, **ONE).result()[0] for save in (False, True, False)}) == 1
+        with pytest.raises(gridspan.InvalidJob, match="saved job"):
+            lease.submit(born, save=False, id="named", **ONE)
+        assert lease.submit(lambda _: time.sleep(600), save=False, **ONE).cancel()
+        endless = lease.submit(lambda _: time.sleep(600), save=False, **ONE)
+        subprocess.run(["gridspan", "cancel", lease.id], check=True)
+        with pytest.raises(gridspan.Refused, match="the lease has ended"):
+            endless.result()
+        with pytest.raises(gridspan.Refused, match="the lease has ended"):
+            lease.submit(born, **ONE)
+    for wrong in ({"slots": 0}, {"slots": 1, "gpus": 1}):
+        with pytest.raises(gridspan.InvalidJob):
+            gridspan.lease(**wrong)

@@ -1,0 +1,90 @@
+//! A lease keeps slots for its user's loop. Its unsaved steps go from the client to the sites' leaders,
+//! and their partials come straight back, so the log hears nothing of them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridspan_model::{
+    ChunkSet, FileId, JobId, PartialId, Site, codec,
+    job::{Divisible, JobSpec},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::reads::Reads;
+
+/// A lease ends once it has not been renewed for this long, which outlasts a change of every leader.
+/// A site takes no step for one that the scheduler has not named in this time.
+pub const LEASE_TIME: Duration = Duration::from_secs(15);
+
+/// The most that a step's own files may come to. Others go by the replicas, whose copies sites cache.
+pub const MOST_STEP_BYTES: u64 = 32 << 20;
+
+/// The log's jobs never have this bit.
+const STEP_BIT: u64 = 1 << 62;
+
+/// How many slots a lease has at each site, the nearest first.
+pub type Grant = Vec<(Site, u64)>;
+
+/// One site's part in a step. The bytes of the `carried` files follow it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub lease: JobId,
+    /// Drawn at random for each step.
+    pub nonce: u64,
+    pub spec: Arc<JobSpec>,
+    /// Empty at a site that only serves input or files.
+    pub share: ChunkSet,
+    pub carried: Vec<FileId>,
+}
+
+/// What a site's leader tells the client, with heartbeats in between.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum News {
+    /// So many bytes of this partial follow. No chunk is in two.
+    Partial(PartialId, u64),
+    /// All of the share has been sent.
+    Done(Compared),
+}
+
+/// What a site's kernels have read that must be the same at all sites: a hash of each use, and one of
+/// what was there.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Compared(BTreeMap<u128, u128>);
+
+pub fn is_step(job: JobId) -> bool {
+    job.0 & STEP_BIT != 0
+}
+
+/// Whether sites can compute it with no help from the scheduler or the log.
+pub fn can_be_step(work: &Divisible) -> bool {
+    work.crops.is_empty()
+        && work.series.is_none()
+        && work.acceptance.verify.is_none()
+        && !work.needs.verifies_input
+        && work.needs.may_relay
+        && work.needs.nodes.get() == 1
+}
+
+impl Part {
+    /// The step's number at all sites. No user can choose that of another's step.
+    pub fn job(&self) -> JobId {
+        JobId(STEP_BIT | (short_hash(&(self.lease, self.nonce)) as u64 % STEP_BIT))
+    }
+}
+
+impl Compared {
+    /// For the register of one site.
+    pub fn of(reads: &Reads) -> Self {
+        let uses = reads.sites.values().flat_map(|table| table.keys());
+        let entry = |used| Some((short_hash(used), short_hash(&reads.compared(used).next()?.1)));
+        Self(uses.filter_map(entry).collect())
+    }
+
+    /// Adds another site's. Returns whether the two agree.
+    pub fn merge(&mut self, other: Self) -> bool {
+        other.0.into_iter().all(|(used, found)| *self.0.entry(used).or_insert(found) == found)
+    }
+}
+
+fn short_hash(value: &impl Serialize) -> u128 {
+    u128::from_le_bytes(blake3::hash(&codec::encode(value)).as_bytes().as_chunks().0[0])
+}
