@@ -313,9 +313,11 @@ async fn runner(
         return Ok(runner.clone());
     }
     let covered = context.covered_for(job.owner);
-    let idle = key
+    let (idle, classes) = key
         .map(|key| context.warm.share(context, key, (job.owner, &covered), files))
-        .transpose()?;
+        .transpose()?
+        .unzip();
+    classes.map(|classes| job.reads.classes.set(classes));
     let runner = Arc::new(Runner::sharing(
         setup(context, job, files),
         idle.unwrap_or_default(),

@@ -2,6 +2,7 @@
 
 mod allocation;
 mod chunk_log;
+mod classes;
 mod combine;
 mod compute;
 mod containment;

@@ -10,25 +10,34 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
-use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings, View, is_systems};
+use gridspan_executor::sandbox::{Found, Reach, Sighted, Sightings, View, is_systems};
 use gridspan_gang::rank_launcher::Misread;
-use gridspan_model::{JobId, Peer, User, folder::RawPath, job::Kernel};
+use gridspan_model::{JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
-    reads::{Depth, FEW_USES, Listing, Present, Report, Rule, State, UNTRACEABLE, Use, Verdict},
+    reads::{FEW_USES, Listing, Present, Report, Rule, State, UNTRACEABLE, Use, Verdict},
 };
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
 
-use super::{Context, scope::Scope, states};
+use super::{
+    Context,
+    classes::{Class, Classes},
+    scope::Scope,
+    states,
+};
 use crate::{backoff::Backoff, tasks::blocking};
 
 /// A file that is touched once costs the running attempts. If that happens so often in a row, the
 /// attempts fail, or they would be repeated for ever.
 const MOST_UPSETS: usize = 3;
+
+/// Longer than a write to the log takes from the farthest site.
+const HEAD_START: Duration = Duration::from_millis(500);
 
 /// Keeps a message and an entry of the log small.
 const MOST_REPORT_BYTES: usize = 512 << 10;
@@ -52,6 +61,8 @@ pub struct Watcher {
     pub is_untraced: AtomicBool,
     /// How many attempts in a row it has disturbed, in a job that may not run without.
     disturbances: AtomicUsize,
+    /// What earlier jobs have worked out, if this one shares their warm kernels.
+    pub classes: OnceCell<Arc<Classes>>,
     scope: OnceCell<Arc<Scope>>,
     /// What stands for the reads of an untraced kernel.
     named: OnceCell<Arc<[Sighted]>>,
@@ -104,6 +115,7 @@ impl Watcher {
             site_variables: states::of_site_variables(context),
             is_untraced: AtomicBool::default(),
             disturbances: AtomicUsize::default(),
+            classes: OnceCell::new(),
             scope: OnceCell::new(),
             named: OnceCell::new(),
             admitted: Mutex::default(),
@@ -176,24 +188,30 @@ impl Watcher {
         let (own, shared) = (self.clone(), context.clone());
         let sift = move || {
             let doubtful = own.doubtful(std::mem::take(&mut sightings.paths));
+            let are_steady = doubtful.iter().all(|(sighted, then)| sighted.find() == *then);
             (!sightings.are_outdated())
-                .then(|| (doubtful, sightings, states::of_site_variables(&shared)))
+                .then(|| (doubtful, are_steady, sightings, states::of_site_variables(&shared)))
         };
         let replaced = || Misread::Unsteady("a folder that was in use has been replaced".into());
-        let (doubtful, sightings, variables) = blocking(sift).await.ok_or_else(replaced)?;
+        let (mut doubtful, are_steady, sightings, variables) = blocking(sift).await.ok_or_else(replaced)?;
         // Ranks are given the variables only once.
         if variables != self.site_variables && self.reader.ranks_view.is_none() {
             return Err(self.report_other_variables(context, variables).await);
         }
+        let _reporting = match doubtful.len() > FEW_USES {
+            true => Some(self.reporting.lock().await),
+            false => None,
+        };
         let has_told_all = {
             let admitted = self.admitted.lock().unwrap();
+            // Another slot has probably reported the same meanwhile.
+            let is_known = |(sighted, then): &(Sighted, Found)| {
+                admitted.paths.get(sighted).is_some_and(|(found, _)| found == then)
+            };
+            doubtful.retain(|path| !(are_steady && is_known(path)));
             admitted.has_reported && (sightings.is_complete || admitted.is_partial)
         };
         if !(doubtful.is_empty() && has_told_all) {
-            let _reporting = match doubtful.len() > FEW_USES {
-                true => Some(self.reporting.lock().await),
-                false => None,
-            };
             let scope = self.scope(context).await;
             let (own, shared) = (self.clone(), context.clone());
             let mut findings = blocking(move || own.examine(&shared, &scope, doubtful)).await?;
@@ -237,8 +255,12 @@ impl Watcher {
         paths: Vec<(Sighted, Found)>,
     ) -> Result<Findings, Misread> {
         let mut findings = Findings { news: Vec::new(), is_partial: false };
-        for (sighted, then) in self.doubtful(paths) {
-            let rule = scope.rule_for(&sighted, then);
+        let paths = self.doubtful(paths);
+        let classes = match self.classes.get() {
+            Some(classes) => classes.of(scope, &paths),
+            None => Vec::from_iter(paths.iter().map(|path| Class::of(scope, path))),
+        };
+        for ((sighted, then), Class { rule, uses }) in paths.into_iter().zip(classes) {
             if rule == Rule::Everywhere && states::is_sampled(&sighted, then, scope) {
                 return Err(Misread::Refused(format!(
                     "{} has over 16 GiB, and every node would have to read it whole to compare it \
@@ -277,11 +299,6 @@ impl Watcher {
                     continue;
                 }
             };
-            let path = &*sighted.path;
-            let name = (sighted.sight == Sight::Opened).then(|| scope.name_of(path)).flatten();
-            let by_name = name.map(|name| Use { path: RawPath::new(name), depth: Depth::Named });
-            let by_path = Use { path: RawPath::new(path), depth: states::depth_of(sighted.sight) };
-            let uses = [by_path].into_iter().chain(by_name).collect();
             let listing = scope.listing(&sighted);
             findings.news.push(News { sighted, found: then, state, rule, earlier, uses, listing });
         }
@@ -385,12 +402,17 @@ async fn ask(context: &Context, reader: &Reader, report: Report) -> Verdict {
     Verdict::Void
 }
 
-/// The first answer from all the site's gateways, since any may be frozen.
+/// The first answer from all the site's gateways, since any may be frozen. Each that is asked costs
+/// the log an entry, so the leader has a head start.
 async fn ask_gateways(context: &Context, call: &Call) -> Option<Verdict> {
     let (site, config) = (context.fabric.peer().site, context.fabric.config());
     let gateways = config.gateways().map(|(peer, _)| peer).filter(|peer| peer.site == site);
+    let leader = *context.leader.lock().unwrap();
     let ask = |gateway| {
         Box::pin(async move {
+            if leader.is_some_and(|leader| leader != gateway) {
+                tokio::time::sleep(HEAD_START).await;
+            }
             let mut stream = context.call_gateway(gateway, call).await.map_err(drop)?;
             heartbeat::listen::<Option<Verdict>>(&mut stream).await.ok().flatten().ok_or(())
         })

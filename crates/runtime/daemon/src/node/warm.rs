@@ -25,7 +25,7 @@ use gridspan_software::shared_folder::is_in_memory;
 use tokio::time::sleep;
 
 use super::{
-    Context, containment::Covered, host::SharedFolder, job::NodeJob, scope::ELF,
+    Context, classes::Classes, containment::Covered, host::SharedFolder, job::NodeJob, scope::ELF,
     session::host_usage, unpacked::Unpacked,
 };
 use crate::tasks::BackgroundDrop;
@@ -54,6 +54,7 @@ struct Pool {
     covered: Covered,
     /// The runners of those jobs that are open hold it too.
     kernels: Arc<IdleKernels>,
+    classes: Arc<Classes>,
     used: Instant,
     /// What its kernels held when they were last weighed.
     memory_bytes: Option<u64>,
@@ -69,7 +70,7 @@ impl WarmKernels {
         key: blake3::Hash,
         (owner, covered): (User, &Covered),
         files: &Arc<Unpacked>,
-    ) -> io::Result<Arc<IdleKernels>> {
+    ) -> io::Result<(Arc<IdleKernels>, Arc<Classes>)> {
         let mut pools = self.0.lock().unwrap();
         let fits = |pool: &&mut Pool| {
             pool.key == key && pool.covered == *covered && pool.links.is_in_place()
@@ -77,12 +78,14 @@ impl WarmKernels {
         if let Some(pool) = pools.iter_mut().find(fits) {
             pool.used = Instant::now();
             pool.memory_bytes = None;
-            return Ok(pool.kernels.clone());
+            return Ok((pool.kernels.clone(), pool.classes.clone()));
         }
         let links = context.host.folder_beside(&files.copy)?;
         let kernels = Arc::new(IdleKernels::warm(links.path.clone()));
         let (used, _unpacked) = (Instant::now(), files.clone());
+        let classes = Arc::<Classes>::default();
         pools.push(Pool {
+            classes: classes.clone(),
             key,
             owner,
             covered: covered.clone(),
@@ -92,7 +95,7 @@ impl WarmKernels {
             _unpacked,
             links,
         });
-        Ok(kernels)
+        Ok((kernels, classes))
     }
 
     pub fn owners(&self) -> BTreeSet<User> {

@@ -133,6 +133,7 @@ impl View {
         let keys = policy.keys.iter().filter(|key| key.canonicalize().is_ok_and(|it| it == **key));
         view.rules.extend(keys.map(|key| (key.clone(), Access::Hidden)));
         view.rules.extend(policy.served.iter().map(|path| (path.clone(), Access::Served)));
+        view.rules.iter_mut().for_each(|(path, _)| *path = path.components().collect());
         view.rules.sort_by_key(|(path, _)| path.components().count());
         view
     }
@@ -341,7 +342,13 @@ impl View {
     fn rule<'a>(&self, path: &'a Path) -> (&'a Path, Access) {
         // The owner would find its own environment and memory in /proc.
         let own = [(Path::new("/proc"), Access::Hidden), (&self.temporary, Access::Writable)];
-        let rules = self.rules.iter().rev().map(|(path, access)| (path.as_path(), *access));
+        // This runs for each part of each traced path, and comparing by components is slow. The rules'
+        // paths are spelt plainly too, so their bytes rule out nearly all.
+        let plain = PathBuf::from_iter(path.components());
+        let bytes = plain.as_os_str().as_encoded_bytes();
+        let rules = self.rules.iter().rev().map(|(folder, access)| (folder.as_path(), *access));
+        let rules =
+            rules.filter(|(folder, _)| bytes.starts_with(folder.as_os_str().as_encoded_bytes()));
         let applies = |(folder, access)| Some((path.strip_prefix(folder).ok()?, access));
         own.into_iter().chain(rules).find_map(applies).unwrap_or((path, Access::Hidden))
     }
