@@ -19,7 +19,10 @@ Four trips are left: the client's confirmation, which lets a minority refuse pla
 | the user's site | 502, 573 | 292, 401 |
 | another | 624, 681; 636, 673 | 444, 551; 461, 494 |
 
-**An unchanged environment** was hashed whole, and its archive sent to the gateway and read by each replica, for every job. Its files' hashes are now remembered by stamp, but only where a write must move the stamp,
-and a file of 8 MiB or more that the user has sent in the last seven minutes is not sent again. The scheduler's roll call still decides whether the replicas have it. The client still hashes the archive twice. What this gains has not been measured, and no test shows that the upload is spared.
+**The simulator** takes this path in the seeds from 400,000,000, whose results are their own bytes. A log counts as a copy only once a write that holds those very bytes has been synced.
+In 200 seeds with 834 results, under power cuts and empty, old and corrupt disks, a log had a result before its store 1,917 times, and no promise was broken. Simulated clients send no files, so only unit and lab tests carry those.
 
-**Missing.** The simulator's blobs have no bytes, so its seeds never take this path. Series, resumptions and MPI jobs upload as before. Computing does not begin before the submission commits. There is no `lease` or `save=False`.
+**An unchanged environment** was hashed whole, and its archive sent to the gateway and read by each replica, for every job. Its files' hashes are now remembered by stamp, but only where a write must move the stamp,
+and a file of 1 MiB or more that the user has sent in the last seven minutes is not sent again. The scheduler's roll call still decides whether the replicas have it. [The nodes' part](a-short-job-repeats-nothing.md) came later.
+
+**Missing.** Series, resumptions and MPI jobs upload as before. Computing does not begin before the submission commits.
