@@ -302,7 +302,9 @@ impl Folder {
 
 impl Sandbox {
     pub async fn start(policy: &Policy) -> io::Result<Self> {
-        Self::begin(policy)?.ready(policy).await
+        // It takes milliseconds, and a node begins one for each slot at once.
+        let copy = policy.clone();
+        tokio::task::spawn_blocking(move || Self::begin(&copy)).await??.ready(policy).await
     }
 
     /// `serve` is given the FUSE device of each served folder, and must start to answer on them.
