@@ -73,7 +73,7 @@ impl ScheduledJob {
                 openings.free.push(Reverse(time));
                 if is_free {
                     openings.queued += 1;
-                    self.ledger.add(chunk, site);
+                    self.ledger.speculate(chunk, site);
                 }
             }
         }

@@ -41,6 +41,8 @@ pub struct Ledger {
     /// The chunks that each site is to compute although another has them: speculative attempts and
     /// trials.
     copies: BTreeMap<Site, ChunkSet>,
+    /// Those of the copies that are speculative.
+    speculative: BTreeMap<Site, ChunkSet>,
     /// What each site that is in touch last said that it has started.
     started: BTreeMap<Site, ChunkSet>,
 }
@@ -63,7 +65,8 @@ impl State {
 impl Ledger {
     pub fn new(chunks: u64) -> Self {
         let states = [(State::Unassigned, (0..chunks).into())].into();
-        Self { chunks, states, copies: BTreeMap::new(), started: BTreeMap::new() }
+        let (copies, speculative, started) = Default::default();
+        Self { chunks, states, copies, speculative, started }
     }
 
     fn those(&self, holds: impl Fn(State) -> bool) -> ChunkSet {
@@ -193,6 +196,14 @@ impl Ledger {
         if !self.is(chunk, |state| state.owner() == Some(site) || state >= State::Kept) {
             self.copies.entry(site).or_default().insert(chunk..chunk + 1);
         }
+        self.speculative.entry(site).and_modify(|it| it.remove(chunk..chunk + 1));
+    }
+
+    /// Has the site try the chunk too. If it stops that attempt, the chunk leaves its share: it
+    /// would count there as work that waits, and take the slot of another such attempt, for ever.
+    pub fn speculate(&mut self, chunk: Chunk, site: Site) {
+        self.add(chunk, site);
+        self.speculative.entry(site).or_default().insert(chunk..chunk + 1);
     }
 
     /// Takes from the site those of the chunks that it has not started.
@@ -218,7 +229,13 @@ impl Ledger {
 
     /// The site takes `believed` for its share. Returns whether it has given up chunks that move.
     pub fn note_report(&mut self, site: Site, started: &ChunkSet, believed: &ChunkSet) -> bool {
-        self.started.insert(site, started.clone());
+        let before = self.started.insert(site, started.clone()).unwrap_or_default();
+        if let Some(speculative) = self.speculative.get_mut(&site) {
+            for stopped in speculative.shared_with(&before).without(started).ranges() {
+                self.copies.entry(site).and_modify(|copies| copies.remove(stopped.clone()));
+                speculative.remove(stopped);
+            }
+        }
         let lost = self.all().without(started);
         self.change(&lost, |state| {
             (state == State::Started(site)).then_some(State::Assigned(site))
@@ -307,6 +324,17 @@ mod tests {
         assert_eq!([old, new].map(|site| ledger.directed(site)), [set(0, 6), set(8, 12)]);
         ledger.lose(old);
         assert_eq!((ledger.directed(new), ledger.unassigned()), (set(6, 12), set(0, 6)));
+    }
+
+    #[test]
+    fn a_stopped_copy_leaves_its_site_only_if_it_is_speculative() {
+        let (mut ledger, [old, new]) = two_sites();
+        ledger.note_report(old, &set(0, 10), &set(0, 10));
+        ledger.speculate(8, new);
+        ledger.add(9, new);
+        ledger.note_report(new, &set(8, 12), &set(8, 12));
+        ledger.note_report(new, &set(10, 12), &set(8, 12));
+        assert_eq!(ledger.directed(new), set(9, 12));
     }
 
     #[test]
