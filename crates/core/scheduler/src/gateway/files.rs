@@ -1,9 +1,6 @@
 //! The room that a job's files take on a site's leader.
 
-use gridspan_model::{
-    FileId, Site,
-    job::Divisible,
-};
+use gridspan_model::{FileId, Site, job::Divisible};
 
 /// A file of up to this size may lie in memory.
 const SMALL_BYTES: u64 = 1 << 20;

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_executor::sandbox::{Found, Reach, Sighted, Sightings, View, is_systems};
+use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings, View, is_systems};
 use gridspan_gang::rank_launcher::Misread;
 use gridspan_model::{JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
@@ -193,7 +193,8 @@ impl Watcher {
                 .then(|| (doubtful, are_steady, sightings, states::of_site_variables(&shared)))
         };
         let replaced = || Misread::Unsteady("a folder that was in use has been replaced".into());
-        let (mut doubtful, are_steady, sightings, variables) = blocking(sift).await.ok_or_else(replaced)?;
+        let (mut doubtful, are_steady, sightings, variables) =
+            blocking(sift).await.ok_or_else(replaced)?;
         // Ranks are given the variables only once.
         if variables != self.site_variables && self.reader.ranks_view.is_none() {
             return Err(self.report_other_variables(context, variables).await);

@@ -198,8 +198,7 @@ impl Leader {
         report.nodes = self.node_table.count() + self.count_late_nodes(site.now);
         if let Some(totals) = &self.totals {
             (report.cores, report.node_kinds) = (totals.cores, Some(totals.node_kinds.clone()));
-            report.gangs.availability =
-                Some(self.availability(site));
+            report.gangs.availability = Some(self.availability(site));
             let jobs =
                 self.jobs.iter_mut().filter(|(id, job)| job.is_reviewed && !is_step(**id)).map(
                     |(&id, job)| {
