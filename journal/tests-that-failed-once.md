@@ -27,3 +27,4 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | the known bug `busy-machine-hides…` gave no verdict | once | Its 32 labs took over three minutes to start, with syncs of 2 to 4 s, and the runner stopped it at 300 s, in the midst of their own wait of 120 s. The first guess, a hung lab, was wrong: in the three logs read, the result had been made. | The runner allows that script 900 s. The test's own limit is unchanged. |
 | `printed_output_outlives…`, and two of `a_node_whose_disk_is_full…` | once each | A profiler on the same machine gave the C library a hard link. That moved its stamp, so the ranks restarted. | A file of the system's whose size, inode and date are unchanged is only hashed again. |
 | `nodes_come_with_an_allocation…` | once, at a load of 300 | Its 1,500 chunks went on steadily, and needed more than 120 s. | Unchanged. |
+| `a_result_outlives_its_submitter_s_site…` | once | Three replicas lost their marks in one second, while they were down. **Not proved:** all labs share `/dev/shm`, and a replica of another lab whose clock is set ahead takes such marks for abandoned. Or the folder was cleared by hand. | Marks are dated by the file system's clock, and one that is removed is made again. |

@@ -99,7 +99,10 @@ impl LogFile {
     }
 
     /// A file stays current only for a minute after the last write, or the last call of this.
-    pub fn renew_mark(&self) {
+    pub fn renew_mark(&mut self) {
+        if self.mark.as_ref().is_some_and(Mark::is_removed) {
+            self.mark = Mark::open(&self.folder);
+        }
         self.mark.iter().for_each(|mark| mark.set([self.marked, None]));
     }
 

@@ -15,6 +15,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+
 /// How long a mark counts after it was last set.
 const LIFE: Duration = Duration::from_secs(60);
 
@@ -42,7 +44,6 @@ impl Mark {
         let (user, mut hasher) = (rustix::process::geteuid().as_raw(), DefaultHasher::new());
         folder.canonicalize().ok()?.hash(&mut hasher);
         let prefix = format!("gridspan-log-{user}-");
-        remove_abandoned(Path::new(MEMORY), &prefix, SystemTime::now());
         let path = Path::new(MEMORY).join(format!("{prefix}{:016x}", hasher.finish()));
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600);
@@ -51,8 +52,19 @@ impl Mark {
         let about = file.metadata().ok()?;
         let is_own = about.is_file() && about.uid() == user && about.nlink() == 1;
         let _ = file.try_lock();
+        // By the clock that dates the other marks, which this process's own need not follow.
+        let touch = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let touched = futimens(&file, &Timestamps { last_access: touch, last_modification: touch });
+        if let (Ok(()), Ok(now)) = (touched, file.metadata().and_then(|about| about.modified())) {
+            remove_abandoned(Path::new(MEMORY), &prefix, now);
+        }
         let boot = fs::read_to_string(BOOT_ID).ok()?;
         (is_own && about.mode() & 0o077 == 0).then_some(Self { file, path, boot })
+    }
+
+    /// Some systems clear an account's files from [`MEMORY`] when it logs out.
+    pub fn is_removed(&self) -> bool {
+        self.file.metadata().is_ok_and(|about| about.nlink() == 0)
     }
 
     pub fn shows(&self, seal: Seal, now: SystemTime) -> bool {

@@ -181,3 +181,18 @@ fn only_the_file_that_was_last_vouched_for_is_current() {
     LogFile::open(folder.path()).unwrap().0.write_and_mark(&writes, false).unwrap();
     assert!(!is_current());
 }
+
+#[test]
+fn a_mark_that_is_removed_under_its_replica_is_made_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut log, _) = LogFile::open(folder.path()).unwrap();
+    log.write_and_mark(&writes(), true).unwrap();
+    let mut hasher = std::hash::DefaultHasher::new();
+    std::hash::Hash::hash(&folder.path().canonicalize().unwrap(), &mut hasher);
+    let end = format!("-{:016x}", std::hash::Hasher::finish(&hasher));
+    let mut marks = fs::read_dir("/dev/shm").unwrap().flatten().map(|entry| entry.path());
+    fs::remove_file(marks.find(|path| path.to_string_lossy().ends_with(&end)).unwrap()).unwrap();
+    log.renew_mark();
+    drop(log);
+    assert!(LogFile::open(folder.path()).unwrap().0.is_current());
+}
