@@ -7,6 +7,7 @@ use gridspan_model::Time;
 /// The wall clock is read once a tick, so it seems to move by less than this all the time.
 const LEAST_JUMP_S: f64 = 2.0;
 
+/// Adds up the wall clock's jumps during one job.
 #[derive(Default)]
 pub struct Stopwatch {
     /// By how much the wall clock was last ahead of the steady one.

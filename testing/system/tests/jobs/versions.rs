@@ -274,9 +274,11 @@ fn an_optional_module_or_program_and_the_newest_of_several_folders_are_the_same_
 try: from fast import NAME
 except ImportError: NAME = \"old\"
 print(NAME)'";
+    let only_import = import.replace("import other", "");
     let on_the_path = format!("-x PYTHONPATH={}", sites.path("apps").display());
     for (id, option, file, script) in [
         ("module", "", "apps", import),
+        ("only", &*on_the_path, "apps", &*only_import),
         ("late", &*on_the_path, "apps", import),
         ("tool", "", "tool", "[ -x $apps/apps/tool ] && $apps/apps/tool || echo old"),
         ("newest", "", "table", "cat $(ls -t $apps/apps/days/*/table | head -1)"),
@@ -290,7 +292,7 @@ print(NAME)'";
         }
         job.leave_out("east", file);
         let said = job.expect("new");
-        assert!(script != import || said.contains("fast.py is missing"), "{said}");
+        assert!(file != "apps" || said.contains("fast.py is missing"), "{said}");
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use gridspan_executor::{Runner, Setup, Task};
 
+/// A local job's runner, and the one that takes its place if the tracing disturbs a kernel.
 pub struct Runners {
     traced: Runner,
     untraced: Runner,

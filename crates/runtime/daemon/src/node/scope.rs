@@ -318,11 +318,13 @@ impl Scope {
         !is_library(path) && !is_executable(path) && is_program(self.start_of(path))
     }
 
-    /// For a folder that Python has searched, if its modules are compared between sites. One on the
+    /// For a folder that Python may have searched, if its modules are compared between sites. One on the
     /// search paths stands for the same folder in all of them. It blocks.
     pub fn listing(&self, sighted: &Sighted) -> Option<Listing> {
         let path = &*sighted.path;
-        if (sighted.sight, sighted.reach) != (Sight::Searched, Reach::Readable)
+        if !matches!(sighted.sight, Sight::Searched | Sight::Opened)
+            || sighted.reach != Reach::Readable
+            || !path.is_dir()
             || self.allows_site_builds
             || self.is_per_site(path)
         {
