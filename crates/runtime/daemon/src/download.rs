@@ -18,6 +18,7 @@ use gridspan_model::{FileId, JobId, Peer, Time, blocks::Block};
 use gridspan_protocol::get::{BlobName, Get};
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
+use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::Notify,
@@ -37,9 +38,21 @@ pub struct Download {
     pub blob: Arc<Blob>,
     /// Cancelled when the copy is given up. All that serves it then ends.
     pub closed: CancellationToken,
+    /// On a compute host, once the leader has given them.
+    pub directions: Mutex<Directions>,
     fetcher: Mutex<Fetcher>,
     news: Notify,
     started: Instant,
+}
+
+/// What the leader tells a host before its first announcement, so that no one machine of the site has
+/// to send a large file several times.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Directions {
+    /// The gateways that stand in for the leader, block by block in turn. Empty if it serves all.
+    pub rails: Vec<Peer>,
+    /// The leader reads the file through this host, which therefore offers no block until it has all.
+    pub is_source: bool,
 }
 
 /// Where a [`Download`] gets its blocks.
@@ -69,6 +82,7 @@ impl Download {
             file,
             blob,
             closed: CancellationToken::new(),
+            directions: Mutex::default(),
             fetcher: Mutex::new(fetcher),
             news: Notify::new(),
             started: Instant::now(),
@@ -236,6 +250,9 @@ impl Download {
         let mut known = 0;
         self.until_closed(async {
             loop {
+                if self.directions.lock().unwrap().is_source {
+                    self.blob.whole().await;
+                }
                 // In this order, so that no block can arrive unannounced between the two.
                 let is_last = self.blob.is_whole();
                 let arrivals = self.blob.arrivals(known);

@@ -91,6 +91,25 @@ fn a_model_is_striped_over_the_gateways_at_both_ends() {
     }
 }
 
+/// The gateways of north stand in for their leader, and the host that has the model passes none on.
+#[test]
+fn a_striped_model_that_one_compute_host_holds_reaches_every_host_of_its_own_site() {
+    let world = with_slow_gateways();
+    let model = noise(INPUT_BYTES / 3);
+    let path = world.lab.folder().host_export(&world.host("host0")).join("model");
+    fs::write(&path, &model).unwrap();
+    fs::write(world.outside("copy"), &model).unwrap();
+    let kernel = "cmp {m} $OUTSIDE/copy || exit 1; cd $OUTSIDE; touch $(uname -n); \
+                  until [ -e north-host0 -a -e north-host1 ]; do sleep 0.1; done; echo same";
+    let job = format!("--tasks 40 --sites north,east --reduce concat -b m={}", path.display());
+    let received = received_during(&world, || {
+        world.submit("job", &job, kernel);
+        assert_eq!(world.result("job"), b"same\n".repeat(40));
+    });
+    let carriers = received.iter().filter(|&&bytes| bytes > 1 << 20);
+    assert!(carriers.count() >= 2, "{received:?}");
+}
+
 #[test]
 fn a_model_arrives_although_gateways_that_carry_it_die_or_freeze() {
     let world = with_slow_gateways();

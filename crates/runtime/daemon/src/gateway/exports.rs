@@ -4,13 +4,14 @@
 use std::{
     collections::HashMap,
     io,
+    net::IpAddr,
     path::PathBuf,
     sync::Mutex,
     time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream};
-use gridspan_model::{Peer, Priority, Rate, Role, Site};
+use gridspan_model::{Peer, Priority, Rate, Role, Site, job::SiteFile};
 use gridspan_protocol::{
     cache::Version,
     call::{Call, Machine, Read},
@@ -69,6 +70,14 @@ enum Reader {
 impl ReaderCache {
     fn known_reader(&self, request: &Read) -> Option<Reader> {
         self.readers.lock().unwrap().get(&(request.file.path.clone(), request.file.stamp)).copied()
+    }
+
+    /// `None` unless a node last read the file.
+    pub fn host_that_reads(&self, file: &SiteFile) -> Option<IpAddr> {
+        match self.readers.lock().unwrap().get(&(file.path.clone(), file.stamp))? {
+            Reader::Other(Machine::Node(address)) => Some(address.ip()),
+            _ => None,
+        }
     }
 
     fn remember(&self, request: &Read, reader: Reader) {

@@ -15,7 +15,10 @@ use gridspan_model::{Peer, Priority, Time, blocks::Block};
 use gridspan_protocol::call::{Call, HostPlace, Machine};
 use gridspan_scheduler::{gateway::SourceFault, worker::Upstreams};
 use gridspan_transport::{Stream, wire};
-use tokio::{io::AsyncWriteExt, time::sleep};
+use tokio::{
+    io::AsyncWriteExt,
+    time::{sleep, timeout},
+};
 
 use super::{Context, job::NodeJob, tiles};
 use crate::{
@@ -147,9 +150,14 @@ async fn follow_leader(
             }
         }
     };
+    let following = async {
+        let directions = wire::read(&mut from_leader).await?;
+        *download.directions.lock().unwrap() = directions;
+        download.follow(&mut from_leader, Holder::Leader).await
+    };
     tokio::select! {
         biased;
-        outcome = download.follow(&mut from_leader, Holder::Leader) => outcome,
+        outcome = following => outcome,
         outcome = starving => outcome,
     }
 }
@@ -167,12 +175,38 @@ where
     }
 }
 
+impl HostProviders<'_> {
+    /// `None` if the leader is to be asked. Once a gateway has failed or been slow, it always is.
+    async fn get_from_rail(&self, block: Block) -> Option<Bytes> {
+        let directions = || self.download.directions.lock().unwrap();
+        let gateway = {
+            let rails = &directions().rails;
+            rails[block.checked_rem(rails.len())?]
+        };
+        let get = self.download.request(block, None);
+        let asking =
+            self.context.connections.get_all(Machine::Gateway(gateway), Priority::Urgent, get);
+        let bytes = timeout(STARVED, asking).await.ok().and_then(Result::ok);
+        if bytes.is_none() {
+            directions().rails.clear();
+        }
+        bytes
+    }
+}
+
 impl Providers for HostProviders<'_> {
     fn list(&self, _: Time, fetcher: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        fetcher.hosts().chain([(Holder::Leader.into(), Expectation::LEADER)]).collect()
+        let mut leader = Expectation::LEADER;
+        leader.most_requests *= self.download.directions.lock().unwrap().rails.len().max(1);
+        fetcher.hosts().chain([(Holder::Leader.into(), leader)]).collect()
     }
 
     async fn get(&self, provider: Provider, block: Block) -> Result<Bytes, SourceFault> {
+        if provider.holder == Holder::Leader
+            && let Some(bytes) = self.get_from_rail(block).await
+        {
+            return Ok(bytes);
+        }
         let machine = match provider.holder {
             Holder::Host(address) => Machine::Node(address),
             _ => {

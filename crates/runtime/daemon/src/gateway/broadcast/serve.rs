@@ -2,14 +2,30 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use gridspan_fetch::{Holder, providers::announcement_delay};
-use gridspan_model::{FileId, JobId, Peer, Role, blocks::Block};
+use gridspan_fetch::{
+    Holder,
+    providers::{Swarm, announcement_delay},
+};
+use gridspan_model::{
+    FileId, JobId, Peer, Role,
+    blocks::Block,
+    job::{Divisible, Origin},
+};
 use gridspan_protocol::{call::HostPlace, get::Get};
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncReadExt;
 
 use super::{Context, GatewayJob, SharedFile, carrier};
-use crate::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
+use crate::{
+    download::Directions,
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within},
+};
+
+/// A host that passes no block on hears of each no sooner than the host at this place.
+const SOURCES_PLACE: u32 = 6;
+
+/// The leader alone gives its hosts a smaller file, which takes it a fraction of a second.
+const LEAST_SHARED_BYTES: u64 = 16 << 20;
 
 /// Waits, since a caller may have heard of the job before this gateway has.
 async fn find_job(context: &Context, job: JobId) -> io::Result<Arc<GatewayJob>> {
@@ -51,8 +67,8 @@ pub async fn give(
     let me = context.fabric.peer();
     let leader = match from {
         Some(_) => Some(caller),
-        // The site's own hosts and gateways ask only the gateway that they take for the leader.
-        None if caller.site == me.site => None,
+        // The site's other gateways ask only the one that they take for the leader.
+        None if (caller.site, caller.role) == (me.site, Role::Gateway) => None,
         None => context.leader_of(me.site).filter(|&leader| leader != me),
     };
     let copy = match leader {
@@ -86,7 +102,7 @@ pub async fn serve_carrier(
 ///
 /// A host first lists what it has, since a new leader lacks what its predecessor brought in. It
 /// writes a byte whenever it is starving. If other hosts have the files already, that is what makes a
-/// new leader fetch them.
+/// new leader fetch them. It is given its [`Directions`] before any announcement.
 pub async fn serve_holdings(
     context: &Context,
     caller: Peer,
@@ -100,6 +116,7 @@ pub async fn serve_holdings(
         _ => Vec::new(),
     };
     host.inspect(|_| job.note_demand(file));
+    let work = job.work.clone();
     let wants_files = job.wants_files.clone();
     let (mut from_caller, mut to_caller) = tokio::io::split(stream);
     let listening = async {
@@ -117,6 +134,16 @@ pub async fn serve_holdings(
             if theirs.iter().any(|&block| block < blob.blocks().count() && !blob.has(block)) {
                 download.tell(|fetcher, _| fetcher.announced(Holder::Host(address), theirs));
             }
+            let rails = rails_for_hosts(context, &work, file);
+            let mut is_source = false;
+            if !rails.is_empty()
+                && let Origin::Exported(exported) = &work.file(file).origin
+            {
+                blob.grown(0).await;
+                is_source = context.readers.host_that_reads(exported) == Some(address.ip());
+            }
+            wire::write(&mut to_caller, &Directions { rails, is_source }).await?;
+            let place = if is_source { place.max(SOURCES_PLACE) } else { place };
             delay = announcement_delay(place, blob.blocks().bytes());
         }
         download.announce(&mut to_caller, delay).await
@@ -124,5 +151,28 @@ pub async fn serve_holdings(
     tokio::select! {
         outcome = announcing => outcome,
         outcome = listening => outcome,
+    }
+}
+
+/// The gateways that get the file's blocks anyway, because it is striped between the sites.
+fn rails_for_hosts(context: &Context, work: &Divisible, file: FileId) -> Vec<Peer> {
+    let network = context.fabric.network();
+    let swarm = Swarm {
+        me: context.fabric.peer().site,
+        origin: super::origin(work, file),
+        sites: super::sites(context, work, file),
+        bytes: work.file(file).origin.bytes(),
+        is_wanted_whole: true,
+    };
+    let is_striped = |&site: &_| site != swarm.me && swarm.rails_to(&network, site) > 1;
+    match network.rails.get(&swarm.me) {
+        Some(rails)
+            if rails.count() > 1
+                && swarm.bytes >= LEAST_SHARED_BYTES
+                && swarm.sites.iter().any(is_striped) =>
+        {
+            (0..rails.count()).filter_map(|rail| rails.gateway(rail)).collect()
+        }
+        _ => Vec::new(),
     }
 }
