@@ -28,6 +28,10 @@ use crate::{
 /// With no block for this long, the job says what it is waiting for.
 const LONG_STARVED: Duration = Duration::from_secs(5);
 
+/// A read from a compute host waits in the queues of this gateway's interface, which the file itself
+/// fills. Taking that wait for a slow source would shrink the window, and hold up every site.
+const SOURCE_ROUND_TRIP: Duration = Duration::from_millis(100);
+
 /// The pause before a site is asked again what it holds.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -140,7 +144,8 @@ impl Providers for LeaderProviders<'_> {
         let stands_in = matches!(named.origin, Origin::Uploaded(_))
             && (has_stood_in || fetcher.starved_for(now) >= STARVED);
         if self.swarm.me == self.swarm.origin || stands_in {
-            providers.insert(Holder::Source.into(), Expectation::SOURCE);
+            let source = Expectation { round_trip: SOURCE_ROUND_TRIP, ..Expectation::SOURCE };
+            providers.insert(Holder::Source.into(), source);
         }
         providers
     }
