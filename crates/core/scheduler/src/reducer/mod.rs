@@ -195,9 +195,7 @@ impl Reducer {
         self.partial_sets.retain(|job, _| open.contains_key(job));
         for (job, (entry, work)) in open {
             let layout = || work.output.sections().map(ResultTiles::new);
-            let new = || {
-                PartialSet::new(self.me, job, work.tree(), layout()).of_survey(work.survey.bytes())
-            };
+            let new = || PartialSet::new(self.me, job, work.tree(), layout()).for_work(work);
             let partial_set = self.partial_sets.entry(job).or_insert_with(new);
             partial_set.growth = Growth::of(work);
             partial_set.follow(&entry.kept);

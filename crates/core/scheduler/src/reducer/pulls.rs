@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{ChunkSet, JobId, Network, PartialId, Peer, Priority, Time, Tree};
+use gridspan_model::{ChunkSet, JobId, Network, PartialId, Peer, Priority, Site, Time, Tree};
 use gridspan_protocol::message::{LARGE_BYTES, priority_of_partial};
 
 use super::{Context, Effect, Inventory};
@@ -168,10 +168,7 @@ impl Pulls {
 
     /// Whether the peer is at another site, whose outgoing links are busy.
     fn is_congested(&self, network: &Network, peer: Peer) -> bool {
-        let links = network.links.iter().filter(|link| link.from == peer.site);
-        let used: f64 = links.map(|link| link.used.bytes_per_second).sum();
-        peer.site != self.me.site
-            && used > BUSY_LINKS * network.outbound(peer.site).bytes_per_second
+        peer.site != self.me.site && is_sending_much(network, peer.site)
     }
 }
 
@@ -181,4 +178,11 @@ fn grace(context: Context, keeper: Peer) -> Duration {
     let bytes = context.least_bytes().filter(|&bytes| bytes >= LARGE_BYTES);
     let copying = bytes.map(|bytes| context.network.inbound(keeper.site).time_for(bytes));
     copying.unwrap_or_default().saturating_mul(RUN_PER_COPY).min(LONGEST_GRACE)
+}
+
+/// Whether the site's outgoing links are busy, as those of a survey's site are.
+pub fn is_sending_much(network: &Network, site: Site) -> bool {
+    let links = network.links.iter().filter(|link| link.from == site);
+    let used: f64 = links.map(|link| link.used.bytes_per_second).sum();
+    used > BUSY_LINKS * network.outbound(site).bytes_per_second
 }

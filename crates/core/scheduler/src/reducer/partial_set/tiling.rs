@@ -4,9 +4,11 @@
 //! partials, which needs nobody's help, and the others still fetch slices from it. One whose disk
 //! fails it also drops its tiles, which could only take the room that partials need.
 
+use std::collections::BTreeSet;
+
 use gridspan_model::{
-    ChunkSet, PartialId, Time,
-    job::Growth,
+    ChunkSet, PartialId, Site, Time,
+    job::{Divisible, Growth},
     tiles::{Ingredient, ResultTiles, Tile},
 };
 use gridspan_protocol::message::{
@@ -44,6 +46,8 @@ pub struct Tiling {
     has_stopped_sharing: bool,
     /// The result is so much of the job's traffic that smaller overlaps matter too.
     is_heavy: bool,
+    /// The sites that hold the survey.
+    sources: Vec<Site>,
     /// How many of this replica's hosts keep the tiles.
     pub hosts: usize,
     /// They are store hosts, none of which may have room for the result. So only tiles will do.
@@ -134,12 +138,13 @@ impl Tiling {
 }
 
 impl PartialSet {
-    pub fn of_survey(mut self, survey_bytes: u64) -> Self {
-        self.tiling.is_heavy = self
-            .tiling
-            .layout
-            .as_ref()
-            .is_some_and(|layout| layout.result_bytes() > survey_bytes / PARTS_OF_SURVEY);
+    pub fn for_work(mut self, work: &Divisible) -> Self {
+        let sites = BTreeSet::from_iter(work.sources().iter().map(|source| source.site));
+        self.tiling.sources = Vec::from_iter(sites);
+        self.tiling.is_heavy =
+            self.tiling.layout.as_ref().is_some_and(|layout| {
+                layout.result_bytes() > work.survey.bytes() / PARTS_OF_SURVEY
+            });
         self
     }
 
@@ -230,7 +235,13 @@ impl PartialSet {
         if let Some(layout) = &self.tiling.layout {
             self.tiling.tiles.get_or_insert_with(|| {
                 let inbound_mbit = context.network.inbound(self.me.site).mbit() as u32;
-                Tiles::new(self.me, self.tree, layout.clone(), inbound_mbit)
+                Tiles::new(
+                    self.me,
+                    self.tree,
+                    layout.clone(),
+                    self.tiling.sources.clone(),
+                    inbound_mbit,
+                )
             });
             return None;
         }
@@ -254,7 +265,7 @@ impl PartialSet {
             false => tiles.review_alone(context.now, &own, &self.skipped, &mut orders),
         });
         let priority = priority_of_partial(context.least_bytes().unwrap_or(0));
-        tiles.advance(self.tiling.hosts, priority, &mut orders);
+        tiles.advance(context.network, self.tiling.hosts, priority, &mut orders);
         if is_reviewed && is_sharing {
             let told = context.inventories.iter().find(|&&(peer, _)| peer == self.me);
             self.changed |=
@@ -264,7 +275,15 @@ impl PartialSet {
         match standing {
             Some(Standing::Collecting) if is_sharing => {
                 let is_dense = self.result_bytes.is_some_and(|bytes| context.is_dense(bytes));
-                effects.extend(self.pulls.back_up(context, is_dense, accounted, self.tiling.hosts));
+                // Second copies of a heavy result would cost every night more than a lost site costs one.
+                if !(self.tiling.is_heavy && tiles.has_busy_source(context.network)) {
+                    effects.extend(self.pulls.back_up(
+                        context,
+                        is_dense,
+                        accounted,
+                        self.tiling.hosts,
+                    ));
+                }
                 effects.extend(self.combine(held.clone(), &[], WORTH_SLICING_AGAIN));
             }
             None | Some(Standing::Collecting | Standing::Saving) => {}

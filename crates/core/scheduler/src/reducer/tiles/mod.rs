@@ -12,7 +12,7 @@ mod transfers;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gridspan_model::{
-    ChunkSet, InputDigest, Network, PartialId, Peer, Priority, Rate, Time, Tree,
+    ChunkSet, InputDigest, Network, PartialId, Peer, Priority, Rate, Site, Time, Tree,
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName, TileSet},
 };
 use gridspan_protocol::message::{HeldPartial, HeldTiles};
@@ -22,11 +22,15 @@ use self::{
     recipe::{Part, Recipe},
     transfers::Transfers,
 };
-use super::{Context, TileOrder};
+use super::{Context, TileOrder, pulls::is_sending_much};
 use crate::tuning::LONG_WAIT;
 
 /// A save is stuck if no tile is written anywhere in the time that one would take at this rate.
 const LEAST_MBIT: f64 = 4.0;
+
+/// Until this part of the chunks is in, tiles leave the links to the input that nodes wait for. The
+/// rest of the job gives them time to catch up.
+const YIELDS_UNTIL: f64 = 0.75;
 
 /// About how fast a host reads and adds slices.
 const ADDING_MBIT: f64 = 12_000.0;
@@ -39,6 +43,10 @@ pub struct Tiles {
     held: HeldTiles,
     slices: BTreeMap<PartialVersion, TileSet>,
     transfers: Transfers,
+    /// The sites that hold the survey.
+    sources: Vec<Site>,
+    /// The part of the chunks that the replicas had at the last review.
+    part_in: f64,
     to_make: VecDeque<(Tile, TileName, Vec<Ingredient>)>,
     /// A host makes one at a time, so that the first can be copied while the rest wait.
     making: BTreeMap<Tile, (TileName, Vec<Ingredient>)>,
@@ -66,13 +74,21 @@ pub enum Standing {
 }
 
 impl Tiles {
-    pub fn new(me: Peer, tree: Tree, layout: ResultTiles, inbound_mbit: u32) -> Self {
+    pub fn new(
+        me: Peer,
+        tree: Tree,
+        layout: ResultTiles,
+        sources: Vec<Site>,
+        inbound_mbit: u32,
+    ) -> Self {
         Self {
             me,
             tree,
             held: HeldTiles { inbound_mbit, names: vec![None; layout.count()] },
             slices: BTreeMap::new(),
             transfers: Transfers::new(layout.tile_bytes()),
+            sources,
+            part_in: 0.0,
             to_make: VecDeque::new(),
             making: BTreeMap::new(),
             goal: None,
@@ -204,9 +220,14 @@ impl Tiles {
         orders: &mut Vec<TileOrder>,
     ) -> Recipe {
         let recipe = Recipe::new(self.tree, &self.layout, lists, skipped);
+        self.part_in = recipe.chunks.count() as f64 / self.tree.chunks() as f64;
         self.goal = recipe.is_complete.then(|| recipe.names());
-        let is_live = |source| lists.iter().any(|&(peer, _)| peer == source);
-        orders.extend(self.transfers.begin_anew(now, is_live).into_iter().map(TileOrder::Abandon));
+        // Other jobs could starve a fetch that is left in the background.
+        let goes_on = |source, priority| {
+            lists.iter().any(|&(peer, _)| peer == source)
+                && !(recipe.is_complete && priority == Priority::Background)
+        };
+        orders.extend(self.transfers.begin_anew(now, goes_on).into_iter().map(TileOrder::Abandon));
         self.to_make.clear();
         self.discard_replaced(&recipe, orders);
         recipe
@@ -229,6 +250,11 @@ impl Tiles {
         let is_stale =
             |&tile: &Tile| self.held.names[tile] != Some(recipe.tiles[tile].name) && !is_busy(tile);
         (0..self.layout.count()).filter(is_stale).collect()
+    }
+
+    /// Whether chunks are still to come, and the links out of some site of the survey are busy.
+    pub fn has_busy_source(&self, network: &Network) -> bool {
+        !self.is_saving() && self.sources.iter().any(|&site| is_sending_much(network, site))
     }
 
     /// Queues the slices and the making of this replica's own tiles, and the copying of the others'.
@@ -306,8 +332,16 @@ impl Tiles {
     }
 
     /// Begins what so many hosts have room for. A tile has no name while it is being written.
-    pub fn advance(&mut self, hosts: usize, priority: Priority, orders: &mut Vec<TileOrder>) {
-        while let Some((wanted, from)) = self.transfers.begin_next(hosts) {
+    pub fn advance(
+        &mut self,
+        network: &Network,
+        hosts: usize,
+        priority: Priority,
+        orders: &mut Vec<TileOrder>,
+    ) {
+        let yields = self.part_in < YIELDS_UNTIL && self.has_busy_source(network);
+        let priority = if yields { Priority::Background } else { priority };
+        while let Some((wanted, from)) = self.transfers.begin_next(hosts, priority) {
             if let Wanted::Tile(tile, _) = wanted {
                 self.held.names[tile] = None;
             }

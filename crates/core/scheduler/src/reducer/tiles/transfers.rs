@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use gridspan_model::{
-    Network, Peer, Site, Time,
+    Network, Peer, Priority, Site, Time,
     tiles::{Slice, Tile, TileName},
 };
 use serde::{Deserialize, Serialize};
@@ -26,9 +26,11 @@ pub enum Wanted {
 /// A queue for each source, of which the first few are under way.
 pub struct Transfers {
     most_per_source: usize,
-    under_way: BTreeMap<Wanted, Peer>,
+    under_way: BTreeMap<Wanted, (Peer, Priority)>,
     waiting: BTreeMap<Peer, VecDeque<Wanted>>,
     avoided_until: BTreeMap<Peer, Time>,
+    /// One that was stopped may have just ended, and word of that must not pass for the next one's.
+    resting_until: BTreeMap<Wanted, Time>,
 }
 
 impl Transfers {
@@ -39,6 +41,7 @@ impl Transfers {
             under_way: BTreeMap::new(),
             waiting: BTreeMap::new(),
             avoided_until: BTreeMap::new(),
+            resting_until: BTreeMap::new(),
         }
     }
 
@@ -51,16 +54,27 @@ impl Transfers {
         matches!(next, Some((&Wanted::Tile(other, _), _)) if other == tile)
     }
 
-    /// Empties the queues. Returns the transfers to stop, whose sources have gone.
-    pub fn begin_anew(&mut self, now: Time, is_live: impl Fn(Peer) -> bool) -> Vec<Wanted> {
+    /// Empties the queues. Returns the transfers to stop.
+    pub fn begin_anew(
+        &mut self,
+        now: Time,
+        goes_on: impl Fn(Peer, Priority) -> bool,
+    ) -> Vec<Wanted> {
         self.waiting.clear();
         self.avoided_until.retain(|_, until| now < *until);
-        let orphans = self.under_way.extract_if(.., |_, source| !is_live(*source));
-        orphans.map(|(wanted, _)| wanted).collect()
+        let stopped =
+            self.under_way.extract_if(.., |_, (source, priority)| !goes_on(*source, *priority));
+        let stopped = Vec::from_iter(stopped.map(|(wanted, _)| wanted));
+        self.resting_until.retain(|_, until| now < *until);
+        self.resting_until.extend(stopped.iter().map(|&wanted| (wanted, now + RETRY_DELAY)));
+        stopped
     }
 
     /// Queues it at the source whose link to `here` would deliver it soonest.
     pub fn want(&mut self, wanted: Wanted, sources: &[Peer], network: &Network, here: Site) {
+        if self.resting_until.contains_key(&wanted) {
+            return;
+        }
         let time = |source: &Peer| {
             let ahead = self.waiting.get(source).map_or(0, VecDeque::len) + self.asked_of(*source);
             (ahead + 1) as f64 / width(network, source.site, here)
@@ -72,23 +86,23 @@ impl Transfers {
     }
 
     fn asked_of(&self, source: Peer) -> usize {
-        self.under_way.values().filter(|&&asked| asked == source).count()
+        self.under_way.values().filter(|&&(asked, _)| asked == source).count()
     }
 
     /// The next transfer that there is room for. It is then under way.
-    pub fn begin_next(&mut self, hosts: usize) -> Option<(Wanted, Peer)> {
+    pub fn begin_next(&mut self, hosts: usize, priority: Priority) -> Option<(Wanted, Peer)> {
         let has_room = |&(&source, queue): &(&Peer, &VecDeque<_>)| {
             !queue.is_empty() && self.asked_of(source) < hosts * self.most_per_source
         };
         let (&source, _) = self.waiting.iter().find(has_room)?;
         let wanted = self.waiting.get_mut(&source)?.pop_front()?;
-        self.under_way.insert(wanted, source);
+        self.under_way.insert(wanted, (source, priority));
         Some((wanted, source))
     }
 
     /// Returns whether it was still awaited.
     pub fn end(&mut self, now: Time, wanted: Wanted, has_arrived: bool) -> bool {
-        let Some(source) = self.under_way.remove(&wanted) else { return false };
+        let Some((source, _)) = self.under_way.remove(&wanted) else { return false };
         if !has_arrived {
             self.avoided_until.insert(source, now + RETRY_DELAY);
             self.waiting.remove(&source);
