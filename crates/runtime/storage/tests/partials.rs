@@ -737,3 +737,18 @@ fn another_attempts_bits_are_never_given_under_the_first_ones_name() {
     assert!(owner.read_block(0, first[0], 0).is_err() && owner.seal(&first).is_err());
     owner.seal(&second).unwrap();
 }
+
+#[test]
+fn damage_is_found_in_every_threads_share_of_a_large_partial() {
+    use std::os::unix::fs::FileExt;
+    const BYTES: u64 = 49 << 20;
+    let (_folder, partials) = store(1, sums(BYTES / 4, false));
+    let id = leaf(&partials, 0, &vec![0; BYTES as usize]).unwrap();
+    let file = std::fs::File::options().write(true).open(partials.path(id)).unwrap();
+    for offset in [0, BYTES / 2, BYTES - 1] {
+        file.write_all_at(&[1], offset).unwrap();
+        assert!(matches!(partials.check(id), Err(Error::Unreadable(_))), "at {offset}");
+        file.write_all_at(&[0], offset).unwrap();
+    }
+    partials.check(id).unwrap();
+}

@@ -1,8 +1,10 @@
 use gridspan_model::{
-    Digest, Extent, InputDigest, JobId, Network, PartialId, Peer, Role, Time, Tree, job::Blob,
+    Digest, Extent, InputDigest, JobId, Network, PartialId, Peer, Role, Time, Tree,
+    job::{Blob, Cell, Operator, Sections},
+    tiles::ResultTiles,
 };
 
-use super::{Context, Effect, Inventory, partial_set::PartialSet};
+use super::{Context, Effect, Inventory, TileOrder, partial_set::PartialSet};
 use gridspan_protocol::message::{Holding, Reducers};
 
 fn replica(site: &str) -> Peer {
@@ -146,4 +148,32 @@ fn a_jam_fails_a_job_only_if_all_reducers_have_it_and_no_voter_is_away() {
     assert!(fails(&[jammed, jammed, jammed, jammed, free]));
     assert!(!fails(&[jammed, jammed, jammed, free, free]));
     assert!(!fails(&[jammed, jammed, jammed, jammed]));
+}
+
+#[test]
+fn tiles_are_made_while_a_combine_runs_and_a_duplicate_waits_to_be_removed() {
+    let layout = ResultTiles::new(Sections::one(Operator::Sum, Cell::F32, 1 << 20));
+    let me = replica("a");
+    let mut set = PartialSet::new(me, JobId(1), Tree::new(8), Some(layout));
+    let reducers = &Reducers { needed: vec![me], ..Reducers::default() };
+    let now = Time::default() + crate::tuning::ABSENCE;
+    let context = Context { now, network: &Network::default(), reducers, inventories: &[] };
+    let pair = |index| PartialId { level: 1, index };
+    let in_tile = |tile| Extent {
+        bytes: 40,
+        cells: 0..10,
+        tiles: [tile].into_iter().collect(),
+        ..Extent::default()
+    };
+    set.store(pair(0), in_tile(0));
+    set.store(pair(1), in_tile(0));
+    let effects = set.advance(context);
+    assert!(matches!(effects[..], [Effect::Combine { .. }, Effect::Tiles { .. }]), "{effects:?}");
+    set.made(now, 0, Ok(()));
+    set.store(PartialId::leaf(0), in_tile(0));
+    set.store(pair(2), in_tile(1));
+    let effects = set.advance(Context { now: now + crate::tuning::ABSENCE, ..context });
+    let is_made =
+        matches!(effects[..], [Effect::Tiles { order: TileOrder::Make { tile: 1, .. }, .. }]);
+    assert!(is_made, "{effects:?}");
 }

@@ -3,7 +3,7 @@
 //! The data is in the form in which kernels write it, and all that describes it comes afterwards.
 //! So a kernel's output becomes a partial without being copied.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, thread};
 
 use gridspan_model::{Chunk, Extent, InputDigest, JobId, PartialId, codec, tiles::PartialDigest};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,10 @@ pub const BLOCK_BYTES: u64 = 64 << 10;
 
 /// A window's first cell and its count.
 pub const WINDOW_HEADER_BYTES: u64 = 16;
+
+/// A save waits for its last partial's check, so a large one has a thread for each so many bytes.
+const BYTES_PER_THREAD: u64 = 16 << 20;
+const MOST_THREADS: u64 = 8;
 
 const MAGIC: [u8; 4] = *b"GSP2";
 
@@ -196,7 +200,16 @@ impl Partial {
     }
 
     pub fn verify(&self) -> Result<Extent, Error> {
-        self.read(0..self.body_bytes, |_| Ok(()))?;
+        let threads = (self.body_bytes / BYTES_PER_THREAD).clamp(1, MOST_THREADS);
+        let check = |turn: u64| {
+            let share = self.body_bytes.div_ceil(threads);
+            self.read(turn * share..self.body_bytes.min((turn + 1) * share), |_| Ok(()))
+        };
+        thread::scope(|scope| {
+            let others = Vec::from_iter((1..threads).map(|turn| scope.spawn(move || check(turn))));
+            check(0)?;
+            others.into_iter().try_for_each(|other| other.join().expect("a panic ends the process"))
+        })?;
         Ok(self.index.extent(self.file_bytes))
     }
 
