@@ -18,6 +18,7 @@ mod stopwatch;
 pub mod stores;
 pub mod tuning;
 mod view;
+pub mod ways;
 pub mod worker;
 
 use view::View;

@@ -9,6 +9,7 @@ use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
 };
+use gridspan_scheduler::ways;
 use gridspan_scheduler::{
     copies::{are_at_two_sites, is_saved},
     replica::scrubber::UPLOAD_LEASE,
@@ -214,7 +215,8 @@ impl Load {
         range: Range<u64>,
     ) -> io::Result<Result<Answer, Refusal>> {
         let bytes = range.end - range.start;
-        let route = calls::route_for(&self.fabric, host.site, self.fabric.peer().site, bytes);
+        let route =
+            ways::route_for(&self.fabric.network(), host.site, self.fabric.peer().site, bytes);
         let stream = self.fabric.open(host, self.priority, route)?;
         match Answer::inquire(stream, Get::new(BlobName::Saved(file), range)).await? {
             Ok(answer) if answer.bytes() != bytes => Err(io::ErrorKind::InvalidData.into()),
@@ -225,12 +227,5 @@ impl Load {
 
 /// Those that are sick or out of reach come last.
 pub fn nearest_first(fabric: &Fabric, replicas: &[Peer]) -> Vec<Peer> {
-    let network = fabric.network();
-    let round_trips = network.round_trips(fabric.peer().site);
-    let mut replicas = replicas.to_vec();
-    replicas.sort_by_key(|peer| {
-        let round_trip = round_trips.get(&peer.site).copied().unwrap_or(Duration::MAX);
-        (!network.reachable.contains(peer), network.sick.is_sick(*peer), round_trip)
-    });
-    replicas
+    ways::nearest_first(&fabric.network(), fabric.peer().site, replicas)
 }

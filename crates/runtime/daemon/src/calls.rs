@@ -1,11 +1,10 @@
 //! Making and answering the [`Call`] with which every stream begins.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use futures::TryFutureExt;
-use gridspan_model::{Link, Peer, Priority, Role, Route, Site};
-use gridspan_protocol::{call::Call, message::LARGE_BYTES};
-use gridspan_scheduler::tuning::SLOW;
+use gridspan_model::{Peer, Priority, Role, Route};
+use gridspan_protocol::call::Call;
 use gridspan_transport::{Fabric, Stream, heartbeat, wire};
 use serde::Serialize;
 use tokio::{
@@ -62,20 +61,6 @@ pub async fn call_replica(
 /// Whether the host could be one of the replica's store hosts.
 pub fn may_serve(host: Peer, replica: Peer) -> bool {
     (host.site, host.role) == (replica.site, Role::Store)
-}
-
-/// The route for so many bytes of a partial or a result. Relays would double the traffic, which is
-/// not worth it if the direct link is about the widest there is and takes under a second.
-pub fn route_for(fabric: &Fabric, from: Site, to: Site, bytes: u64) -> Route {
-    let network = fabric.network();
-    let inward = network.links.iter().filter(|link| link.to == to);
-    let widest = inward.map(|link| link.capacity.bytes_per_second).fold(0.0, f64::max);
-    let is_enough = |link: &Link| {
-        link.capacity.bytes_per_second * SLOW >= widest
-            && link.capacity.time_for(bytes) < Duration::from_secs(1)
-    };
-    let is_direct = bytes >= LARGE_BYTES && network.link(from, to).is_some_and(is_enough);
-    if is_direct { Route::Direct } else { Route::Any }
 }
 
 /// Calls on a node of this site.

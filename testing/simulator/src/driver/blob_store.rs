@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use gridspan_model::{Peer, Priority, Role, job::Blob};
+use gridspan_protocol::message::LARGE_BYTES;
 use gridspan_scheduler::replica::{
     self,
     scrubber::{Effect, Event},
 };
+use gridspan_scheduler::ways;
 
 use super::{COMBINE_RATE, WRITE_RATE};
 use crate::{job::Partial, process::Incarnation, world::World};
@@ -20,10 +22,18 @@ impl World {
         match effect {
             Effect::Repair(blob) | Effect::Rescue(blob) => {
                 let is_urgent = matches!(effect, Effect::Rescue(_));
+                let mut sources = self.replicas_in_view(incarnation);
+                if blob.bytes >= LARGE_BYTES {
+                    let here = &self.processes[incarnation.pid];
+                    sources =
+                        ways::nearest_first(&self.net.view(here.site), here.peer.site, &sources);
+                    sources.sort_by_key(|&source| source == here.peer);
+                    sources.reverse();
+                }
                 self.copy_blob(
                     incarnation,
                     blob,
-                    self.replicas_in_view(incarnation),
+                    sources,
                     if is_urgent { Priority::Urgent } else { Priority::Background },
                     move |world, outcome| {
                         world.tell_scrubber(
@@ -119,7 +129,7 @@ impl World {
         });
     }
 
-    /// Tries each source in turn. `done` runs in `me`.
+    /// Tries each source in turn, the last first. `done` runs in `me`.
     pub fn load_blob(
         &mut self,
         (me, priority): (Incarnation, Priority),
@@ -135,8 +145,12 @@ impl World {
                 world.carried_result(source, blob).or_else(|| world.read_blob(source, blob))?;
             Some((blob.bytes, copy))
         };
-        self.download(
-            (me, self.members[&source], priority),
+        let here = &self.processes[me.pid];
+        let route =
+            ways::route_for(&self.net.view(here.site), source.site, here.peer.site, blob.bytes);
+        self.download_via(
+            (me, me, self.members[&source], priority),
+            route,
             read,
             move |world, found| match found {
                 Some(_) => done(world, found),

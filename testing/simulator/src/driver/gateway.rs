@@ -228,7 +228,12 @@ impl World {
         };
         let stream = self.fetch_cached(incarnation, job, chunk, ends, priority);
         let stream = stream.unwrap_or_else(|| {
-            self.download_via((incarnation, via, self.members[&from], priority), read, done)
+            self.download_via(
+                (incarnation, via, self.members[&from], priority),
+                gridspan_model::Route::Any,
+                read,
+                done,
+            )
         });
         self.open_job(incarnation, job)
             .fetches

@@ -195,13 +195,14 @@ impl World {
         read: impl FnOnce(&mut Self, Incarnation) -> Option<(u64, T)> + 'static,
         done: impl FnOnce(&mut Self, Option<T>) + 'static,
     ) -> StreamId {
-        self.download_via((me, me, from, priority), read, done)
+        self.download_via((me, me, from, priority), Route::Any, read, done)
     }
 
-    /// The same, but the bytes go to `via`, another member at this site.
+    /// The same, but the bytes go by `route` to `via`, another member at this site.
     pub fn download_via<T: 'static>(
         &mut self,
         (me, via, from, priority): (Incarnation, Incarnation, Pid, Priority),
+        route: Route,
         read: impl FnOnce(&mut Self, Incarnation) -> Option<(u64, T)> + 'static,
         done: impl FnOnce(&mut Self, Option<T>) + 'static,
     ) -> StreamId {
@@ -216,7 +217,7 @@ impl World {
         self.call(me, from, move |world, source| {
             let Some(from) = source else { return end(world, None) };
             let (bytes, found) = read(world, from).unzip();
-            let transfer = Transfer { priority, from, to: via, direct: false };
+            let transfer = Transfer { priority, from, to: via, direct: route == Route::Direct };
             let bytes = bytes.unwrap_or(1);
             let part = match world.processes[from.pid].peer.role {
                 Role::Gateway => HostPart::Mount,

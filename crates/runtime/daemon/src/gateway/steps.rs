@@ -31,10 +31,7 @@ use tokio::{
 };
 
 use super::{Context, client_api::ownership, notification::Notification, upload};
-use crate::{
-    calls,
-    transfer::{INTER_SITE_STALL, STEP_BYTES, within},
-};
+use crate::transfer::{INTER_SITE_STALL, STEP_BYTES, within};
 
 /// The steps that are open at this gateway.
 #[derive(Default)]
@@ -100,7 +97,12 @@ pub async fn forward(
     let bytes = work.output.sections().map_or(u64::MAX, |cells| cells.bytes()).max(carried_bytes);
     let route = match bytes {
         u64::MAX => Route::Any,
-        _ => calls::route_for(&context.fabric, context.fabric.peer().site, site, bytes),
+        _ => gridspan_scheduler::ways::route_for(
+            &context.fabric.network(),
+            context.fabric.peer().site,
+            site,
+            bytes,
+        ),
     };
     let mut stream = context.fabric.open(leader, priority_of_partial(bytes), route)?;
     within(INTER_SITE_STALL, wire::write(&mut stream, &Call::Step(part))).await?;

@@ -4,7 +4,7 @@ use std::{io, net::SocketAddr, sync::Arc};
 
 use gridspan_model::{JobId, PartialId, Peer, Priority, User, stores::LEAST_SPREAD_BYTES};
 use gridspan_protocol::{call::Call, message::priority_of_partial};
-use gridspan_scheduler::gateway::UploadFault;
+use gridspan_scheduler::{gateway::UploadFault, ways};
 use gridspan_transport::{Fabric, Stream, wire};
 use tokio::io::AsyncReadExt;
 
@@ -99,7 +99,8 @@ async fn carry(
         open_partial(context, from, job, partial).await.map_err(TransferError::Source)?;
     let begin = async {
         let to = host_for(&context.fabric, to, job, bytes).await?;
-        let route = calls::route_for(&context.fabric, context.fabric.peer().site, to.site, bytes);
+        let route =
+            ways::route_for(&context.fabric.network(), context.fabric.peer().site, to.site, bytes);
         let mut replica = context.fabric.open(to, priority_of_partial(bytes), route)?;
         wire::write(&mut replica, &Call::Store { job, partial }).await?;
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
