@@ -17,7 +17,8 @@ pub struct Reducers {
     pub needed: Vec<Peer>,
     /// A standby that copies partials at low priority, so that it can quickly replace one of them.
     pub reserve: Option<Peer>,
-    /// All the replicas that are in reach and sound. Any of them may own tiles.
+    /// All the replicas that are in reach and sound. Any of them may own tiles. A gateway gets
+    /// first the one that should have its partials of tiled jobs.
     pub able: Vec<Peer>,
     /// The one of the needed that keeps a second copy of the partials of tiled jobs.
     pub keeper: Option<Peer>,

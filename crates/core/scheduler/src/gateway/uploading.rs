@@ -67,12 +67,17 @@ impl UploadPolicy<'_> {
 
 /// The reducers in reach, in the scheduler's order and with the reserve last. The others copy from
 /// whichever one is sent a partial. A tiled job's partials stay where they are sent, so any
-/// replica at this site comes first.
+/// replica at this site comes first, or else a near one.
 pub fn upload_targets(site: &SiteContext, is_tiled: bool) -> Vec<Peer> {
     let mut reducers = site.reducers.needed.clone();
     reducers.extend(site.reducers.reserve);
     let is_here = |replica: &&Peer| replica.site == site.me.site;
-    let own = reducers.iter().chain(&site.reducers.able).find(is_here).copied();
+    let own = reducers
+        .iter()
+        .chain(&site.reducers.able)
+        .find(is_here)
+        .or(site.reducers.able.first())
+        .copied();
     if let Some(own) = own.filter(|_| is_tiled) {
         reducers.retain(|&reducer| reducer != own);
         reducers.insert(0, own);

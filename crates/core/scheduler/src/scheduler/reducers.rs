@@ -84,6 +84,21 @@ impl ReducerSelection {
             let spreading = self.spreading_time(first, &self.reducers.needed, bytes);
             (first.site != site, self.transfer_time(site, first, bytes) + spreading)
         });
+        // A tiled job's partial goes on once, in slices to all. Sites spread their partials over the
+        // replicas by each taking the nearest that is not plainly slower.
+        let able = &self.reducers.able;
+        let time = |first: &Peer| {
+            self.transfer_time(site, first, bytes)
+                + self.spreading_time(first, able, bytes) / able.len() as u32
+        };
+        let longest_s = SLOW * able.iter().map(time).min().unwrap_or_default().as_secs_f64();
+        reducers.able.sort_by_cached_key(|first| {
+            (
+                first.site != site,
+                time(first).as_secs_f64() > longest_s,
+                self.transfer_time(site, first, 0),
+            )
+        });
         reducers
     }
 
