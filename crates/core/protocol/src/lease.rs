@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::reads::Reads;
+use crate::reads::{Modules, Reads};
 
 /// A lease ends once it has not been renewed for this long, which outlasts a change of every leader.
 /// A site takes no step for one that the scheduler has not named in this time.
@@ -45,10 +45,13 @@ pub enum News {
     Done(Compared),
 }
 
-/// What a site's kernels have read that must be the same at all sites: a hash of each use, and one of
-/// what was there.
+/// What a site's kernels have read that must be the same at all sites.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Compared(BTreeMap<u128, u128>);
+pub struct Compared {
+    /// A hash of each use, and one of what was there.
+    uses: BTreeMap<u128, u128>,
+    modules: Modules,
+}
 
 pub fn is_step(job: JobId) -> bool {
     job.0 & STEP_BIT != 0
@@ -76,15 +79,46 @@ impl Compared {
     pub fn of(reads: &Reads) -> Self {
         let uses = reads.sites.values().flat_map(|table| table.keys());
         let entry = |used| Some((short_hash(used), short_hash(&reads.compared(used).next()?.1)));
-        Self(uses.filter_map(entry).collect())
+        Self { uses: uses.filter_map(entry).collect(), modules: Modules::of(reads) }
     }
 
     /// Adds another site's. Returns whether the two agree.
     pub fn merge(&mut self, other: Self) -> bool {
-        other.0.into_iter().all(|(used, found)| *self.0.entry(used).or_insert(found) == found)
+        other.uses.into_iter().all(|(used, found)| *self.uses.entry(used).or_insert(found) == found)
+            && self.modules.merge(other.modules)
     }
 }
 
 fn short_hash(value: &impl Serialize) -> u128 {
     u128::from_le_bytes(blake3::hash(&codec::encode(value)).as_bytes().as_chunks().0[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::{Digest, folder::RawPath};
+
+    use super::*;
+    use crate::reads::{Depth, Listing, Report, Rule, Use};
+
+    /// For a site whose kernels have read every module in `/apps`.
+    fn having(names: &[&str]) -> Compared {
+        let used = |path: &str, depth| Use { path: RawPath::new(path), depth };
+        let found = (Digest([1; 32]).into(), Rule::Everywhere);
+        let uses = names.iter().map(|name| (used(&format!("/apps/{name}"), Depth::Opened), found));
+        let listing = Listing::new("/apps".as_ref(), names.iter().map(|name| name.as_ref()));
+        let listings = [(used("/apps", Depth::Searched), listing)].into();
+        let mut reads = Reads::default();
+        reads.add(
+            "a".parse().unwrap(),
+            Report { uses: uses.collect(), listings, ..Report::default() },
+        );
+        Compared::of(&reads)
+    }
+
+    #[test]
+    fn sites_disagree_if_one_has_read_a_module_that_another_lacks() {
+        let (both, one) = (&["fast.py", "slow.py"], &["slow.py"]);
+        assert!(having(both).merge(having(both)));
+        assert!(!having(both).merge(having(one)) && !having(one).merge(having(both)));
+    }
 }

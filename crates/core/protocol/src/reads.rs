@@ -16,7 +16,7 @@ use std::{
 use gridspan_model::{Digest, Site, folder::RawPath};
 use serde::{Deserialize, Serialize};
 
-pub use listings::{Listing, Listings};
+pub use listings::{Listing, Listings, Modules};
 pub use ruling::Ruling;
 
 /// Bounds a job's part of the log. Python with its scientific packages uses about 3,000 paths.

@@ -25,6 +25,13 @@ pub struct Listing {
 /// For each folder, the names that all hosts have there, and the last site that had fewer than others.
 pub type Listings = BTreeMap<RawPath, (BTreeSet<u32>, Site)>;
 
+/// All that it takes to find a miss between separate registers: names, by their folders' hashes.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Modules {
+    read: BTreeSet<(u32, u32)>,
+    listed_by_all: BTreeMap<u32, BTreeSet<u32>>,
+}
+
 /// A module that one side has read and the other lacks.
 pub(super) enum Miss {
     /// The reporting host lacks it, in the folder of the entry `searched`.
@@ -43,6 +50,35 @@ pub(super) enum Miss {
 impl Listing {
     pub fn new<'a>(folder: &Path, names: impl Iterator<Item = &'a OsStr>) -> Self {
         Self { folder: RawPath::new(folder), names: names.map(hashed).collect() }
+    }
+}
+
+impl Modules {
+    pub fn of(reads: &Reads) -> Self {
+        let steps = reads.found_everywhere().flat_map(|(module, _)| steps_to(module));
+        let read = steps.map(|(folder, name)| (hashed(folder.as_os_str()), hashed(name)));
+        let mut modules = Self { read: read.collect(), ..Self::default() };
+        for (folder, (names, _)) in &reads.listings {
+            modules.narrow(hashed(folder.as_os_str()), names.clone());
+        }
+        modules
+    }
+
+    /// Adds another register's. Returns whether every host has all the modules that any has read.
+    pub fn merge(&mut self, other: Self) -> bool {
+        self.read.extend(other.read);
+        other.listed_by_all.into_iter().for_each(|(folder, names)| self.narrow(folder, names));
+        let is_listed = |(folder, name): &(u32, u32)| {
+            self.listed_by_all.get(folder).is_none_or(|names| names.contains(name))
+        };
+        self.read.iter().all(is_listed)
+    }
+
+    fn narrow(&mut self, folder: u32, names: BTreeSet<u32>) {
+        self.listed_by_all
+            .entry(folder)
+            .and_modify(|known| *known = &*known & &names)
+            .or_insert(names);
     }
 }
 
@@ -90,17 +126,21 @@ impl Reads {
         self.missed_by(report).into_iter().chain(elsewhere)
     }
 
-    fn missed_by(&self, report: &Report) -> Option<Miss> {
-        let by_folder = self.narrowing(report).map(|entry| (&entry.1.folder, entry));
-        let listings = Some(BTreeMap::from_iter(by_folder)).filter(|all| !all.is_empty())?;
-        let settled = self.settled.iter().map(|(used, &(_, source))| (used, source));
-        let read = self.sites.iter().flat_map(|(&site, table)| {
+    /// What has been found, and must be at every site.
+    fn found_everywhere(&self) -> impl Iterator<Item = (&Use, Source)> {
+        self.sites.iter().flat_map(|(&site, table)| {
             let found = table.iter().filter(|(_, (states, rule))| {
                 *rule == Rule::Everywhere && states.iter().any(|state| state.contents.is_some())
             });
             found.map(move |(used, _)| (used, Source::Site(site)))
-        });
-        settled.chain(read).find_map(|(module, read_by)| {
+        })
+    }
+
+    fn missed_by(&self, report: &Report) -> Option<Miss> {
+        let by_folder = self.narrowing(report).map(|entry| (&entry.1.folder, entry));
+        let listings = Some(BTreeMap::from_iter(by_folder)).filter(|all| !all.is_empty())?;
+        let settled = self.settled.iter().map(|(used, &(_, source))| (used, source));
+        settled.chain(self.found_everywhere()).find_map(|(module, read_by)| {
             steps_to(module).find_map(|(folder, name)| {
                 let &(searched, listing) = listings.get(&folder)?;
                 let miss =
