@@ -208,9 +208,8 @@ fn an_attempt_does_not_count_if_its_file_is_written_meanwhile_even_with_the_same
     crate::failure(&job, &output, 1, &["/model keeps being written or touched", "--broadcast"]);
 }
 
-#[test]
-fn no_kind_of_reuse_outlasts_a_change_to_any_file_that_the_kernel_reads() {
-    const WARM: &str = "import os, socket, subprocess
+/// Runs `$READ` once, and gives each chunk what that said, and a mark of its own.
+const WARM: &str = "import os, socket, subprocess
 channel, said = socket.socket(fileno=0), subprocess.check_output(['sh', '-c', os.environ['READ']])
 born = os.urandom(8).hex().encode()
 while True:
@@ -219,6 +218,30 @@ while True:
     for file in files: os.close(file)
     channel.send(b'\\1')
 ";
+
+#[test]
+fn a_warm_kernel_is_replaced_after_a_store_through_a_mapping() {
+    const STORE: &str = "import mmap, subprocess, sys
+with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as cells:
+    for cells[:3] in b'old', b'new', b'new':
+        print(*subprocess.check_output(sys.argv[2:], text=True).split())
+";
+    let it = Sites::new();
+    it.install("table", "...\n");
+    it.workstation.write("warm", WARM);
+    it.workstation.write("store", STORE);
+    let table = it.path("table").display().to_string();
+    let said = it.workstation.run(&format!(
+        "/usr/bin/python3 store {table} gridspan run --tasks 1 --sites west --warm --software none \
+         -b script=warm --reduce concat -x 'READ=cat {table}' -o /dev/stdout -- \
+         /usr/bin/python3 -BS {{script}}"
+    ));
+    let [old, new, again] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
+    assert!(old.starts_with("old") && new.starts_with("new") && again == new, "{said}");
+}
+
+#[test]
+fn no_kind_of_reuse_outlasts_a_change_to_any_file_that_the_kernel_reads() {
     // Each file, its text, and how the kernel comes to it.
     let files = [
         ("bin/migrate", "#!/bin/sh\necho VALUE", "migrate"),

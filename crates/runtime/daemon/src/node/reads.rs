@@ -219,6 +219,10 @@ impl Watcher {
             findings.is_partial |= !sightings.is_complete;
             self.report(context, findings).await?;
         }
+        let change = self.classes.get().and_then(|classes| classes.last_unstamped_change());
+        if change.is_some_and(|change| sightings.are_outdated_by(change)) {
+            return Err(Misread::Unsteady("a file has changed since the kernel read it".into()));
+        }
         self.upsets.lock().unwrap().clear();
         self.disturbances.store(0, Relaxed);
         sightings.settle();
@@ -281,6 +285,9 @@ impl Watcher {
             let is_steady = || sighted.find() == then && !sighted.is_unvouched(then);
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
             let state = state.filter(|_| is_steady());
+            if let Some((classes, state)) = self.classes.get().zip(state) {
+                classes.note(&sighted, then, state);
+            }
             let is_only_a_mark = || {
                 rule == Rule::Mark
                     && ![then, sighted.find()].iter().any(|&found| sighted.is_unvouched(found))

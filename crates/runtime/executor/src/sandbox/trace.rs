@@ -14,6 +14,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use libc::{c_int, c_long};
@@ -317,6 +318,12 @@ impl Sightings {
         })
     }
 
+    /// Whether the kernel began before a change that no stamp shows. Its sandbox is then not used again.
+    pub fn are_outdated_by(&self, change: Instant) -> bool {
+        let older = self.origins.iter().filter(|(trace, _)| trace.0.began <= change);
+        older.inspect(|(trace, _)| trace.0.is_outdated.store(true, Relaxed)).count() > 0
+    }
+
     /// A long-lived kernel's later chunks need not list the same software again.
     pub fn settle(&self) {
         for (trace, clock) in &self.origins {
@@ -338,6 +345,7 @@ struct Shared {
     shown: Vec<Shown>,
     /// The sandbox has a root of the user's own, which stands in for all that is hidden.
     has_own_root: bool,
+    began: Instant,
     is_outdated: AtomicBool,
     notes: Mutex<Notes>,
 }
@@ -422,7 +430,15 @@ impl Trace {
         let shown = view.rules.iter().filter(is_hosts).map(show).collect();
         let (is_outdated, notes) = Default::default();
         let has_own_root = view.resolve("/usr".as_ref()).is_err();
-        Self(Arc::new(Shared { view, own, shown, has_own_root, is_outdated, notes }))
+        Self(Arc::new(Shared {
+            view,
+            own,
+            shown,
+            has_own_root,
+            began: Instant::now(),
+            is_outdated,
+            notes,
+        }))
     }
 
     /// Whether the sandbox has been found to show what the host has since replaced.
