@@ -28,7 +28,9 @@ Only a gateway must ask first. It does so from 2 MiB at its own site, and from 3
 
 - Simulated, seeds 799,999,000 to 799,999,999: store hosts stopped 4,604 times among the usual faults, and 250 times lost pieces of a result. No seed broke a promise or failed to end.
   The simulator runs the product's placement and its register of pieces. Its store hosts stop with their log host, its disks have no size, and a repair costs it the whole blob's bytes.
-- Real processes: a result of 69 MB on disks of 64 MiB, as cells and concatenated, with a disk lost at a random instant and again afterwards.
+- Real processes: a result of 69 MB on disks of 64 MiB, as cells and concatenated, with a disk lost at a random instant and again afterwards (20 runs), with a log host's disk lost, and with rot.
+- Once, on the same lab: a job failed at its last chunk, each site in turn lost all its store hosts' disks, and `resume` computed only that chunk.
+- An idle store host took 1.8% of a core in a barely optimised build, against 3% for its log host and 7% for a gateway. So tests' labs have none unless they ask.
 
 **Wrong guesses.** A tile first stayed on its host for good, which is for ever if that disk is full. The pieces of an unfinished copy first got an upload's 15 minutes.
 And a log host that boots before its store hosts found every large result missing, and would have copied them all onto its own disk. I found these by reading, and they have no tests of their own.
@@ -38,4 +40,4 @@ And a log host that boots before its store hosts found every large result missin
 - Concatenated results and sums of traces are still put together by the log host, which reads the partials from the store hosts and sends them the pieces. They may be of any size, but do not get faster with more hosts.
 - A preview is made whole on the log host. One partial must fit on one host.
 - Pieces are not moved to a new host, and a dismissed host's pieces come again from other sites and not from itself.
-- A stopped job's partials that go with a store host are copied again only when the log host restarts, and then onto its own disk.
+- Each host rereads its tiles before it seals them, which the simulator does not charge.

@@ -55,6 +55,8 @@ pub enum Event {
     Reducer(reducer::Event),
     BlobStore(scrubber::Event),
     Restocked(Restocked),
+    /// A store host has joined or left, perhaps with some work of stopped jobs.
+    StoreHostsChanged,
     /// Ends a `Plan`.
     Planned(Answers),
     /// The bytes of a small result, just before the reducer hears that it is finished.

@@ -68,6 +68,8 @@ pub(super) struct KeptWork {
     jobs: BTreeMap<JobId, Job>,
     applied: Index,
     under_way: Option<(JobId, Sources)>,
+    /// The attempt that is under way may have counted on a store host that has left since.
+    is_outdated: bool,
 }
 
 #[derive(Default)]
@@ -118,17 +120,24 @@ impl KeptWork {
             lacking_bytes: lacking_bytes(),
         };
         self.under_way = Some((job, sources));
+        self.is_outdated = false;
         Some(restock)
     }
 
     pub fn end(&mut self, now: Time, Restocked { job, held, stock }: Restocked) {
         let Some((_, sources)) = self.under_way.take_if(|it| it.0 == job) else { return };
-        let Some(state) = self.jobs.get_mut(&job) else { return };
+        let Some(state) = self.jobs.get_mut(&job).filter(|_| !self.is_outdated) else { return };
         let is_lost = stock == Stock::Exhausted && !sources.are_some_away;
         state.is_stocked = matches!(stock, Stock::Whole | Stock::Crowded) || is_lost;
         state.is_settled = stock == Stock::Whole || is_lost && !sources.are_some_excused;
         let rest = if stock == Stock::Crowded { RETRY_CROWDED_AFTER } else { RETRY_AFTER };
         (state.held, state.next_attempt) = (held, now + rest);
+    }
+
+    /// Every job's work must be counted again.
+    pub fn doubt(&mut self) {
+        self.jobs.values_mut().for_each(|job| *job = Job::default());
+        self.is_outdated = true;
     }
 
     /// It has the work of every job that had stopped by this entry, as far as any replica has.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use gridspan_model::{
     JobId, PartialId, Peer,
-    job::Blob,
+    job::{Blob, Divisible},
     stores::{LEAST_SPREAD_BYTES, spread_bytes},
     tiles::{ResultTiles, Tile},
 };
@@ -101,6 +101,10 @@ impl Task {
 }
 
 impl Job {
+    fn usual_partial_bytes(&self) -> u64 {
+        LEAST_SPREAD_BYTES.max(self.partial_bytes / self.partials.len().max(1) as u64)
+    }
+
     /// Returns the host that had it before.
     fn put(&mut self, partial: PartialId, host: Peer, bytes: u64) -> Option<Peer> {
         let earlier = self.take(partial);
@@ -308,6 +312,21 @@ impl Placement {
         host.flatten().unwrap_or(self.log_host)
     }
 
+    /// The store host that is to copy a partial of a stopped job, unless the log host is.
+    pub fn place_kept(&mut self, id: JobId, work: &Divisible) -> Option<Peer> {
+        let is_large = work.output.sections().is_some_and(|result| self.spreads(result.bytes()));
+        if is_large && !self.has_spread(id) {
+            self.jobs.entry(id).or_default().is_spread = true;
+            self.follow_collection();
+        }
+        let job = self.jobs.get(&id).filter(|job| job.is_spread)?;
+        self.rooms.deal(job.usual_partial_bytes())
+    }
+
+    pub fn note_kept(&mut self, job: JobId, partial: PartialId, host: Peer, bytes: u64) {
+        self.jobs.entry(job).or_default().put(partial, host, bytes);
+    }
+
     /// The log host, unless a store host has it.
     pub fn locate(&self, job: JobId, sought: Sought) -> Peer {
         let host = self.jobs.get(&job).and_then(|job| match sought {
@@ -339,11 +358,9 @@ impl Placement {
         match *effect {
             Effect::Pull { job, partial, .. } => {
                 let known = self.jobs.entry(job).or_default();
-                let usual_bytes = known.partial_bytes / known.partials.len().max(1) as u64;
+                let usual_bytes = known.usual_partial_bytes();
                 let host = known.under_way.get(&Task::Pull(partial)).copied();
-                let host = host.unwrap_or_else(|| {
-                    self.place_partial(job, usual_bytes.max(LEAST_SPREAD_BYTES))
-                });
+                let host = host.unwrap_or_else(|| self.place_partial(job, usual_bytes));
                 self.begin(job, Task::Pull(partial), host)
             }
             Effect::Combine { job, target, ref parts } => {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use gridspan_model::{ChunkSet, InputDigest, PartialId, Peer, Priority, Tree};
+use gridspan_model::{ChunkSet, InputDigest, JobId, PartialId, Peer, Priority, Tree};
 use gridspan_protocol::call::{Call, UnfinishedJob};
 use gridspan_scheduler::{
     copies::is_saved,
@@ -36,7 +36,7 @@ const WAIT_WHEN_WHOLE: Duration = Duration::from_secs(1);
 const COPIES_AT_ONCE: usize = 8;
 
 /// Kept work can be computed again, so it leaves this much room for results, or half of a small disk.
-const SPARE_BYTES: u64 = 1 << 30;
+pub const SPARE_BYTES: u64 = 1 << 30;
 
 /// One attempt at a [`Restock`].
 struct Attempt<'a> {
@@ -76,7 +76,7 @@ pub async fn restock(context: Arc<Context>, order: Restock) {
     context.tell(Event::Restocked(Restocked { job, held, stock })).await;
 }
 
-fn open(
+pub fn open(
     folder: &Path,
     UnfinishedJob { job, chunks, output }: UnfinishedJob,
 ) -> io::Result<Partials> {
@@ -94,6 +94,23 @@ pub fn secure(folder: &Path, job: UnfinishedJob) -> io::Result<ChunkSet> {
         held.insert(Tree::new(job.chunks).span(id));
     }
     Ok(held)
+}
+
+/// Copies one partial to this host, and returns its size once it and its name are synced.
+pub async fn copy(
+    context: &Context,
+    partials: Partials,
+    job: JobId,
+    id: PartialId,
+    source: Peer,
+    admit: impl FnOnce(u64) -> io::Result<u64>,
+) -> Result<u64, partial::Error> {
+    let extent =
+        partials::fetch(context, &partials, job, id, source, Priority::Background, admit).await?;
+    let folder = partials::folder_of(context, job);
+    blocking(move || File::open(partials.path(id))?.sync_all().and_then(|()| sync_folder(&folder)))
+        .await?;
+    Ok(extent.bytes)
 }
 
 impl Attempt<'_> {
@@ -179,12 +196,14 @@ impl Attempt<'_> {
         offered.retain(|&id| !self.held.covers(&tree.span(id)));
         let copy = |id| {
             let (context, partials) = (context.clone(), self.partials.clone());
+            let work = self.order.work.clone();
             async move {
+                if spread::keep_work(&context, job, &work, id, source).await.is_ok() {
+                    return Ok(id);
+                }
                 room.take(0)?;
-                let (priority, admit) =
-                    (Priority::Background, |bytes| room.take(bytes).map(|()| 0));
-                partials::fetch(&context, &partials, job, id, source, priority, admit).await?;
-                blocking(move || File::open(partials.path(id))?.sync_all()).await?;
+                let admit = |bytes| room.take(bytes).map(|()| 0);
+                copy(&context, partials, job, id, source, admit).await?;
                 Ok::<_, partial::Error>(id)
             }
         };

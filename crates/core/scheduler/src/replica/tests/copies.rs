@@ -285,3 +285,23 @@ fn a_dismissed_replica_that_is_out_of_reach_is_not_waited_for_to_give_kept_work(
     cluster.handle(at, Event::Restocked(Restocked { job, held: None, stock: Stock::Exhausted }));
     assert!(cluster.replicas[at].kept_work.stocked_through() > owed);
 }
+
+#[test]
+fn kept_work_is_counted_again_when_a_store_host_leaves_even_during_the_count() {
+    let mut cluster = Cluster::new();
+    let job = cluster.stop_a_job_with_kept_work();
+    let [at, _] = cluster.followers();
+    cluster.run(A_WHILE);
+    let counted = || Event::Restocked(Restocked { job, held: None, stock: Stock::Whole });
+    let steps = [
+        (counted(), true),
+        (Event::StoreHostsChanged, false),
+        (Event::StoreHostsChanged, false),
+        (counted(), false),
+        (counted(), true),
+    ];
+    for (step, (event, has_recovered)) in steps.into_iter().enumerate() {
+        cluster.handle(at, event);
+        assert_eq!(cluster.has_recovered(at), has_recovered, "step {step}");
+    }
+}

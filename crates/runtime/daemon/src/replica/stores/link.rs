@@ -77,6 +77,8 @@ pub enum Request {
     Read(JobId, PartialId, Range<u64>),
     /// Check and sync the job's partials. Answered with their chunks.
     Secure(UnfinishedJob),
+    /// Copy a stopped job's partial from this replica, and sync it. Answered with its size.
+    Keep(UnfinishedJob, PartialId, Peer),
     Share(ShareRequest),
 }
 
@@ -186,6 +188,20 @@ pub async fn answer(context: &Context, stream: &mut Stream) -> io::Result<()> {
             Request::Secure(job) => {
                 let folder = folder_of(context, job.job);
                 reply(stream, blocking(move || kept_work::secure(&folder, job))).await?
+            }
+            Request::Keep(job, partial, source) => {
+                let folder = folder_of(context, job.job);
+                let keeping = async {
+                    let id = job.job;
+                    let partials = blocking(move || kept_work::open(&folder, job)).await?;
+                    let spare = |_| {
+                        Ok(kept_work::SPARE_BYTES.min(context.blob_store.room().whole_bytes() / 2))
+                    };
+                    kept_work::copy(context, partials, id, partial, source, spare)
+                        .await
+                        .map_err(io::Error::other)
+                };
+                reply(stream, keeping).await?
             }
             Request::Share(request) => {
                 let host = context.stores.store_host.as_ref().ok_or(io::ErrorKind::Unsupported)?;

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use gridspan_model::Peer;
-use gridspan_scheduler::replica::scrubber;
+use gridspan_scheduler::replica::{Event, scrubber};
 use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::{sync::mpsc, time::timeout};
 
@@ -60,6 +60,7 @@ pub async fn hold(context: &Context, host: Peer, stream: &mut Stream) -> io::Res
         Ok(())
     })?;
     tracing::info!(%host, "a store host has joined");
+    stores.tell(Event::StoreHostsChanged);
     let Err(error) = converse(context, host, stream, waiting).await;
     tracing::warn!(%host, %error, "a store host has left");
     stores.with(|state| {
@@ -69,6 +70,7 @@ pub async fn hold(context: &Context, host: Peer, stream: &mut Stream) -> io::Res
             stores.tell_scrubber(scrubber::Event::Lost(blob));
         }
     });
+    stores.tell(Event::StoreHostsChanged);
     Err(error)
 }
 

@@ -4,8 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use gridspan_model::{
-    ChunkSet, JobId, Peer, Priority,
-    job::Blob,
+    ChunkSet, JobId, PartialId, Peer, Priority,
+    job::{Blob, Divisible},
     stores::{Share, cut_into_pieces, digest_of},
     tiles::TileName,
 };
@@ -244,4 +244,24 @@ pub async fn kept_chunks(context: &Context, job: UnfinishedJob) -> ChunkSet {
     let asked = sessions.iter().map(|session| session.during(session.link.ask(&request)));
     let answers = join_all(asked).await.into_iter().flatten();
     answers.fold(ChunkSet::default(), |all, more| all.with(&more))
+}
+
+/// Has a store host copy a partial of a stopped job, if the job is large enough for them.
+pub async fn keep_work(
+    context: &Context,
+    job: JobId,
+    work: &Divisible,
+    partial: PartialId,
+    source: Peer,
+) -> io::Result<()> {
+    let session = context
+        .stores
+        .with(|state| Some(state.sessions[&state.placement.place_kept(job, work)?].clone()));
+    let session = session.ok_or(io::ErrorKind::NotFound)?;
+    let unfinished = UnfinishedJob { job, chunks: work.chunks(), output: work.output.clone() };
+    let bytes =
+        session.during(session.link.ask(&Request::Keep(unfinished, partial, source))).await?;
+    while_joined(context, &session, |state| {
+        state.placement.note_kept(job, partial, session.link.host, bytes)
+    })
 }
