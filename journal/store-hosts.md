@@ -35,6 +35,10 @@ Only a gateway must ask first. It does so from 2 MiB at its own site, and from 3
 **Wrong guesses.** A tile first stayed on its host for good, which is for ever if that disk is full. The pieces of an unfinished copy first got an upload's 15 minutes.
 And a log host that boots before its store hosts found every large result missing, and would have copied them all onto its own disk. I found these by reading, and they have no tests of their own.
 
+**Two failures in eleven runs,** at a load of 400 on 32 cores: the third replica's repair did not end in two minutes. A load gave up a stream after 2 s of silence, which twelve streams in the background can well have,
+and a store host gave up all of a repair when one block took a minute. Background loads now wait 20 s, and only the load gives up. In one of the two, the repair was needed only because the job had ended
+and the store hosts had dropped its partials while their log host was still reading them. They now keep them until it has finished.
+
 ## What is missing
 
 - Concatenated results and sums of traces are still put together by the log host, which reads the partials from the store hosts and sends them the pieces. They may be of any size, but do not get faster with more hosts.

@@ -28,6 +28,8 @@ use crate::{
 /// A replica that is silent for this long may be frozen, so another is tried. If all are silent the
 /// links may only be full, so a load waits four times as long in its next round.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+/// A load in the background rightly waits behind all else, and to ask again loses its place.
+const FIRST_BACKGROUND_PATIENCE: Duration = Duration::from_secs(20);
 const LOAD_ROUNDS: u32 = 3;
 
 /// A save that is slower than this, in megabits a second, brings in one more replica.
@@ -156,13 +158,17 @@ struct Load {
 impl Load {
     async fn next(&mut self) -> io::Result<Option<Bytes>> {
         let mut trouble = io::Error::from(io::ErrorKind::NotFound);
+        let patience = match self.priority {
+            Priority::Background => FIRST_BACKGROUND_PATIENCE,
+            _ => FIRST_PATIENCE,
+        };
         while !self.left.is_empty() {
             let round = self.failures.checked_div(self.sources.len()).map(|round| round as u32);
             let Some(round) = round.filter(|&round| round < LOAD_ROUNDS) else {
                 let why = format!("no replica in reach has a sound copy ({trouble})");
                 return Err(io::Error::other(why));
             };
-            match within(FIRST_PATIENCE * 4u32.pow(round), self.read()).await {
+            match within(patience * 4u32.pow(round), self.read()).await {
                 Ok(bytes) => {
                     (self.left.start, self.failures) = (self.left.start + bytes.len() as u64, 0);
                     return Ok(Some(bytes));

@@ -1,14 +1,23 @@
 //! Jobs whose results compete for the replicas' room.
 
-use gridspan_model::job::JobSpec;
+use gridspan_model::job::{Cell, JobSpec, Operator, Output};
 use gridspan_scheduler::replica::Event;
 
 use super::*;
 
 /// Each chunk writes a tenth of a result of 200 MB, so the job reserves 400 MB.
-fn large(name: &str) -> Submission {
-    let image = Some(Image { gb: 0.2, dtype: Dtype::F32, aperture: 0.1 });
-    Submission { image, ..job(name, 4, 3.0) }
+fn follow_large(world: &mut World, name: &str) {
+    let image = Image { gb: 0.2, dtype: Dtype::F32, aperture: 0.1 };
+    drop(Submission { image: Some(image), ..job(name, 4, 3.0) }.enter(world));
+    let entered = world.jobs.last_mut().unwrap();
+    Arc::make_mut(&mut Rc::get_mut(entered).unwrap().work).output = Output::Cells {
+        operator: Operator::Sum,
+        cell: Cell::F32,
+        cells: image.cells(),
+        windows: true,
+    };
+    let entered = entered.clone();
+    world.submit_and_wait(0, entered);
 }
 
 fn announce_room(world: &mut World, bytes: u64) {
@@ -26,9 +35,9 @@ fn await_results(world: &mut World, count: usize) {
 fn jobs_that_do_not_fit_together_take_turns_and_hold_up_no_small_one() {
     let mut world = consortium(&[4; 3], 2);
     announce_room(&mut world, 700_000_000);
-    large("ada.first").follow(&mut world);
+    follow_large(&mut world, "ada.first");
     world.run_for(seconds(1.0));
-    large("bob.second").follow(&mut world);
+    follow_large(&mut world, "bob.second");
     job("bob.small", 1, 0.1).follow(&mut world);
     await_results(&mut world, 1);
     assert!(world.clients.endings.contains_key("bob.small"));
@@ -42,7 +51,7 @@ fn jobs_that_do_not_fit_together_take_turns_and_hold_up_no_small_one() {
 #[test]
 fn a_user_whose_results_have_nearly_filled_the_replicas_leaves_the_rest_to_others() {
     let mut world = consortium(&[4; 3], 2);
-    large("ada.first").follow(&mut world);
+    follow_large(&mut world, "ada.first");
     await_results(&mut world, 1);
     announce_room(&mut world, 240_000_000);
     let Response::Job(first) = world.answer(Request::Status("ada.first".into())) else {
@@ -54,6 +63,6 @@ fn a_user_whose_results_have_nearly_filled_the_replicas_leaves_the_rest_to_other
         matches!(&answer, Response::Rejected(why) if why.contains("take 200000000 bytes")),
         "{answer:?}"
     );
-    large("bob.first").follow(&mut world);
+    follow_large(&mut world, "bob.first");
     await_results(&mut world, 2);
 }

@@ -57,6 +57,8 @@ struct Job {
     /// Either all are on store hosts, or all on the log host.
     tiles: BTreeMap<Tile, PlacedTile>,
     under_way: BTreeMap<Task, Peer>,
+    /// The result is being made. That goes on if the job ends, so the hosts must keep its files.
+    is_finishing: bool,
     /// The seal of the tiles has been ordered.
     is_sealed: bool,
     result: Option<Blob>,
@@ -263,6 +265,9 @@ impl Placement {
         }
         let bequeathing = BTreeSet::from_iter(inheritances.values().map(|from| from.from));
         self.jobs.retain(|&id, job| {
+            if job.is_finishing {
+                return true;
+            }
             if !open.contains_key(&id) {
                 job.drop_tiles(&mut self.rooms, |_, _| true);
                 job.under_way.clear();
@@ -271,8 +276,10 @@ impl Placement {
         });
         let spread = || self.jobs.iter().filter(|(_, job)| job.is_spread).map(|(&id, _)| id);
         let among = |ids: &BTreeSet<JobId>| spread().filter(|id| ids.contains(id)).collect();
+        let work_of =
+            |id| open.get(&id).or(self.told.open.get(&id).filter(|_| self.jobs[&id].is_finishing));
         let theirs = Collection {
-            open: spread().filter_map(|id| Some((id, open.get(&id)?.clone()))).collect(),
+            open: spread().filter_map(|id| Some((id, work_of(id)?.clone()))).collect(),
             inheritances: (spread().filter_map(|id| Some((id, inheritances.get(&id)?.clone()))))
                 .collect(),
             stopped: stopped.as_ref().map(among),
@@ -372,7 +379,12 @@ impl Placement {
                 let pulling = job.under_way.remove(&Task::Pull(partial));
                 job.take(partial).into_iter().chain(pulling).collect()
             }
-            Effect::Finish { .. } | Effect::Copy { .. } => BTreeSet::new(),
+            Effect::Finish { job, .. } => {
+                let job = self.jobs.entry(job).or_default();
+                job.is_finishing = job.is_spread;
+                BTreeSet::new()
+            }
+            Effect::Copy { .. } => BTreeSet::new(),
             Effect::Tiles { job, ref order } => self.hosts_for_tiles(job, order),
         }
     }
@@ -393,7 +405,9 @@ impl Placement {
             }
             TileOrder::Discard(slice) => [self.locate(job, Sought::Tile(slice.tile))].into(),
             TileOrder::Seal { .. } => {
-                self.jobs.entry(job).or_default().is_sealed = true;
+                let job = self.jobs.entry(job).or_default();
+                job.is_sealed = true;
+                job.is_finishing = job.is_spread;
                 BTreeSet::new()
             }
             TileOrder::DiscardAll => {
@@ -464,8 +478,13 @@ impl Placement {
                 self.is_spread(job, self.spread_bytes);
                 return;
             }
-            Event::Finished { job, outcome: Ok((result, _)) } => {
-                return self.jobs.entry(job).or_default().result = Some(result);
+            Event::Finished { job, ref outcome } => {
+                let job = self.jobs.entry(job).or_default();
+                job.result = outcome.as_ref().ok().map(|&(result, _)| result).or(job.result);
+                if std::mem::take(&mut job.is_finishing) {
+                    self.follow_collection();
+                }
+                return;
             }
             Event::PullFailed { job, partial } => (job, Task::Pull(partial), None),
             Event::Combined { job, target, ref outcome } => {

@@ -43,7 +43,7 @@ use crate::{
         serve, tiles,
     },
     tasks::{BackgroundDrop, blocking, ticks},
-    transfer::{INTER_SITE_STALL, within},
+    transfer::within,
     vitals::Vitals,
 };
 
@@ -254,7 +254,7 @@ impl StoreHost {
                 reply(stream, blocking(move || result?.seal_share(&names))).await
             }
             ShareRequest::Put(bytes) => {
-                let share = self.receive(bytes, stream).await;
+                let share = self.receive(bytes, stream, SILENCE).await;
                 reply(stream, async { share }).await
             }
             ShareRequest::Copy(blob, bytes, sources, priority) => {
@@ -265,7 +265,8 @@ impl StoreHost {
                     bytes.clone(),
                     priority,
                 );
-                reply(stream, self.receive(bytes, &mut source)).await
+                // The load gives up by itself, once no replica sends anything.
+                reply(stream, self.receive(bytes, &mut source, Duration::MAX)).await
             }
             ShareRequest::Label(blob, share) => {
                 reply(stream, blocking(move || shares.label(blob, &share))).await
@@ -282,6 +283,7 @@ impl StoreHost {
         &self,
         bytes: Range<u64>,
         source: &mut (impl AsyncRead + Unpin),
+        stall: Duration,
     ) -> io::Result<Share> {
         let files = self.shares.files.clone();
         let wanted = bytes.clone();
@@ -289,7 +291,7 @@ impl StoreHost {
         let mut block = Vec::new();
         for (number, start) in (0..).zip(bytes.clone().step_by(BLOCK_BYTES as usize)) {
             block.resize(BLOCK_BYTES.min(bytes.end - start) as usize, 0);
-            within(INTER_SITE_STALL, source.read_exact(&mut block)).await?;
+            within(stall, source.read_exact(&mut block)).await?;
             let write = move || draft.write_block(number, &block).map(|()| (draft, block));
             (draft, block) = blocking(write).await?;
         }
