@@ -9,8 +9,11 @@
 **Fix.** Nothing inherits from a replaced folder. At the end of the delivery it gets the group and the lists of the job's folder, and
 so do the copies of logs in it. A moved folder no longer gains its new parent's default list either.
 
-What remains: while the job runs, the copy of a log lies in the old folder and is open to its group. Under `--no-shared-folder`, a folder
-that was made again cannot be told from the old one. A moved folder that replaces another keeps that one's group after a `fetch` into
+Under `--no-shared-folder` a node tells a folder that was made again by its inode and birth time, and marks it as renewed. To remove and make it in the job's folder
+was rejected: the usual `rm -r out; mkdir out` by rank 0 would then conflict with every other rank that returns a file into `out`.
+
+What remains: while the job runs, the copy of a log lies in the old folder and is open to its group.
+A moved folder that replaces another keeps that one's group after a `fetch` into
 another folder, or if the delivery is killed in the midst of this step, since its old path then no longer tells what it had.
 
 **Test.** `a_folder_takes_no_rules_from_the_one_that_it_replaces` in `testing/system/tests/mpi/deliveries.rs`.

@@ -106,6 +106,9 @@ pub enum Change {
     Ended(u16),
     /// A rank has looked for this name in one of the user's folders, in vain.
     Missed(Place),
+    /// In its copy, a rank has put a new folder in this one's place. It keeps its inode here, since
+    /// other ranks return their files into it.
+    Renew(InodeId),
 }
 
 /// A change, with the rank that made it and its site's time.
@@ -154,9 +157,10 @@ impl Change {
             }
             Self::Remove { inode, at } => (Some(*inode), Some(at), None),
             Self::Move { inode, from, to } => (Some(*inode), Some(from), Some(to)),
-            Self::Write { inode, .. } | Self::Append { inode, .. } | Self::Set { inode, .. } => {
-                (Some(*inode), None, None)
-            }
+            Self::Write { inode, .. }
+            | Self::Append { inode, .. }
+            | Self::Set { inode, .. }
+            | Self::Renew(inode) => (Some(*inode), None, None),
             Self::Listed { .. }
             | Self::Read(_)
             | Self::Missed(_)

@@ -215,7 +215,10 @@ impl Tree {
                 it.mode == mode && (it.modified == modified || it.kind == Kind::Directory)
             });
             if content != Content::Unchanged || !is_same {
-                let origin = self.found.get(&id).filter(|_| content != Content::Unchanged);
+                let origin = self
+                    .found
+                    .get(&id)
+                    .filter(|_| content != Content::Unchanged && !inode.is_renewed);
                 let origin = origin.map(|it| Origin {
                     path: relative(&it.path),
                     original: it.original.clone(),
@@ -302,7 +305,9 @@ impl Tree {
     }
 
     fn is_original(&self, path: &RawPath, id: InodeId) -> bool {
-        self.found.get(&id).is_some_and(|it| it.path == *path) && self.inodes[&id].version == 0
+        self.found.get(&id).is_some_and(|it| it.path == *path)
+            && self.inodes[&id].version == 0
+            && !self.inodes[&id].is_renewed
     }
 
     /// Every name that ranks can change, as an absolute path.

@@ -77,6 +77,9 @@ pub struct Inode {
     /// The latest name that it was given, which is in `parent`. Empty at a mount point.
     #[serde(default)]
     pub(crate) name: RawPath,
+    /// See [`Change::Renew`].
+    #[serde(default)]
+    pub(crate) is_renewed: bool,
 }
 
 /// Bytes of a piece that a tree no longer uses. No byte of a piece is ever used twice.
@@ -117,6 +120,7 @@ impl Inode {
             extents,
             maker: None,
             is_mode_chosen: false,
+            is_renewed: false,
         }
     }
 
@@ -278,6 +282,10 @@ impl Tree {
                 let end = self.inodes.get(&inode).map_or(0, |it| it.bytes);
                 let source = Source::new(Store::Piece(piece), end, 0);
                 self.write(inode, &[(end..end.saturating_add(bytes), Some(source))], *time, freed);
+            }
+            Change::Renew(id) => {
+                let folder = self.inodes.get_mut(id).filter(|inode| inode.kind == Kind::Directory);
+                folder.into_iter().for_each(|folder| folder.is_renewed = true);
             }
             &Change::Set { inode, bytes, mode, modified } => {
                 let Some(inode) = self.inodes.get_mut(&inode) else { return };

@@ -112,11 +112,19 @@ for name in 'new', 'swapped', 'shared':
     fs::write(user.path("replaced.py"), rules).unwrap();
     let make = "mv new earlier; mkdir -p new/step; : >new/table; : >new/step/table; : >earlier/table; \
                 rmdir swapped; mv plain swapped; : >swapped/table; mv private shared";
-    let left_by = |folder: &str, launcher: &str| {
+    let left_by = |folder: &str, launcher: &str, make: &str| {
         user.run(&format!(
             "umask 027; mkdir {folder}; cd {folder}; python3 ../replaced.py && {launcher} sh -c '{make}' &&
              ls -ld * */* */*/* | awk '{{ print $1, $4, $NF }}'"
         ))
     };
-    assert_eq!(left_by("by-job", "timeout 300 gridspan mpirun -n 1"), left_by("by-hand", ""));
+    let mpirun = "timeout 300 gridspan mpirun -n 1";
+    assert_eq!(left_by("by-job", mpirun, make), left_by("by-hand", "", make));
+
+    let make = "mv new earlier; mkdir new; : >new/table";
+    let of_new = |listing: String| {
+        Vec::from_iter(listing.lines().filter(|line| line.contains(" new")).map(String::from))
+    };
+    let in_copy = left_by("by-copy", &format!("{mpirun} --no-shared-folder"), make);
+    assert_eq!(of_new(in_copy), of_new(left_by("by-hand-again", "", make)));
 }

@@ -118,7 +118,10 @@ pub fn note_folders(target: &mut Target, changes: &ChangeSet) {
 
 /// Whether the job has made what the change leaves, as far as can be told.
 pub fn is_new(target: &Target, change: &Change) -> bool {
-    change.origin.is_none() && (change.was.is_none() || !target.was_copied)
+    // A copy returns every changed file as a new one, but a folder only if it was replaced.
+    let is_folder = change.now.as_ref().is_some_and(|now| now.content == Content::Directory);
+    let is_certain = !target.was_copied || is_folder || target.is_in_replaced(&change.path);
+    change.origin.is_none() && (change.was.is_none() || is_certain)
 }
 
 /// Under a default list, that takes the place of the ranks' `umask`. A mode that was set, or is not

@@ -72,6 +72,8 @@ pub struct RankCopy {
     staged: std::sync::Mutex<BTreeSet<RawPath>>,
     /// The copies of files that have several hard links in the user's folder, as they were made.
     linked: std::sync::Mutex<BTreeMap<PathBuf, fs::Metadata>>,
+    /// The copies of the user's folders, as they were made, until the rank replaces them.
+    folders: std::sync::Mutex<BTreeMap<PathBuf, Identity>>,
     returning: Mutex<()>,
 }
 
@@ -86,6 +88,13 @@ struct Staged {
 /// A path that differs in a copy, and what is there now.
 type Difference = (PathBuf, Option<Original>);
 
+/// Tells a file or a folder from a later one that has its number.
+type Identity = (u64, Option<SystemTime>);
+
+fn identity(metadata: &fs::Metadata) -> Identity {
+    (metadata.ino(), metadata.created().ok())
+}
+
 impl RankCopy {
     pub fn new(root: PathBuf) -> Self {
         Self {
@@ -95,6 +104,7 @@ impl RankCopy {
             of_others: <_>::default(),
             staged: <_>::default(),
             linked: <_>::default(),
+            folders: <_>::default(),
             returning: <_>::default(),
         }
     }
@@ -141,8 +151,6 @@ impl RankCopy {
 
     /// Fails if a rank has written to a file whose other names would have shown that on one machine.
     fn check_linked(&self) -> Result<()> {
-        let identity =
-            |it: &fs::Metadata| -> (u64, Option<SystemTime>) { (it.ino(), it.created().ok()) };
         let written = |it: &fs::Metadata| (it.len(), it.modified().ok());
         for (name, was) in lock(&self.linked).iter() {
             let now = self.root.join(name).symlink_metadata();
@@ -156,6 +164,22 @@ impl RankCopy {
             );
         }
         Ok(())
+    }
+
+    /// The folders in whose places the rank has put others since this was last asked.
+    async fn take_replaced_folders(&self) -> Vec<InodeId> {
+        let root = self.root.clone();
+        let mut replaced = lock(&self.folders).clone();
+        let replaced = blocking(move || {
+            replaced.retain(|name, copied| {
+                let now = root.join(name).symlink_metadata();
+                now.is_ok_and(|now| now.is_dir() && identity(&now) != *copied)
+            });
+            replaced
+        })
+        .await;
+        lock(&self.folders).retain(|name, _| !replaced.contains_key(name));
+        replaced.keys().filter_map(|name| Some(lock(&self.known).get(name)?.0)).collect()
     }
 
     fn place(&self, name: &Path) -> Option<Place> {
@@ -212,6 +236,8 @@ impl Folder {
                 entries => entries.map_err(failure)?,
             };
             fs::create_dir(copy.root.join(&name))?;
+            let made = identity(&copy.root.join(&name).metadata()?);
+            lock(&copy.folders).extend((inode != top).then(|| (name.clone(), made)));
             // If a rank moves the folder, it comes back with the mode that it has here.
             let mode = self.attributes(inode).await.map_err(failure)?.mode & 0o3777 | 0o700;
             fs::set_permissions(copy.root.join(&name), Permissions::from_mode(mode))?;
@@ -293,6 +319,9 @@ impl Folder {
                 return Err(error);
             }
         };
+        for folder in copy.take_replaced_folders().await {
+            self.record(rank, Change::Renew(folder));
+        }
         for (name, now) in differences.iter().rev() {
             self.take_away(copy, rank, name, now.as_ref()).await;
         }
