@@ -124,6 +124,7 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         parent: None,
         work,
         uploaded_from: Vec::new(),
+        owner_revoked_before: <_>::default(),
         keep: None,
         is_lease: false,
 submission: Default::default(),

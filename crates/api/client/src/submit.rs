@@ -258,6 +258,7 @@ impl Client {
             programs: OwnPrograms::new(),
             keep: None,
             is_lease: false,
+            owner_revoked_before: <_>::default(),
         }
     }
 

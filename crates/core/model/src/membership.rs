@@ -76,6 +76,9 @@ pub struct SiteRecord {
     /// for members that were out of touch until then.
     #[serde(default)]
     pub witnessed: BTreeSet<String>,
+    /// Those of its users who were admitted as the first to have their names.
+    #[serde(default, rename = "newcomer", skip_serializing_if = "BTreeSet::is_empty")]
+    pub newcomers: BTreeSet<Member>,
 }
 
 /// A key that a gateway has certified on the root's word alone. It outlasts that root, so it is
@@ -99,6 +102,23 @@ pub struct Order<T> {
 pub struct Member {
     pub peer: Peer,
     pub joined: Version,
+}
+
+/// What one daemon has heard of a user's name, by which it judges that user's certificates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NameHistory {
+    /// When its first holder joined.
+    pub first_joined: Option<Version>,
+    /// Its certificates from before this are void.
+    pub revoked_before: Version,
+}
+
+impl NameHistory {
+    /// Whether it would let in a certificate that the other keeps out.
+    pub fn lags_behind(self, other: Self) -> bool {
+        self.revoked_before < other.revoked_before
+            || self.first_joined.zip(other.first_joined).is_some_and(|(own, first)| first < own)
+    }
 }
 
 /// The one certificate that a gateway may show.
@@ -161,6 +181,7 @@ impl SiteRecord {
         let lost = other.root_admissions.iter().filter(|it| !self.root_admissions.contains(it));
         self.root_admissions.extend(Vec::from_iter(lost.cloned()));
         self.members.extend(&other.members);
+        self.newcomers.extend(&other.newcomers);
         self.members.sort();
         self.members.dedup();
         if Order::is_later(&other.draining, &self.draining) {
@@ -201,11 +222,20 @@ impl Membership {
         }
         self.members.sort();
         self.members.dedup();
+        // A gateway that has lost its records may give a name out again. The first holder keeps it.
+        let newcomers = records.iter().flat_map(|(gateway, record)| {
+            record.newcomers.iter().filter(|user| user.peer.site == gateway.peer.site)
+        });
+        let newcomers = BTreeSet::from_iter(newcomers.filter(|user| user.peer.role == Role::User));
+        self.members.dedup_by(|later, first| later.peer == first.peer && newcomers.contains(later));
         // Their certificates are void in any case. This lets the scheduler end their jobs.
         for &(gateway, record) in records {
             if self.revokes(gateway) {
-                self.revocations.extend(admitted(gateway, record).into_iter().map(|member| {
-                    Revocation { whom: member.peer.into(), before: Version(member.joined.0 + 1) }
+                let mut listed = admitted(gateway, record);
+                listed.retain(|member| self.members.contains(member));
+                self.revocations.extend(listed.into_iter().map(|member| Revocation {
+                    whom: member.peer.into(),
+                    before: Version(member.joined.0 + 1),
                 }));
             }
         }
@@ -239,6 +269,22 @@ impl Membership {
     /// Whether the member has been revoked, and has not joined again since.
     pub fn is_revoked(&self, peer: Peer) -> bool {
         self.revokes(Member { peer, joined: self.joinings(peer).max().unwrap_or_default() })
+    }
+
+    pub fn history_of(&self, user: Peer) -> NameHistory {
+        let revocations = self.revocations.iter().filter(|revocation| revocation.whom.covers(user));
+        let revoked_before = revocations.map(|revocation| revocation.before).max();
+        NameHistory {
+            first_joined: self.joinings(user).min(),
+            revoked_before: revoked_before.unwrap_or_default(),
+        }
+    }
+
+    /// Whether somebody had the user's name before, and this one is not listed as the same person.
+    pub fn is_unlisted_namesake(&self, user: Member) -> bool {
+        user.peer.role == Role::User
+            && self.joinings(user.peer).any(|joined| joined < user.joined)
+            && !self.members.contains(&user)
     }
 
     /// When a gateway was dismissed, or another host took a gateway's or a replica's name.

@@ -105,7 +105,12 @@ pub enum Call {
     /// Reaches a gateway's part in one incarnation of an MPI job.
     Gang(GangId, GangCall),
     /// Relays a user's request to a replica. `Response`s follow, up to the stream's end.
-    Request { user: Peer, request: crate::request::Request },
+    Request {
+        user: Peer,
+        request: crate::request::Request,
+        /// By which the gateway has judged the user's certificate.
+        history: gridspan_model::membership::NameHistory,
+    },
     /// Asks a gateway for the membership, now and whenever it changes.
     Membership,
     /// An enrolment request to the authority follows, which a gateway answers or passes on.

@@ -183,6 +183,9 @@ impl Issuer {
                     tracing::warn!(%peer, %error, "cannot note the admission");
                 }
                 record.members.push(member);
+                if let Invitee::User { existing: false, .. } = terms.invitee {
+                    record.newcomers.insert(member);
+                }
                 if peer.role == Role::User && terms.maker.is_none() {
                     note_root_admission(record, member, key);
                 }

@@ -108,6 +108,7 @@ pub fn arrive_as(
         owner: user(world, &name),
         parent: None,
         uploaded_from: Vec::new(),
+        owner_revoked_before: <_>::default(),
         keep: None,
         is_lease: false,
         submission: Default::default(),

@@ -124,6 +124,7 @@ impl World {
                     priority: job.priority,
                     parent: None,
                     uploaded_from: Vec::new(),
+                    owner_revoked_before: <_>::default(),
                     keep: None,
                     is_lease: false,
                     submission: Default::default(),

@@ -205,6 +205,7 @@ impl World {
             uploaded_from: Vec::new(),
             keep: None,
             is_lease: false,
+            owner_revoked_before: <_>::default(),
             submission: Default::default(),
             globs: Default::default(),
             programs: Default::default(),

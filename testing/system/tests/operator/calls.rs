@@ -138,7 +138,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (gang(GangCall::Fences), "*g>g"),
         (gang(GangCall::Cut), "*g>g"),
         (gang(GangCall::Console(user, Console::Input { is_attached: false })), "*g>g"),
-        (Call::Request { user, request: Request::Cluster }, "*g>r *r>r"),
+        (Call::Request { history: <_>::default(), user, request: Request::Cluster }, "*g>r *r>r"),
         (Call::Membership, "*g>g *r>g n>g *u>g"),
         (Call::Enrolment, "*g>g r>g n>g *u>g"),
         (Call::Health, "*g>g *g>r g>n"),
@@ -205,7 +205,7 @@ fn a_call_that_a_role_may_not_make_gets_nothing() {
     for site in SITES {
         let address = world.address(&format!("{site}/replica/r0"));
         for user in [user, gateway.peer()] {
-            let call = Call::Request { user, request: request.clone() };
+            let call = Call::Request { history: <_>::default(), user, request: request.clone() };
             let answer = block_on(answer(&gateway, &address, &call)).unwrap_or_default();
             let response = answer.get(4..).map(|body| wire::decode(body).unwrap());
             assert!(!matches!(response, Some(Response::Queue(_))), "a gateway set an allowance");

@@ -12,6 +12,7 @@ mod hosts;
 mod invitations;
 mod keys;
 mod links;
+mod names;
 mod policy;
 mod queue;
 mod services;

@@ -64,6 +64,10 @@ pub struct JobSpec {
     /// It computes nothing, and keeps a slot for each of its chunks while its owner renews it.
     #[serde(default)]
     pub is_lease: bool,
+    /// The latest revocation of its owner that the gateway knew when it took the job. Any later one may
+    /// be of the key that submitted it, and ends it. It is no part of what makes two jobs the same.
+    #[serde(default)]
+    pub owner_revoked_before: crate::membership::Version,
 }
 
 /// The two kinds of job.

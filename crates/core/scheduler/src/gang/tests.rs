@@ -90,6 +90,7 @@ impl Consortium {
             submitted_at,
             parent: None,
             uploaded_from: Vec::new(),
+            owner_revoked_before: <_>::default(),
             keep: None,
             is_lease: false,
             submission: Default::default(),

@@ -2,18 +2,22 @@
 //! has dismissed, and ends the jobs of the users whom it has revoked. Nothing else can ask for
 //! either.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{
     Peer, Role, Time,
+    job::JobSpec,
     version::{InForce, ProtocolVersion},
 };
 
 use super::{Replica, operations::cancellation};
-use crate::catalog::Command;
+use crate::catalog::{Command, Entry};
 
 /// Nothing here is urgent, and each round looks at every open job.
 const INTERVAL: Duration = Duration::from_millis(500);
+
+/// Ranks may adopt a job, so a line of parents need not end.
+const MOST_GENERATIONS: usize = 64;
 
 impl Replica {
     pub(super) fn apply_membership(&mut self, now: Time) {
@@ -57,7 +61,20 @@ impl Replica {
             return;
         };
         let Some((catalog, _)) = self.log.state() else { return };
-        let jobs = catalog.open_jobs().filter(|(_, spec)| membership.is_revoked(spec.owner));
+        let mut verdicts = BTreeMap::new();
+        let mut is_void = |spec: &JobSpec| {
+            let known_then = spec.owner_revoked_before;
+            *verdicts.entry((spec.owner, known_then)).or_insert_with(|| {
+                membership.is_revoked(spec.owner)
+                    || known_then < membership.history_of(spec.owner).revoked_before
+            })
+        };
+        // Ranks submit with no key of their own.
+        let jobs = catalog.open_jobs().filter(|&(job, _)| {
+            let parent = |entry: &&Entry| catalog.job(entry.spec.parent?);
+            let line = std::iter::successors(catalog.job(job), parent).take(MOST_GENERATIONS);
+            line.into_iter().any(|entry| is_void(&entry.spec))
+        });
         let why = "cancelled, because its owner has been revoked".to_owned();
         let jobs = jobs.filter_map(|(job, _)| Some((job, catalog.job(job)?)));
         if let Some(command) = cancellation(&lead.scheduler, jobs, why) {

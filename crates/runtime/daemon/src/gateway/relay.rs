@@ -55,6 +55,7 @@ pub async fn serve(
     {
         let spec = Arc::make_mut(spec);
         (spec.owner, spec.parent) = (user, parent);
+        spec.owner_revoked_before = context.fabric.credentials().history_of(user).revoked_before;
         let checking = async {
             let misfit = super::client_api::room::refusal(context, &spec.work).await;
             misfit.or(ownership::refusal(context, user, &spec.work, &carried).await)
@@ -122,7 +123,8 @@ async fn begin(context: &Context, user: Peer, request: Request) -> (Response, Op
 }
 
 async fn forward(context: &Context, user: Peer, request: Request) -> (Response, Option<Exchange>) {
-    let call = Call::Request { user, request };
+    let history = context.fabric.credentials().history_of(user);
+    let call = Call::Request { user, request, history };
     let mut target = likely_scheduler(context);
     let mut why = "no replica can be reached from this site".to_owned();
     for _ in 0..=REDIRECTS {

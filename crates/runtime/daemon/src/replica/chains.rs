@@ -62,7 +62,8 @@ async fn next_due(context: &Context, taken: BTreeSet<JobId>) -> Box<JobStatus> {
 /// Asks this replica itself, which refuses unless it leads.
 async fn ask(context: &Context, request: ChainRequest) -> io::Result<Response> {
     let me = context.fabric.peer();
-    let call = Call::Request { user: me, request: Request::Chain(request) };
+    let call =
+        Call::Request { user: me, request: Request::Chain(request), history: <_>::default() };
     wire::read(&mut calls::call_member(&context.fabric, me, Priority::Interactive, &call).await?)
         .await
 }

@@ -50,7 +50,14 @@ pub async fn answer_call(
         Call::Address => wire::write(stream, &context.fabric.local_address()).await?,
         Call::StoreSession => stores::hold(context, caller, stream).await?,
         Call::StoreRequests => stores::answer(context, stream).await?,
-        Call::Request { user, request } => ask(context, caller, user, request, stream).await?,
+        Call::Request { user: user @ Peer { role: Role::User, .. }, history, .. }
+            if history.lags_behind(context.fabric.credentials().history_of(user)) =>
+        {
+            let why = format!("{caller} has yet to hear all that is known of the keys of {user}");
+            let refusal = Response::Unavailable { leader: None, why };
+            within(INTER_SITE_STALL, wire::write(stream, &refusal)).await?
+        }
+        Call::Request { user, request, .. } => ask(context, caller, user, request, stream).await?,
         Call::Store { job, partial } => partials::take(context, job, partial, stream).await?,
         Call::Partial { job, partial } => partials::give(context, job, partial, stream).await?,
         Call::Slice { job, slice } => tiles::give_slice(context, job, slice, stream).await?,

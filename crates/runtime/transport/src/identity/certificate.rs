@@ -104,6 +104,11 @@ impl Holder {
         {
             return Some("is not among those that its site had when it was dismissed".into());
         }
+        if membership.is_unlisted_namesake(self.member()) {
+            let advice =
+                "unless its site has only just invited the same person again, ask for another name";
+            return Some(format!("is not listed, and somebody has had its name before: {advice}"));
+        }
         // Those whom a retired gateway has certified get one lifetime in which to renew.
         let signer = self.signer?;
         let retired = Duration::from_millis(membership.retired_at(signer)?.0);

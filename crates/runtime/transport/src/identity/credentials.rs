@@ -178,6 +178,10 @@ impl Credentials {
         self.shared.membership.borrow().clone()
     }
 
+    pub fn history_of(&self, user: Peer) -> gridspan_model::membership::NameHistory {
+        self.membership().map(|known| known.history_of(user)).unwrap_or_default()
+    }
+
     pub fn memberships(&self) -> watch::Receiver<Option<Arc<SignedMembership>>> {
         self.shared.membership.subscribe()
     }

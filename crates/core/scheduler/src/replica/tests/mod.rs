@@ -61,6 +61,7 @@ fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         submitted_at: Duration::ZERO,
         parent: None,
         uploaded_from: Vec::new(),
+        owner_revoked_before: <_>::default(),
         keep: None,
         is_lease: false,
         submission: Default::default(),

@@ -1,0 +1,63 @@
+//! A user's name and jobs stay hers when her site's records are lost or late.
+
+use std::fs;
+
+use gridspan_lab::testing::wait_until;
+
+use crate::world::*;
+
+const BOB: &str = "b/user/bob";
+const HIS_GATEWAY: &str = "b/gateway/g0";
+const OTHER_GATEWAYS: [&str; 2] = [AUTHORITY, "c/gateway/g0"];
+
+fn wait_to_hear(world: &World, who: &str, script: &str, words: &str) {
+    wait_until(words, || said(&world.shell(who, script).output().unwrap()).contains(words));
+}
+
+#[test]
+fn a_revoked_keys_job_ends_although_its_user_joins_again_before_the_scheduler_hears() {
+    let mut world = World::whole("");
+    world.join(BOB, &world.invite(BOB));
+    world.run(BOB, "gridspan submit --id stolen --tasks 1 --reduce concat -- sleep 600");
+    OTHER_GATEWAYS.iter().for_each(|gateway| world.kill(gateway));
+    // Or this replica, if it leads, could log the cancellation in between.
+    world.kill("b/replica/r0");
+    let order = "gridspan revoke b/user/bob >&2; gridspan invite b/user/bob --existing";
+    world.join(BOB, world.run(HIS_GATEWAY, order).trim());
+    OTHER_GATEWAYS.iter().for_each(|gateway| world.start(gateway));
+    wait_to_hear(&world, BOB, "gridspan logs stolen", "its owner has been revoked");
+    let own = "gridspan run --id own --tasks 1 --reduce concat -o out -- sh -c 'sleep 2; echo his'";
+    wait_to_hear(&world, BOB, &format!("{own} || test $? = 3 -o $? = 4; cat out"), "his\n");
+}
+
+#[test]
+fn a_name_that_a_restored_gateway_gives_out_again_opens_nothing_at_any_site() {
+    let mut world = World::whole("");
+    let membership = world.home(HIS_GATEWAY).join("membership.toml");
+    let backup = fs::read(&membership).unwrap();
+    world.join(BOB, world.run(HIS_GATEWAY, "gridspan invite b/user/bob").trim());
+    world.run(BOB, "gridspan run --id night --tasks 1 --reduce concat -o out -- echo image");
+    for member in [AUTHORITY, "a/replica/r0", "b/replica/r0", "c/replica/r0"] {
+        let known = || world.credentials(member).membership().unwrap();
+        wait_until("they know him", || known().member(peer(BOB)).is_some());
+    }
+    OTHER_GATEWAYS.iter().for_each(|gateway| world.kill(gateway));
+    world.kill(HIS_GATEWAY);
+    fs::write(&membership, backup).unwrap();
+    world.start(HIS_GATEWAY);
+    let newcomer = "b/user/newcomer";
+    world.join(newcomer, world.run(HIS_GATEWAY, "gridspan invite b/user/bob").trim());
+
+    world.kill(HIS_GATEWAY);
+    OTHER_GATEWAYS.iter().for_each(|gateway| world.start(gateway));
+    let fetch_at = |site| format!("GRIDSPAN_SITE={site} gridspan fetch night -o /dev/stdout");
+    wait_to_hear(&world, BOB, &fetch_at("a"), "image\n");
+    world.fails(newcomer, &fetch_at("a"), "certificate");
+
+    world.start(HIS_GATEWAY);
+    wait_until("his own site serves him", || {
+        world.fails(newcomer, &fetch_at("b"), "");
+        world.shell(BOB, &fetch_at("b")).output().unwrap().stdout == b"image\n"
+    });
+    world.fails(newcomer, &fetch_at("b"), "certificate");
+}
