@@ -73,6 +73,7 @@ pub struct Night {
     /// From a site leader's death or freeze until another gateway leads.
     pub longest_takeover_s: Option<f64>,
     pub notes: Vec<Note>,
+    pub job_record: gridspan_model::status::JobRecord,
     pub timeline: Timeline,
 }
 
@@ -272,6 +273,7 @@ impl Night {
             planner: world.totals.planning,
             longest_takeover_s: world.totals.longest_takeover.map(|time| time.as_secs_f64()),
             notes: world.clients.job_record.notes.clone(),
+            job_record: world.clients.job_record.clone(),
             timeline: world.totals.timeline.clone(),
         }
     }

@@ -34,6 +34,15 @@ pub fn time(seconds: f64) -> String {
     }
 }
 
+/// The local date and minute of a time since the Unix epoch.
+pub fn date(time: std::time::Duration) -> String {
+    let time = i64::try_from(time.as_secs())
+        .ok()
+        .and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    let local = time.map(|time| time.to_zoned(jiff::tz::TimeZone::system()));
+    local.map(|time| time.strftime("%Y-%m-%d %H:%M").to_string()).unwrap_or_default()
+}
+
 /// Nothing at all if there are no rows.
 pub fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
     let mut table = Table::new();

@@ -38,6 +38,7 @@ mod results;
 mod resume;
 mod retry;
 mod series;
+mod sharing;
 mod staging;
 mod stripes;
 mod submit;

@@ -215,6 +215,13 @@ pub struct SiteSample {
     pub busy_slots: u64,
     #[serde(default)]
     pub memory: Ignorable<MemoryUse>,
+    #[serde(default)]
+    pub slots: u64,
+    /// Those that no job is using.
+    #[serde(default)]
+    pub idle_slots: u64,
+    #[serde(default)]
+    pub has_files: bool,
 }
 
 /// One direction of a link, in a [`Sample`].

@@ -1,6 +1,10 @@
 //! What users ask the scheduler, by way of a gateway, and what they are told.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{
     Digest, FileId, JobId, Needs, Network, Peer, Resources, Site, User,
@@ -66,6 +70,12 @@ pub enum Request {
     Printed(String),
     /// Forgets a job that has ended, frees its name, and drops its result.
     Remove(String),
+    /// Lets these users read one of the asker's jobs, or no longer. Answered with `Readers`.
+    Share {
+        job: JobId,
+        users: BTreeSet<User>,
+        may_read: bool,
+    },
     /// Only a gateway may ask, on behalf of its operator.
     Operate(Operation),
     /// What the hosts of the asking gateway's site export.
@@ -141,6 +151,7 @@ pub enum Response {
     Printed(Arc<Transcript>),
     /// Answers `Remove`.
     Removed,
+    Readers(BTreeSet<User>),
     /// This replica does not lead, or has no majority. The request changed nothing.
     Unavailable {
         leader: Option<Peer>,

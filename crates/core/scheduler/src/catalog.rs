@@ -7,6 +7,7 @@
 mod chains;
 mod expiry;
 mod globs;
+mod readers;
 mod reads;
 mod series;
 mod table;
@@ -136,6 +137,12 @@ pub enum Command {
     /// A majority's stores have these, so the log need not carry them, nor any that no job names.
     Release(BTreeSet<Blob>),
     Chain(gridspan_protocol::chain::ChainStep),
+    /// Lets these users read the job, or no longer.
+    Share {
+        job: JobId,
+        users: BTreeSet<User>,
+        may_read: bool,
+    },
 }
 
 impl Command {
@@ -256,6 +263,8 @@ pub struct Catalog {
     /// Small blobs that count as saved, and that the replicas' stores may still lack.
     #[serde(default)]
     carried: Carried,
+    #[serde(default)]
+    readers: readers::Readers,
 }
 
 impl Default for Catalog {
@@ -293,6 +302,7 @@ impl Catalog {
             removed: Since::default(),
             globs: Since::default(),
             shared_reads: BTreeMap::new(),
+            readers: BTreeMap::new(),
             last_break: Some(ProtocolVersion::OLDEST_PEER),
             clock: Duration::ZERO,
             carried: Carried::default(),
@@ -380,6 +390,7 @@ impl Catalog {
                 self.carried.retain(|blob| self.jobs.has_blob(blob) && !stored.contains(blob))
             }
             Command::Remove(job) => self.remove(job),
+            Command::Share { job, users, may_read } => self.share(job, &users, may_read),
             Command::SkipNumbers(count) => self.submitted += count,
             Command::Chain(step) => self.take_step(step),
         }

@@ -9,6 +9,7 @@ pub mod catalog;
 pub mod copies;
 pub mod gang;
 pub mod gateway;
+pub mod losses;
 pub mod message;
 pub mod reducer;
 pub mod replica;

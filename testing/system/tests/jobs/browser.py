@@ -95,6 +95,7 @@ with browser:
     says("#picture-text", r"40 × 60 \(a guess\)")
     assert is_whole(), canvas()
     shows_the_sites()
-    says("#accounts", "The final reduce and the save")
+    says("#accounts", "the last chunks")
+    says("#bottleneck", "The bottleneck was")
     says("#events", "</script><img src=x>")
     assert count("img") == 0, "a kernel's words became markup"

@@ -83,3 +83,31 @@ fn operators_see_and_remove_what_a_revoked_user_has_left_on_the_replicas() {
     assert_eq!(ended(), json!([["ada", "done"]]));
     world.run(USER, "gridspan fetch done -o again");
 }
+
+#[test]
+fn a_colleague_reads_a_job_only_while_it_is_shared_and_can_change_nothing() {
+    let mut world = World::whole("");
+    world.join(BOB, &world.invite(BOB));
+    let run = "gridspan run --id night --tasks 2 --reduce concat -o out -- echo";
+    world.run(USER, &format!("{run} image"));
+    world.run(BOB, &format!("{run} his own"));
+    let fetch = "gridspan fetch ada@a/night -o got; cat got";
+    let unknown = said(&world.shell(BOB, "gridspan status ada@a/never").output().unwrap());
+    let unknown = unknown.replace("never", "night");
+    world.fails(BOB, fetch, &unknown);
+
+    world.fails(USER, "gridspan share night bob", "there is no user bob@a");
+    assert_eq!(world.run(USER, "gridspan share night bob@b"), "job night is shared with bob@b\n");
+    assert_eq!(world.run(BOB, fetch), "image\nimage\n");
+    world.run(BOB, "for look in status wait logs report; do gridspan $look ada@a/night; done");
+    for change in ["cancel", "remove"] {
+        world.fails(BOB, &format!("gridspan {change} ada@a/night"), "only for reading");
+    }
+    world.fails(BOB, "gridspan share ada@a/night bob@b", "only a job's owner");
+    assert_eq!(world.run(BOB, "gridspan fetch night -o got; cat got"), "his own\nhis own\n");
+
+    world.run(USER, "gridspan share night bob@b --undo");
+    world.fails(BOB, fetch, &unknown);
+    world.run(USER, &format!("gridspan share night bob@b; gridspan remove night; {run} secret"));
+    world.fails(BOB, fetch, &unknown);
+}

@@ -129,6 +129,19 @@ pub enum Command {
         #[command(flatten)]
         picture: dashboard::Choice,
     },
+    /// Let colleagues read a job, which they name as YOU@SITE/ID, and list who may
+    #[command(
+        after_help = "Example:\n  gridspan share monday bob@perth     # he can then: gridspan fetch ada@oslo/monday -o image.bin"
+    )]
+    Share {
+        #[command(flatten)]
+        job: JobArguments,
+        /// As in bob@perth, or bob for one of your own site
+        users: Vec<gridspan_model::UserName>,
+        /// They may read it no longer
+        #[arg(long, requires = "users")]
+        undo: bool,
+    },
     /// Stop a job
     Cancel(JobArguments),
     /// Forget jobs that have ended: free their ids, and drop their results or the work that is kept
@@ -247,6 +260,14 @@ impl Command {
                 let script = output.join("run");
                 let text = || format!("to run chunk {chunk}: {}\n", script.display());
                 job.common.report(serde_json::json!({ "id": job.id, "run": script }), text);
+                Ok(())
+            }
+            Self::Share { job, users, undo } => {
+                let readers = job.common.client()?.share(&job.id, &users, !undo).await?;
+                let readers = Vec::from_iter(readers.iter().map(ToString::to_string));
+                let whom = if readers.is_empty() { "nobody".into() } else { readers.join(", ") };
+                let text = || format!("job {} is shared with {whom}\n", job.id);
+                job.common.report(serde_json::json!({ "id": job.id, "readers": readers }), text);
                 Ok(())
             }
             Self::Cancel(job) => cancel(&job).await,

@@ -10,7 +10,7 @@ use gridspan_scheduler::copies::are_at_two_sites;
 use indicatif::DecimalBytes;
 
 use super::json::state;
-use crate::terminal::{debt, table, time};
+use crate::terminal::{date, debt, table, time};
 
 pub fn job(status: &JobStatus) -> String {
     let progress = &status.job_record.progress;
@@ -214,6 +214,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
             state(job.outcome.as_ref(), &job.progress).into(),
             chunks,
             time(job.progress.elapsed_s),
+            date(job.submitted_at),
         ]
     });
     let stalls = cluster.jobs.iter().filter_map(|job| {
@@ -232,6 +233,6 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         cluster.replicas.len(),
         cluster.open_jobs,
         table(["site", "nodes", "slots", "leader"], sites),
-        table(["your jobs", "state", "chunks", "time"], jobs),
+        table(["your jobs", "state", "chunks", "time", "submitted"], jobs),
     )
 }

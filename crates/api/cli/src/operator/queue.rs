@@ -188,9 +188,17 @@ fn as_text(queue: &request::Queue) -> String {
         let age = terminal::time(now.saturating_sub(job.submitted_at).as_secs_f64());
         let (user, site) = (job.owner.name.to_string(), job.owner.site.to_string());
         let chunks = format!("{} of {}", job.computed, job.chunks);
-        [user, site, job.name.clone(), job.priority.to_string(), chunks, age]
+        [
+            user,
+            site,
+            job.name.clone(),
+            job.priority.to_string(),
+            chunks,
+            age,
+            terminal::date(job.submitted_at),
+        ]
     };
-    let header = ["user", "site", "id", "priority", "chunks", "age"];
+    let header = ["user", "site", "id", "priority", "chunks", "age", "submitted"];
     let jobs = terminal::table(header, queue.jobs.iter().map(row));
     format!("{jobs}{} open jobs\n{}", queue.open_jobs, allowance_table(&queue.allowances))
 }
@@ -199,9 +207,16 @@ fn ended_as_text(ended: &request::Queue) -> String {
     let row = |job: &QueuedJob| {
         let (user, site) = (job.owner.name.to_string(), job.owner.site.to_string());
         let kept = if job.has_kept_work { job.computed } else { 0 };
-        [user, site, job.name.clone(), job.saved_bytes.to_string(), kept.to_string()]
+        [
+            user,
+            site,
+            job.name.clone(),
+            job.saved_bytes.to_string(),
+            kept.to_string(),
+            terminal::date(job.submitted_at),
+        ]
     };
-    let header = ["user", "site", "id", "saved bytes", "kept chunks"];
+    let header = ["user", "site", "id", "saved bytes", "kept chunks", "submitted"];
     format!(
         "{}{} jobs have ended\n",
         terminal::table(header, ended.jobs.iter().map(row)),
@@ -215,6 +230,7 @@ fn ended_as_json(ended: &request::Queue) -> String {
             "user": job.owner.name,
             "site": job.owner.site,
             "id": job.name,
+            "submitted_at_s": job.submitted_at.as_secs_f64(),
             "saved_bytes": job.saved_bytes,
             "kept_chunks": if job.has_kept_work { job.computed } else { 0 },
         })

@@ -16,6 +16,7 @@ mod roll_calls;
 pub(crate) mod room;
 pub mod scrubber;
 mod sealing;
+mod sharing;
 #[cfg(test)]
 mod tests;
 mod validate;

@@ -181,6 +181,7 @@ impl Replica {
                     }
                     Step::End(response) => (response, true),
                 };
+                let response = super::sharing::show_to(open.user, response);
                 self.effects.push_back(Effect::Respond { ticket, response, last });
                 return !last;
             }
@@ -338,6 +339,18 @@ impl Pass<'_> {
                 let glob = self.catalog().last_glob(open.user.user(), name);
                 return Step::End(Response::LastGlob(glob.cloned()));
             }
+            Request::Share { job, users, may_read } => {
+                let order = (users, *may_read);
+                return match super::sharing::share(
+                    &self.known,
+                    self.catalog(),
+                    (open.user, *job),
+                    order,
+                ) {
+                    Next::Propose(command) => self.propose(command),
+                    Next::Respond(response) => Step::End(response),
+                };
+            }
             Request::JobRecord(name) => (name, true),
             Request::Status(name)
             | Request::Wait(name)
@@ -350,8 +363,10 @@ impl Pass<'_> {
             | Request::Reads(name)
             | Request::Remove(name) => (name, false),
         };
-        let Some(job) = self.catalog().named(open.user, name) else {
-            return Step::End(Response::NoSuchJob);
+        let shared = || super::sharing::look_up(self.catalog(), open.user, name, &open.request);
+        let job = match self.catalog().named(open.user, name).map_or_else(shared, Ok) {
+            Ok(job) => job,
+            Err(refusal) => return Step::End(*refusal),
         };
         match (&open.request, self.has_ended(job)) {
             (Request::Wait(_), false) => {

@@ -31,13 +31,21 @@ pub struct JobHistory {
     absent: BTreeSet<Site>,
     /// When each site started its first chunk, and finished its latest.
     spans_s: BTreeMap<Site, (Option<f64>, Option<f64>)>,
-    memory: BTreeMap<Site, MemoryUse>,
+    readings: BTreeMap<Site, Reading>,
     /// The move that the latest note tells of, if it tells of one.
     last_move: Option<(Site, Site, u64)>,
     /// Whether to say, as soon as the time is known, that a new scheduler has taken over.
     inherited: bool,
     /// The most nodes of each site that the user has been told cannot run the job's software.
     unfit_nodes: BTreeMap<Site, u32>,
+}
+
+/// What samples take from a site's latest report.
+#[derive(Clone, Copy, Default)]
+struct Reading {
+    memory: MemoryUse,
+    idle_slots: u64,
+    has_files: bool,
 }
 
 impl JobHistory {
@@ -51,7 +59,7 @@ impl JobHistory {
             stopwatch: Stopwatch::default(),
             absent: BTreeSet::new(),
             spans_s: BTreeMap::new(),
-            memory: BTreeMap::new(),
+            readings: BTreeMap::new(),
             last_move: None,
             inherited,
             unfit_nodes: BTreeMap::new(),
@@ -74,7 +82,8 @@ impl JobHistory {
         let (started_s, finished_s) = self.spans_s.entry(site).or_default();
         *started_s = started_s.or((!report.started.is_empty()).then_some(at_s));
         *finished_s = report.since_computed.map(|ago| at_s - ago.as_secs_f64()).or(*finished_s);
-        self.memory.insert(site, report.memory);
+        let JobReport { memory, idle_slots, has_files, .. } = *report;
+        self.readings.insert(site, Reading { memory, idle_slots, has_files });
         // A site's new leader knows only the chunks that it has seen end.
         let slowest = self.job_record.slowest.0.entry(site).or_default();
         for (chunk, ago) in std::mem::take(&mut report.slowest) {
@@ -90,7 +99,7 @@ impl JobHistory {
     pub fn note_presence(&mut self, at_s: f64, site: Site, present: bool) {
         let changed = if present { self.absent.remove(&site) } else { self.absent.insert(site) };
         if changed {
-            self.memory.remove(&site);
+            self.readings.remove(&site);
             let text = if present { "the site is back" } else { "the site is out of reach" };
             self.note(at_s, Some(site), NoteKind::Fault, text.into());
         }
@@ -128,7 +137,7 @@ impl JobHistory {
         }
         let samples = &mut self.job_record.samples;
         if samples.last().is_none_or(|last| at_s - last.at_s >= self.sample_interval_s) {
-            samples.push(sample(view, &progress, &self.memory));
+            samples.push(sample(view, &progress, &self.readings));
         }
         if samples.len() > MOST_SAMPLES {
             *samples = samples.drain(..).step_by(2).collect();
@@ -138,12 +147,23 @@ impl JobHistory {
     }
 }
 
-fn sample(view: View, progress: &Progress, memory: &BTreeMap<Site, MemoryUse>) -> Sample {
-    let sites =
-        progress.sites.iter().map(|&SiteProgress { site, chunks, planned, busy_slots, .. }| {
-            let memory = Since(memory.get(&site).copied().unwrap_or_default());
-            SiteSample { site, chunks, planned, busy_slots, memory }
-        });
+fn sample(view: View, progress: &Progress, readings: &BTreeMap<Site, Reading>) -> Sample {
+    let sites = progress.sites.iter().map(
+        |&SiteProgress { site, chunks, planned, busy_slots, slots, .. }| {
+            let Reading { memory, idle_slots, has_files } =
+                readings.get(&site).copied().unwrap_or_default();
+            SiteSample {
+                site,
+                chunks,
+                planned,
+                busy_slots,
+                memory: Since(memory),
+                slots,
+                idle_slots,
+                has_files,
+            }
+        },
+    );
     let links = view.network.links.iter().map(|link| LinkSample {
         from: link.from,
         to: link.to,

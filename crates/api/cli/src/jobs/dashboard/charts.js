@@ -1,7 +1,10 @@
 // Pieces of the page, each a function from data to elements. Text is never parsed as markup.
 
 const COLOURS = ["#2f7fd1", "#e0762b", "#2e9e63", "#c94f8c", "#8a7d1f", "#19a0ad", "#7a4fc9", "#66727f"];
-const colour = (index) => COLOURS[index % COLOURS.length];
+// Further hues are a golden angle apart, so that no two sites share one.
+const colour = (index) => COLOURS[index] ?? `hsl(${(index * 137.5) % 360} 60% 42%)`;
+// With more sites than this, a map has room only for dots, and for the rates of full links.
+const FEW_SITES = 10;
 const sum = (values) => values.reduce((a, b) => a + b, 0);
 
 function fill(node, attributes, children) {
@@ -31,24 +34,25 @@ const bar = (part, paint) =>
 // Sites stand on a circle. A link's width is its measured rate, and the coloured core its use, in
 // its busier direction.
 function map(sites, links) {
+  const isCrowded = sites.length > FEW_SITES;
   const place = Object.fromEntries(sites.map(({ site }, index) => {
     const angle = (2 * Math.PI * index) / sites.length - Math.PI / 2;
-    return [site, [320 + 255 * Math.cos(angle), 235 + 190 * Math.sin(angle)]];
+    return [site, [320 + (isCrowded ? 215 : 255) * Math.cos(angle), 235 + 190 * Math.sin(angle)]];
   }));
   const back = (link) => links.find((other) => other.from == link.to && other.to == link.from);
   const busier = (link, other) => !other || link.used_mbit > other.used_mbit || (link.used_mbit == other.used_mbit && link.from < link.to);
   const shown = links.filter((link) => place[link.from] && place[link.to] && busier(link, back(link)));
   const widest = Math.max(1, ...shown.map((link) => link.capacity_mbit));
-  const drawn = shown.map((link) => lane(link, place[link.from], place[link.to], widest));
+  const drawn = shown.map((link) => lane(link, place[link.from], place[link.to], widest, isCrowded));
   return svg("svg", { viewBox: "0 0 640 490", role: "img", "aria-label": "Map of sites and links" },
     drawn.map(([lines]) => lines), drawn.map(([, label]) => label),
-    sites.map((site, index) => town(site, place[site.site], colour(index))),
+    sites.map((site, index) => (isCrowded ? dot : town)(site, place[site.site], colour(index))),
     svg("text", { x: 0, y: 486 }, "Mb/s used / measured. Orange links are full."));
 }
 
-function lane({ from, to, used_mbit, capacity_mbit }, [x1, y1], [x2, y2], widest) {
+function lane({ from, to, used_mbit, capacity_mbit }, [x1, y1], [x2, y2], widest, isCrowded) {
   const use = Math.min(1, used_mbit / Math.max(capacity_mbit, 1));
-  const width = 2 + 16 * Math.sqrt(capacity_mbit / widest);
+  const width = 2 + (isCrowded ? 6 : 16) * Math.sqrt(capacity_mbit / widest);
   const paint = use > 0.85 ? "var(--full)" : "var(--busy)";
   const along = (part) => [x1 + (x2 - x1) * part, y1 + (y2 - y1) * part];
   const [[x, y], [tipX, tipY]] = [along(0.38), along(0.74)];
@@ -59,7 +63,7 @@ function lane({ from, to, used_mbit, capacity_mbit }, [x1, y1], [x2, y2], widest
       svg("line", { x1, y1, x2, y2, stroke: "var(--line)", "stroke-width": width }),
       svg("line", { x1, y1, x2, y2, stroke: paint, "stroke-width": width * use }),
       use > 0.05 ? svg("path", { d: "M-7 -7 L7 0 L-7 7 Z", fill: paint, stroke: "white", transform: turn }) : null),
-    svg("text", { x, y: y + 4, class: "rate" }, rates),
+    isCrowded && use <= 0.85 ? null : svg("text", { x, y: y + 4, class: "rate" }, rates),
   ];
 }
 
@@ -68,6 +72,15 @@ function town({ site, slots, busy_slots }, [x, y], paint) {
     svg("circle", { cx: x, cy: y, r: 38, fill: "white", stroke: slots ? paint : "var(--fault)", "stroke-width": 4, "stroke-dasharray": slots ? "none" : "5 4" }),
     svg("text", { x, y: y - 1, class: "name" }, site),
     svg("text", { x, y: y + 14 }, busy_slots == null ? `${slots} slots` : `${busy_slots} / ${slots}`));
+}
+
+// A site on a crowded map, with its name on the side that faces away from the middle.
+function dot({ site, slots, busy_slots }, [x, y], paint) {
+  const [across, down] = [(x - 320) / 215, (y - 235) / 190];
+  const anchor = Math.abs(across) < 0.1 ? "middle" : across > 0 ? "start" : "end";
+  return svg("g", { class: "site" }, svg("title", {}, busy_slots == null ? `${slots} slots` : `${busy_slots} of ${slots} slots`),
+    svg("circle", { cx: x, cy: y, r: 8, fill: slots ? paint : "white", stroke: slots ? "white" : "var(--fault)", "stroke-width": 2 }),
+    svg("text", { x: x + 13 * across, y: y + 4 + 18 * down, class: "name", "text-anchor": anchor }, site));
 }
 
 // Solid lines are the chunks that each site has computed; dashed ones are what the plan expects of

@@ -15,6 +15,7 @@ use axum::{
 };
 use gridspan_client::{Client, Error, OutputFile};
 use gridspan_model::job::Work;
+use gridspan_scheduler::losses::{self, Cause};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -108,7 +109,7 @@ pub async fn report(
         Err(error @ Error::Invalid(_)) if *choice != Choice::default() => return Err(error),
         picture => picture.unwrap_or_else(excuse),
     };
-    let path = output.unwrap_or_else(|| format!("{id}.html").into());
+    let path = output.unwrap_or_else(|| format!("{}.html", id.replace('/', "-")).into());
     client.check_output_path(&client.status(id).await?, &path).await?;
     let mut file = OutputFile::create(&path)?;
     file.write_all(page(&json!({ "job": job, "picture": picture, "caches": caches })).as_bytes())
@@ -117,7 +118,10 @@ pub async fn report(
     file.keep()?;
     // The path must not follow the page into standard output.
     let text = || if is_special { String::new() } else { format!("{}\n", path.display()) };
-    common.report(json!({ "id": id, "path": path }), text);
+    common.report(
+        json!({ "id": id, "path": path, "bottleneck": job["bottleneck"], "losses": job["losses"] }),
+        text,
+    );
     Ok(())
 }
 
@@ -126,6 +130,16 @@ async fn job_record(client: &Client, id: &str) -> Result<Value, Error> {
     let mut job = json::job(&status);
     job["samples"] = json!(status.job_record.samples);
     job["notes"] = json!(status.job_record.notes);
+    let losses = losses::of(&status.job_record);
+    let entry =
+        |(cause, seconds): &(Cause, f64)| json!({ "cause": cause.to_string(), "seconds": seconds });
+    job["losses"] = losses.iter().map(entry).collect();
+    // The plan's bottleneck is that of the moment, which at a job's end is always its last chunks.
+    if status.outcome.is_some() {
+        let worst = losses.iter().find(|(cause, _)| *cause != Cause::Unrecorded);
+        job["bottleneck"] = json!(worst.map(|(cause, _)| cause.to_string()));
+        job["bottleneck_s"] = json!(worst.map(|(_, seconds)| seconds));
+    }
     // A job on a subset of its input counts its chunks otherwise than its user does.
     let number = |chunk| match &status.spec.work {
         Work::Divisible(work) => work.survey.number_of(chunk),

@@ -8,6 +8,7 @@ let chosenSample = null;
 
 // A link counts as changed when its measured rate moves by this factor, and stays moved.
 const LINK_CHANGE = 2;
+const MOST_CAUSES = 8;
 
 function linkEvents(samples) {
   const [known, events] = [new Map(), []];
@@ -26,23 +27,14 @@ function linkEvents(samples) {
   return events;
 }
 
-// The average node's time, from submit to saved. Sites count by the work that they did.
+// The average slot's time, from submit to saved. Causes that cost next to nothing are told as one.
 function accounts(job) {
-  const sites = job.sites.filter((site) => site.chunks > 0 && site.finished_s != null);
-  const last = Math.max(0, ...sites.map((site) => site.finished_s));
-  const average = (seconds) => sum(sites.map((site) => seconds(site) * site.chunks)) / sum(sites.map((site) => site.chunks));
-  const working = (site) => site.finished_s - (site.started_s ?? 0);
-  const busyPart = (site) => {
-    const during = job.samples.filter(({ at_s }) => at_s >= site.started_s && at_s <= site.finished_s);
-    const busy = during.map((sample) => sample.sites.find((it) => it.site == site.site)?.busy_slots ?? 0);
-    return busy.length ? sum(busy) / busy.length / Math.max(site.slots, ...busy, 1) : 1;
-  };
-  return sites.length == 0 ? [] : [
-    ["Waiting for the model and the first chunks", average((site) => site.started_s ?? 0)],
-    ["Computing", average((site) => working(site) * busyPart(site))],
-    ["Idle for want of chunks", average((site) => working(site) * (1 - busyPart(site)))],
-    ["Waiting for the last site", average((site) => last - site.finished_s)],
-    ["The final reduce and the save", Math.max(0, job.elapsed_s - last)],
+  const lost = (losses) => sum(losses.map((loss) => loss.seconds));
+  const named = job.losses.filter((loss) => loss.seconds >= job.elapsed_s / 200).slice(0, MOST_CAUSES);
+  return [
+    ["computing", Math.max(0, job.elapsed_s - lost(job.losses))],
+    ...named.map((loss) => [loss.cause, loss.seconds]),
+    ...(named.length < job.losses.length ? [["all else", lost(job.losses) - lost(named)]] : []),
   ];
 }
 
@@ -54,7 +46,9 @@ function headline(job) {
 
 function verdict(job) {
   if (job.error) return job.error;
-  if (job.result_digest) return `Saved: ${job.result_bytes} bytes, BLAKE3 ${job.result_digest}`;
+  const limit = job.bottleneck_s ? `The bottleneck was ${job.bottleneck}, which cost ${time(job.bottleneck_s)}. ` : "";
+  if (job.result_digest) return `${limit}Saved: ${job.result_bytes} bytes, BLAKE3 ${job.result_digest}`;
+  if (job.state != "running") return limit;
   if (job.waiting_for) return `Waiting: ${job.waiting_for}.`;
   return job.bottleneck ? `The bottleneck is ${job.bottleneck}.` : "";
 }
@@ -146,7 +140,7 @@ function showJob(job) {
   showMaking(job.made_from);
   show("events", events.length == 0 ? "Nothing has gone wrong." : table(null,
     events.reverse().map(({ at_s, kind, site, text }) => [time(at_s), site ?? "", html("span", { class: kind }, text)])));
-  element("accounts-section").hidden = job.state != "done";
+  element("accounts-section").hidden = job.state != "done" || job.losses.length == 0;
   show("accounts", table(null, accounts(job).map(([what, seconds]) =>
     [what, bar(seconds / job.elapsed_s, "var(--busy)"), time(seconds), `${((100 * seconds) / job.elapsed_s).toFixed(1)}%`])));
 }
