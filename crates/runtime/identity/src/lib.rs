@@ -40,7 +40,7 @@ pub use issuer::{check_root, choose_root, is_own_affair};
 pub use locate::local_site;
 pub use member::{
     announce, call_gateway, catch_up, dial_gateway, introduce, join, publish, refresh_membership,
-    renew, request_amendment,
+    refresh_membership_through, renew, request_amendment,
 };
 pub use root::{Root, first_charter, on_first_roots_word};
 

@@ -245,7 +245,15 @@ async fn instruct(
 
 /// For commands, which do not run long enough to follow the membership.
 pub async fn refresh_membership(credentials: &Credentials) -> Result<()> {
-    let mut stream = call_gateway(credentials, &Call::Membership).await?;
+    adopt_from(credentials, call_gateway(credentials, &Call::Membership).await?).await
+}
+
+/// The same from the gateway at this address, for a member that knows only addresses that have gone.
+pub async fn refresh_membership_through(credentials: &Credentials, address: &str) -> Result<()> {
+    adopt_from(credentials, call(credentials, address, &Call::Membership).await?).await
+}
+
+async fn adopt_from(credentials: &Credentials, mut stream: Stream) -> Result<()> {
     let text: Option<String> = timeout(REQUEST_TIMEOUT, wire::read(&mut stream)).await??;
     Ok(credentials.adopt_membership(&text.context(NO_MEMBERSHIP)?)?)
 }

@@ -61,3 +61,23 @@ fn a_name_that_a_restored_gateway_gives_out_again_opens_nothing_at_any_site() {
     });
     world.fails(newcomer, &fetch_at("b"), "certificate");
 }
+
+#[test]
+fn a_user_who_knows_only_dead_addresses_is_told_a_live_one() {
+    let mut world = World::founded("");
+    world.join(USER, &world.invite(USER));
+    let successor = "a/gateway/g1";
+    world.add(successor);
+    let known = |gateway| world.credentials(gateway).membership().unwrap();
+    wait_until("the two have met", || {
+        known(successor).member(peer(USER)).is_some()
+            && known(AUTHORITY).member(peer(successor)).is_some()
+    });
+    world.kill(AUTHORITY);
+    world.fails(USER, "gridspan links", "");
+    let renew = format!(
+        "gridspan renew --through {}; gridspan links; echo found",
+        world.address(successor)
+    );
+    wait_to_hear(&world, USER, &renew, "found\n");
+}

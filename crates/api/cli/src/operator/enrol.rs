@@ -240,8 +240,11 @@ pub fn settings_in(folder: &Path, invitation: &Invitation) -> Result<Config> {
     Ok(config)
 }
 
-pub async fn renew(home: &Home) -> Result<()> {
+pub async fn renew(home: &Home, through: Option<String>) -> Result<()> {
     let credentials = &home.credentials;
+    if let Some(address) = through {
+        membership::refresh_membership_through(credentials, &address).await?;
+    }
     membership::renew(credentials, TIMEOUT).await?;
     let peer = credentials.peer();
     match peer.role {

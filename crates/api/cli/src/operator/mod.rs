@@ -47,7 +47,13 @@ pub enum Command {
     #[command(after_help = "Example:\n  gridspan join --home ~/.gridspan gridspan1-...")]
     Join(enrol::Join),
     /// Get a new certificate, and the latest membership. Daemons and jobs do this by themselves
-    Renew(HomeOption),
+    Renew {
+        #[command(flatten)]
+        at: HomeOption,
+        /// Any gateway's present address, if this home knows only addresses that have gone
+        #[arg(long, value_name = "HOST:PORT")]
+        through: Option<String>,
+    },
     /// Revoke certificates at every site, and end their connections
     #[command(
         after_help = "Examples:\n  gridspan revoke oslo/user/alice\n  gridspan revoke oslo/node"
@@ -102,7 +108,7 @@ impl Command {
                 Self::Down(at) => at.down().await?,
                 Self::Invite(command) => command.run().await?,
                 Self::Join(command) => command.run().await?,
-                Self::Renew(at) => enrol::renew(&at.load()?).await?,
+                Self::Renew { at, through } => enrol::renew(&at.load()?, through).await?,
                 Self::Revoke(command) => command.run().await?,
                 Self::Drain(command) => command.run().await?,
                 Self::Dismiss(command) => command.run().await?,
