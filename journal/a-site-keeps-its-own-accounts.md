@@ -1,0 +1,34 @@
+# A site keeps its own accounts
+
+## The problem
+
+Tried as a site's administrator would, 0.4 could not say who had used Oslo's nodes. `usage` has to agree with the kernels within 2%, survive restarts,
+and add neither a write of the log nor a sync to any job's path. `chunks` needs a row for every chunk, and a job's record in the log is held to 100 kB.
+
+## Where the figures live
+
+| | for | against |
+| --- | --- | --- |
+| The scheduler adds up the busy slots in reports | no new message | it samples, and counts nothing in an election or while a site is cut off |
+| Nodes send numbered batches to the log, as an earlier draft did (0.45% from the kernels' own records) | it outlives a whole site | up to 2.5 entries a second from each site for as long as anything runs, in the log that every step waits for. An operator who is cut off sees nothing |
+| Each node reports to its site's leader, which copies to the others | half the messages | a leader that dies may or may not have passed a batch on, so it is lost or counts twice |
+| **Each node reports to all its site's gateways, and each keeps whole books** | nodes have a session with each already. No majority, and nothing crosses a link until somebody asks | a site that is down is missing from the answer, and one with a single gateway loses its past with that disk |
+
+The first and third were rejected on paper.
+
+A gateway's books are a column that only grows, so copies merge by taking the greater cell. Across columns, computing time is the greatest, since all hear the same nodes,
+and bytes are the sum, since each carries its own. That needs no agreement between gateways. It undercounts only if every gateway has missed something different within one
+quarter of an hour, and the node left before it could tell them again.
+
+Time is booked every half second while a kernel runs. The earlier draft booked a chunk at its end, in order to show repeated work apart, and so lost all of a long chunk with its node.
+A site gives the cores either way, and `chunks` shows the repeats.
+
+## `chunks`
+
+The same statements list each attempt, and a gateway appends them to a file for the job. `largest` replaces the search for NaNs in an output that is read into memory:
+if the largest is finite there is none, so it is still one pass. An output too large for memory is read once more.
+
+## The report's bottleneck
+
+With one site's links cut to 8 Mb/s, the report blamed "the last chunks". It showed the plan's bottleneck at the job's last moment, and by then that is always true.
+To add up the plan's bottlenecks over time would name what the plan believed, and gives no cost. So each sample's idle slots are put down to a cause, from what was measured.
