@@ -68,6 +68,7 @@ fn a_policy_binds_running_chunks_survives_a_mistake_and_holds_at_the_next_leader
         let mut sites = status["sites"].as_array().into_iter().flatten();
         sites.any(|site| site["site"] == "b" && site["slots"] == 3)
     });
+    wait_for_kernels(&world, "b", 3);
     write_policy(&world, "[[allow]]\ncores = 1\n");
     wait_for_kernels(&world, "b", 1);
 

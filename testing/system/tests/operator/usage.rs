@@ -44,13 +44,18 @@ fn usage_adds_up_is_shown_to_whom_it_concerns_and_outlasts_gateways_and_their_di
         lines = usage(&world, GATEWAYS[1], "");
         println!("{own_s} s by the kernels' own word, {elapsed_s} s for the job: {lines:?}");
         figure(&lines, "ada@a", "b", "core_seconds") >= own_s
+            && figure(&lines, "ada@a", "b", "wide_area_bytes") >= 3e6
             && figure(&lines, "bob@b", "c", "core_seconds") >= 1.0
     });
     // The site has one core.
     assert!(figure(&lines, "ada@a", "b", "core_seconds") <= elapsed_s);
-    assert!((3e6..2e7).contains(&figure(&lines, "ada@a", "b", "wide_area_bytes")));
+    assert!(figure(&lines, "ada@a", "b", "wide_area_bytes") < 2e7);
 
-    let of_ada = usage(&world, USER, "--since 1h");
+    let mut of_ada = Vec::new();
+    wait_until("the scheduler answers", || {
+        of_ada = usage(&world, USER, "--since 1day");
+        figure(&of_ada, "ada@a", "a", "stored_bytes") > 0.0
+    });
     assert!(of_ada.iter().all(|line| line["user"] == "ada@a"), "{of_ada:?}");
     assert_eq!(figure(&of_ada, "ada@a", "a", "stored_bytes"), 3e6);
     let at_c = world.run("c/gateway/g0", "gridspan usage --csv | cut -d, -f1,2");
