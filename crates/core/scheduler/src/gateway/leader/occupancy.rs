@@ -20,8 +20,9 @@ impl Leader {
 
     /// It looks at every node, so it is for an occasional question.
     pub fn occupancy(&self) -> Occupancy {
-        let tenants = self.jobs.iter().filter_map(|(&id, job)| {
-            Some(Tenant { holds: self.node_table.quotas.held_by(id)?, ..job.tenant.clone() })
+        let tenants = self.jobs.iter().map(|(&id, job)| {
+            let holds = self.node_table.quotas.held_by(id).unwrap_or_default();
+            Tenant { holds, ..job.tenant.clone() }
         });
         let mut nodes = BTreeMap::<_, NodeCount>::new();
         for node in self.node_table.by_host() {
