@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, env, process::Stdio, time::Duration};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use gridspan_identity::{Amendment, Invitee};
+use gridspan_identity::{Amendment, INVITATION_PREFIX, Invitee};
 use gridspan_model::{Name, policy::Allocation};
 use gridspan_protocol::{
     request::{Operation, Request, Response},
@@ -189,8 +189,27 @@ async fn run(line: &str, variables: &[(&str, String)]) -> Result<String> {
     shell.envs(variables.iter().cloned()).stdin(Stdio::null()).kill_on_drop(true);
     let output = timeout(COMMAND_PATIENCE, shell.output()).await;
     let output = output.with_context(|| format!("it took over {COMMAND_PATIENCE:?}"))??;
-    let errors = &output.stderr[output.stderr.len().saturating_sub(MOST_ERROR_BYTES)..];
-    let errors = Vec::from_iter(String::from_utf8_lossy(errors).lines().map(String::from));
-    ensure!(output.status.success(), "{} ({})", errors.join("; "), output.status);
+    let errors = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{} ({})", excerpt(&errors), output.status);
     Ok(String::from_utf8_lossy(&output.stdout).into())
+}
+
+/// The last words, as one line. Every member can read it in `doctor`, so it must hold no invitation.
+fn excerpt(errors: &str) -> String {
+    let words = errors.split_whitespace().filter(|word| !word.contains(INVITATION_PREFIX));
+    let line = Vec::from_iter(words).join(" ");
+    line[line.ceil_char_boundary(line.len().saturating_sub(MOST_ERROR_BYTES))..].into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_script_that_traces_itself_gives_away_no_invitation() {
+        let traced =
+            format!("+ qsub -v KEY='{INVITATION_PREFIX}{}'\nno such queue\n", "x".repeat(900));
+        assert_eq!(excerpt(&traced), "+ qsub -v no such queue");
+        assert!(excerpt(&"\u{20ac}".repeat(900)).len() <= MOST_ERROR_BYTES);
+    }
 }
