@@ -317,6 +317,10 @@ impl GangJob {
             found.offers.iter().any(|(leader, _)| self.full_gateways.contains_key(leader));
         // A site's hours may yet come, and so may the nodes that it asks for, however long that takes.
         let awaits_site = (found.slots + 1..=found.slots + found.promised).contains(&ranks);
+        if awaits_site {
+            // Or a moment in which that site is not heard from would seem an outage of all this time.
+            self.fitted = now;
+        }
         let needed = match halted {
             Some(_) => 1,
             None if awaits_site => ranks,

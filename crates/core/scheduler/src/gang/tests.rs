@@ -45,6 +45,7 @@ struct Consortium {
     cut_off: BTreeSet<usize>,
     /// Another job has every node.
     is_full: bool,
+    tenancy: Arc<gridspan_protocol::site::Tenancy>,
 }
 
 impl Consortium {
@@ -165,7 +166,7 @@ impl Consortium {
                     (Resources::with_cores(1).into(), self.is_full.then_some(JobId(9)));
                 let availability = Some(Availability {
                     groups: vec![NodeGroup { resources, held_by, nodes: 2 }],
-                    tenancy: <_>::default(),
+                    tenancy: self.tenancy.clone(),
                 });
                 self.gang_scheduler.handle_report(
                     self.now,
@@ -527,4 +528,19 @@ fn a_cancelled_job_saves_its_files_first_even_if_a_site_is_away_for_a_while() {
         assert_eq!(all.outcome(), Some(Outcome::Cancelled));
         assert!(all.record().failed.is_some());
     }
+}
+
+#[test]
+fn a_job_waits_for_its_sites_hours_through_a_change_of_their_leaders() {
+    let mut consortium = Consortium::new();
+    Arc::make_mut(&mut Arc::make_mut(&mut consortium.tenancy).terms).permits.clear();
+    consortium.pass(3 * LIMIT.as_secs());
+    consortium.cut_off.insert(1);
+    consortium.pass(5);
+    consortium.cut_off.clear();
+    consortium.pass(5);
+    assert_eq!((consortium.outcome(), consortium.launches(0)), (None, vec![]));
+    consortium.tenancy = Arc::default();
+    consortium.pass(1);
+    assert_eq!(consortium.launches(0), [(0, 0)]);
 }
