@@ -32,3 +32,16 @@ if the largest is finite there is none, so it is still one pass. An output too l
 
 With one site's links cut to 8 Mb/s, the report blamed "the last chunks". It showed the plan's bottleneck at the job's last moment, and by then that is always true.
 To add up the plan's bottlenecks over time would name what the plan believed, and gives no cost. So each sample's idle slots are put down to a cause, from what was measured.
+
+Simulated nights of `night.toml`, shrunk and thinned 20 times, one seed. The calm night takes 69.6 s.
+
+| planted | really cost | the report's first cause | its figure |
+| --- | --- | --- | --- |
+| Oslo's links cut to 8 Mb/s from the start | 32.2 s | the links into oslo | 26.3 s |
+| the same after 15 s | 24.0 s | the links into oslo | 19.6 s |
+| Delft's, after 15 s | 12.4 s | the links into delft | 8.5 s |
+| the survey's site's links cut to 100 Mb/s | 81.7 s | the links out of bergen | 82.9 s |
+| nine tenths of Oslo's nodes killed | 22.9 s | the nodes that oslo lacked | 20.7 s |
+
+A cut site's figure is low, probably because that site also relayed for Luanda, whose idle slots go to Luanda's own links. Each night also has 1 to 2 s
+under "other jobs' shares" although there were none: a report's busy and idle slots are counted at different moments.
