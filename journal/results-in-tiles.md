@@ -1,6 +1,6 @@
 # Results in tiles
 
-This work was begun too early: the list of known bugs still had wrong results, which come before speed. It was then paused as it stands here.
+This is the first design. [Who makes a tile, and when it crosses](who-makes-a-tile.md) has what was changed afterwards, and what is still missing.
 
 **The problem.** Every reducer, and the reserve, copied every sparse partial, and all dense ones went to one collector. Simulated, seed 0, before any change:
 
@@ -32,7 +32,7 @@ the partial's index, which has a CRC for each 64 KiB. It guards against accident
 ## What it gains
 
 Simulated, one seed each, with the same planner. *Soonest* gives a tile to the replica that lacks least of it for its links. *Shared out* deals tiles in proportion to links, whoever has what.
-Dense results are always shared out, and the code uses *soonest* for the others. Rows with a star were measured before the race below was mended.
+Dense results were always shared out, and the others went by *soonest*. Rows with a star were measured before the race below was mended.
 
 | seconds | before | soonest | shared out |
 | --- | --- | --- | --- |
@@ -49,12 +49,3 @@ In the third step of `steps`, replicas sent each other 302 GB in place of 776: 2
 **Wrong guesses.** I expected the owner that has most of a tile to win, since fewer bytes cross. On `steps` sharing out moves a quarter to a third more slices, and is faster.
 I expected much for the dense night, and got 5%. And at first each replica told how many of a tile's slices it had, its own partials included. That count
 lagged behind its list of partials, so two replicas each thought themselves ahead and fetched from each other: 21 slices for partials that had 18.
-
-## What is missing
-
-- No real processes were timed, and nothing was simulated at full size after the change. The first step of `steps` and `wide-aperture` are slightly slower, in one seed.
-- `ratios.txt` has not been recorded anew. `wide-aperture` and `dense` give what it says, but `few-shots` gives 2.196, 1.553 and 1.508 for its 2.180, 1.549 and 1.470. That must be explained or mended first.
-- By the table, all wide results should be shared out, and narrow ones tiled under *soonest*. The old draft would then serve only as the way out.
-- The 2,300 partials of a thinned step come from the plan, and no way of sending them is quick.
-- Slices are not cut until a partial has arrived whole, and are not combined until all of a tile's are in. So a dense job takes more room than under the collector, until a disk refuses.
-- Store hosts, reserved room and the node's reduce have not been begun.
