@@ -17,3 +17,23 @@ It ran at 85254210, which has the controller, the plan in blocks and the first t
 | The near sites began at 20.5 to 23.4 s, and luanda at 56.3. | One of bergen's three gateways read the whole model, at 800 Mb/s, beside its part of the survey. The holder's disk gave over 1 GB/s. |
 | The sites ended between 1,389.4 and 1,395.9 s. | The last round of 38-second chunks. |
 | The save took 5.5 s. | 0.4 took 1.7 s. |
+
+## Does saving grow with store hosts and gateways?
+
+One machine cannot say, since all its hosts share one disk and its cores, and it cannot cut a host's power. The smallest cluster has three sites, each with three gateways, a log host, three hosts of nodes and ten store hosts.
+Ten are needed for a result that is larger than a machine's whole disk, since only 8 GiB of each loses its unsynced writes.
+That made 51 machines with 138 cores, at a782a0aa. The links were not shaped, and each machine's network carried 1 to 3 Gb/s. A kernel wrote 60 MB of cells that cannot be compressed, a sixth of which overlap the next chunk's.
+
+| gateways a site | store hosts a site | result | submit to saved, every run | Gb/s of result |
+| ---: | ---: | ---: | --- | --- |
+| 1 | 1 | 3 GB | 29.3, 22.3 s | 0.8, 1.1 |
+| 3 | 3 | 9 GB | 40.8, 34.7 s | 1.8, 2.1 |
+| 3 | 10 | 9 GB | 27.5 s | 2.6 |
+| 3 | 10 | 35 GB | 86.5 s | 3.2 |
+
+**It grows, but less than in proportion:** three times the hosts gave twice the rate. The last chunk of the 35 GB ended after 10 s, so nearly all of the time is the save. What limits it was not found.
+
+**It survives.** Within 3 s of `wait` returning, one site lost power for good, and so did every store host of the other two, which were started again. The third replica had not finished its copy, so one whole copy was left.
+All 8,750,000,000 cells were then right. They were fetched in seven ranges, at 2.8 Gb/s. A fetch of the whole into a pipe failed after 80 s, since it first fills a temporary file, and no machine had the room.
+
+One store host of thirty had joined and was given nothing in two jobs.
