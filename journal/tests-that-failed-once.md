@@ -28,3 +28,5 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `printed_output_outlives…`, and two of `a_node_whose_disk_is_full…` | once each | A profiler on the same machine gave the C library a hard link. That moved its stamp, so the ranks restarted. | A file of the system's whose size, inode and date are unchanged is only hashed again. |
 | `nodes_come_with_an_allocation…` | once, at a load of 300 | Its 1,500 chunks went on steadily, and needed more than 120 s. | Unchanged. |
 | `a_result_outlives_its_submitter_s_site…` | once | Three replicas lost their marks in one second, while they were down. **Not proved:** all labs share `/dev/shm`, and a replica of another lab whose clock is set ahead takes such marks for abandoned. Or the folder was cleared by hand. | Marks are dated by the file system's clock, and one that is removed is made again. |
+| `nodes_follow_their_site…` | once, at a load of 330 | Its 1,500 chunks went on steadily, and needed more than 120 s. | Unchanged. |
+| `a_minute_without_progress…` | once, at a load of 500 | Probably a first chunk of over 4 s: the alarm comes after 30 times that, and the test waits 120 s. **Not proved.** | Unchanged. |

@@ -48,6 +48,8 @@ fn direct(count: u64, order: JobDirective) -> Event {
 
 fn opening() -> Vec<Step> {
     let order = JobDirective {
+        finale: Default::default(),
+        leased_slots: Default::default(),
         left_out: Default::default(),
         is_stopped: false,
         is_input_touched: false,
