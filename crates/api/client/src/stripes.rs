@@ -4,7 +4,14 @@
 //! written after the end of the first file. Nothing is synced: a later command believes a stripe only
 //! if the bytes that it finds there give that mark.
 
-use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
@@ -66,6 +73,23 @@ impl Target {
         (piece, mark.into())
     }
 
+    /// A file system that does not say is taken to have room.
+    fn require_room(&self) -> io::Result<()> {
+        let disk = rustix::fs::fstatvfs(&self.files[0].1).ok().filter(|disk| disk.f_blocks > 0);
+        let free = disk.map_or(u64::MAX, |disk| disk.f_bfree.saturating_mul(disk.f_frsize));
+        let written = self.files.iter().flat_map(|(_, file)| file.metadata());
+        let room = written.map(|about| about.blocks() * 512).fold(free, u64::saturating_add);
+        let needed = self.wanted.end - self.wanted.start;
+        if needed > room {
+            let why = format!(
+                "{needed} bytes are needed, and this disk has room for {room}. Name a file on another \
+                 disk, or fetch a --range. A pipe's bytes are first kept in $TMPDIR"
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        Ok(())
+    }
+
     fn place_of_mark(&self, number: usize) -> (&File, u64) {
         let (part, file) = &self.files[0];
         (file, part.end - part.start + (number * MARK_BYTES) as u64)
@@ -122,6 +146,7 @@ impl Client {
             Error::unwritable(io::Error::new(error.kind(), why))
         };
         let target = &Arc::new(Target { result, wanted, files });
+        target.require_room().map_err(unwritable)?;
         let lanes = (LANES_PER_GATEWAY * self.gateways.count()).clamp(LANES.start, LANES.end);
         let mut stripes = Vec::from_iter(target.stripes().into_iter().enumerate());
         let per_lane = stripes.len().div_ceil(lanes);
@@ -154,6 +179,18 @@ mod tests {
     use gridspan_model::Digest;
 
     use super::*;
+
+    #[test]
+    fn a_result_that_cannot_fit_is_refused_with_the_sizes() {
+        let target = |bytes| Target {
+            result: Blob { digest: Digest([0; 32]), bytes },
+            wanted: 0..bytes,
+            files: vec![(0..bytes, tempfile::tempfile().unwrap())],
+        };
+        target(1).require_room().unwrap();
+        let why = target(1 << 60).require_room().unwrap_err().to_string();
+        assert!(why.starts_with(&format!("{} bytes are needed", 1u64 << 60)), "{why}");
+    }
 
     #[test]
     fn a_stripe_is_believed_only_if_it_is_unchanged_and_of_the_same_result() {

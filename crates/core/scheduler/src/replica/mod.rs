@@ -18,7 +18,7 @@ pub mod scrubber;
 mod sealing;
 mod sharing;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod validate;
 mod watchdog;
 

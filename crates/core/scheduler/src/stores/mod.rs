@@ -8,6 +8,8 @@
 mod placement;
 mod rooms;
 mod shares;
+#[cfg(test)]
+mod tests;
 
 pub use placement::{Output, Placement, Sought};
 pub use shares::Shares;

@@ -24,7 +24,7 @@ use gridspan_protocol::{
     request::{Request, Response},
 };
 
-fn peer(site: &str, role: Role, name: &str) -> Peer {
+pub fn peer(site: &str, role: Role, name: &str) -> Peer {
     Peer { site: site.parse().unwrap(), role, name: name.parse().unwrap() }
 }
 
@@ -32,7 +32,7 @@ fn user(name: &str) -> Peer {
     peer("a", Role::User, name)
 }
 
-fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
+pub fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
     let file = SiteFile { site: user("ada").site, path: "/in".into(), bytes: 100, stamp: 0 };
     let mut work = Divisible {
         costs: None,

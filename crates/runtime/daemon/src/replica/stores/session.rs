@@ -59,7 +59,7 @@ pub async fn hold(context: &Context, host: Peer, stream: &mut Stream) -> io::Res
         }
         Ok(())
     })?;
-    tracing::info!(%host, "a store host has joined");
+    tracing::info!(%host, free_bytes = inventory.free_bytes, "a store host has joined");
     stores.tell(Event::StoreHostsChanged);
     let Err(error) = converse(context, host, stream, waiting).await;
     tracing::warn!(%host, %error, "a store host has left");
