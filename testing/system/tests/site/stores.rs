@@ -131,13 +131,8 @@ impl Consortium {
 
     fn wait_until_all_have_it(&self) {
         for at in SITES {
-            // A repair has only what the links can spare, so it must advance but need not hurry.
-            let held = || self.shares(at).iter().sum::<usize>();
-            while let Some(before) = Some(held()).filter(|&bytes| bytes < self.result.len()) {
-                wait_until(&format!("the store hosts of {at} have over {before} bytes"), || {
-                    held() > before
-                });
-            }
+            let has_it = || self.shares(at).iter().sum::<usize>() >= self.result.len();
+            wait_until(&format!("the store hosts of {at} have the result"), has_it);
         }
         wait_until("every replica says so", || {
             let status = self.lab.attempt("north", "gridspan status --json").stdout;
