@@ -64,3 +64,25 @@ On separate machines that move about 1.6 Gb/s each, the night's model of 2 GB to
 - Hosts ask the gateway of each block's rail, which has it anyway. That leaves the leader at least 1.4 copies.
 - The host through which the model is read offers no block until it has all.
 - The window on the source allows for 100 ms in the leader's queue.
+
+On `halvard.toml` at `--thin 150 --scale 10`, with three gateways of 160 Mb/s a site, a model of 100 MiB on one compute host and a survey read meanwhile.
+One interface passes the model in 5.2 s. Three jobs on one lab for each build, on a quiet machine; seconds until the site's last host had it:
+
+| | read | bergen | oslo | delft | aberdeen |
+| --- | --- | --- | --- | --- | --- |
+| before all of this page | 5.4 to 5.6 | 12.0, 12.2, 12.3 | 12.5 to 12.6 | 13.2 to 13.3 | 12.4 to 12.7 |
+| after | 5.4 to 5.6 | 7.7, 7.2, 7.7 | 9.4 to 9.8 | 9.2 to 9.9 | 9.1 to 9.9 |
+
+The three were not measured apart. The lab's queues hold only 20 ms, so its read was never slow, and **the third change rests on arithmetic alone.**
+A first try gave 14 to 18 s for both builds and showed nothing: `--gateway-mbit` is not divided by `--scale`, and that lab had only four cores.
+
+## Thin links
+
+One run each at `--shrink 20 --thin 10`, two labs side by side, all right in every cell. The later build has other changes too, and the earlier one's host was busier.
+
+| floors | before | after |
+| --- | --- | --- |
+| `ring` | 1.186 | 1.105 |
+| `night --scale 10` | 1.093 | 1.069 |
+
+That night once took 1.85 floors on a crowded machine. Neither build does so on a quiet one.

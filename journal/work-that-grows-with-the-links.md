@@ -47,3 +47,8 @@ The rest is presumably Raft, and the directives and reports between the schedule
 Slowing either would slow a failover, unless the fabric's own heartbeats stood in for them.
 
 Every pair of gateways on a link still has a session, so eight gateways a site make 64. The league with eight a site has not been seen to start on one machine.
+
+## The league's night
+
+`bench league.toml --shrink 20 --thin 100 --scale 50 --gateways 2 --hosts 1` was run once on real processes. It was right in all 20 million cells, and took **1.68 floors**:
+210 s against 125, with the nodes 60% busy and 11 of 8,000 chunks computed twice. Why it is so slow is not known. Its simulation at the same scale had not ended after five minutes on a crowded machine.
