@@ -75,3 +75,19 @@ fn slots_do_not_wait_for_the_second_plan_of_a_job_of_short_chunks() {
     let busy = world.mean_running("job", &(first + seconds(0.1)..first + seconds(0.5)));
     assert!(busy > 0.87 * 96.0, "{busy} of 96 slots were busy");
 }
+
+/// Every chunk of the smallest site's first rounds is costly, so it cannot tell that from being slow.
+#[test]
+fn a_site_that_begins_slowly_has_its_samples_timed_elsewhere_too() {
+    let mut world = consortium(&[16, 16, 4], 1);
+    let hot = vec![Hot { from: 0.85, to: 1.0, factor: 3.0 }];
+    Submission { hot, ..job("job", 4000, 0.5) }.follow(&mut world);
+    world.run_for(seconds(12.0));
+    let sites = |chunk| {
+        let runs = world.kernels("job").filter(|run| run.chunk == chunk);
+        BTreeSet::from_iter(runs.map(|run| world.processes[run.node].site))
+    };
+    let samples = Vec::from_iter((3456..4000).step_by(64).map(sites));
+    assert!(samples.iter().any(|sites| sites.len() > 1), "the samples ran at {samples:?}");
+    world.saves_within("job", 80.0);
+}

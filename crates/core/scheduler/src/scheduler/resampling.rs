@@ -10,13 +10,16 @@ use super::job::ScheduledJob;
 use crate::tuning::SLOW;
 
 /// Of one site. Each costs a chunk's time and a partial.
-const MOST_RESAMPLED: usize = 8;
+const MOST_RESAMPLED: usize = 4;
+
+/// In samples. A longer share is unlikely to be costly throughout.
+const SHORT_SHARE: u64 = 8;
 
 impl ScheduledJob {
     pub(super) fn resample(&mut self) {
-        if self.learner.estimate().stride.is_none() || !self.is_informed() {
+        let Some(stride) = self.learner.estimate().stride.filter(|_| self.is_informed()) else {
             return;
-        }
+        };
         let timed =
             self.present().filter_map(|(site, share)| Some((share.report.pace?.mean, site)));
         let mut timed = Vec::from_iter(timed);
@@ -32,17 +35,18 @@ impl ScheduledJob {
         let overdue = untimed.map(|(site, share)| (share.report.running_for, site));
         timed.extend(overdue.filter(|&(age, _)| is_slow(age)));
         for (mean, site) in timed {
+            let is_suspect = is_slow(mean) && self.expected_of(site) <= SHORT_SHARE * stride;
             let share = self.shares.get_mut(&site).expect("it is present");
             // A site that slows down later has shown what its ordinary pace is.
-            if std::mem::replace(&mut share.is_pace_checked, true) || !is_slow(mean) {
+            if !*share.began_slowly.get_or_insert(is_suspect) {
                 continue;
             }
+            // One that the site has yet to start would be taken out of its block.
             let started = share.report.started.ranges();
-            let samples =
-                Vec::from_iter(started.flat_map(|range| self.learner.estimate().early(range)));
-            // A longer share is unlikely to be costly throughout.
-            if samples.len() <= MOST_RESAMPLED {
-                samples.into_iter().for_each(|chunk| self.ledger.add(chunk, judge));
+            for chunk in started.flat_map(|range| self.learner.estimate().early(range)) {
+                if share.resampled.len() < MOST_RESAMPLED && share.resampled.insert(chunk) {
+                    self.ledger.add(chunk, judge);
+                }
             }
         }
     }

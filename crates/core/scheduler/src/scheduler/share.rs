@@ -1,6 +1,10 @@
 //! One site's part in one job: what the site has said and shown. The ledger has its chunks.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use gridspan_model::{Chunk, ChunkSet, Time, cost::Pace};
 use gridspan_planner::ChunkQueue;
@@ -34,8 +38,10 @@ pub struct Share {
     pub ages: BTreeMap<Chunk, Duration>,
     /// When it was first given chunks that it could compute.
     pub first_chunks_at: Option<Time>,
-    /// Its first pace has been compared with the other sites'.
-    pub is_pace_checked: bool,
+    /// Whether it had a short share and a first pace well behind the other sites', once that is known.
+    pub began_slowly: Option<bool>,
+    /// Those of its samples that another site is to time as well.
+    pub resampled: BTreeSet<Chunk>,
 }
 
 impl Share {
