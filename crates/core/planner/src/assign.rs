@@ -215,16 +215,22 @@ impl Shares<'_> {
         let lack = |&(site, surplus): &(Site, f64)| -surplus / self.quota(site, kind);
         let mut receivers: Vec<_> = surpluses.iter().filter(|it| it.1 <= -0.5).collect();
         receivers.sort_by(|a, b| lack(b).total_cmp(&lack(a)));
-        receivers.into_iter().find_map(|it| self.supply_receiver(kind, it.0, -it.1, &surpluses))
+        let donors = surpluses.iter().filter(|(_, surplus)| *surplus >= 0.5);
+        let donors =
+            Vec::from_iter(donors.map(|&(site, surplus)| {
+                (self.done_s(site, kind, 0.0) - self.finish_s, site, surplus)
+            }));
+        receivers.into_iter().find_map(|it| self.supply_receiver(kind, it.0, -it.1, &donors))
     }
 
-    /// Gives the receiver some of the chunks that it lacks, if that is worth their partials.
+    /// Gives the receiver some of the chunks that it lacks, if that is worth their partials. Each of
+    /// the `donors` comes with its lateness and its surplus.
     fn supply_receiver(
         &mut self,
         kind: usize,
         receiver: Site,
         wanted: f64,
-        surpluses: &[(Site, f64)],
+        donors: &[(f64, Site, f64)],
     ) -> Option<()> {
         let (chunks, lack) = (&self.supply.kinds[kind].chunks, wanted / self.quota(receiver, kind));
         // With links to spare, many mixes of sources are equally good, and each plan picks another.
@@ -234,10 +240,7 @@ impl Shares<'_> {
         let is_early = !self.problem.sites[&receiver].finale.is_empty()
             && self.finish_s > EARLY_TAILS * self.tail_s(receiver, kind);
         let discount = if is_early { EARLY_PRICE } else { 1.0 };
-        let donors = surpluses.iter().filter(|it| it.1 >= 0.5);
-        let donors = donors
-            .map(|&(site, surplus)| (self.done_s(site, kind, 0.0) - self.finish_s, site, surplus));
-        let due = donors.filter(|&(lateness_s, donor, surplus)| {
+        let due = donors.iter().copied().filter(|&(lateness_s, donor, surplus)| {
             let price_s = JITTER.as_secs_f64()
                 + discount
                     * (self.problem.sites[&receiver].return_s

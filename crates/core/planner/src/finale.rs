@@ -47,3 +47,29 @@ impl FinaleChoice<'_> {
         best.map_or(present, |(_, block)| block)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_finale_is_a_round_of_ordinary_chunks_from_the_smallest_block_that_has_one() {
+        let costs = &Costs::from_steps([(128, 1.0), (136, 4.0)]);
+        let revise = |waiting: &[Range<Chunk>], present| {
+            let waiting = &ChunkSet::from(waiting.to_vec());
+            let cached = &ChunkSet::default();
+            FinaleChoice {
+                tree: Tree::new(256),
+                costs,
+                waiting,
+                cached,
+                slots: 7,
+                is_listed: false,
+            }
+            .revise(present)
+        };
+        assert_eq!(revise(&[0..64, 96..112, 128..136, 200..204], 0..0), 104..112);
+        assert_eq!(revise(&[0..64, 96..112], 56..64), 56..64);
+        assert_eq!(revise(&[0..8, 16..18], 0..0), 0..0);
+    }
+}

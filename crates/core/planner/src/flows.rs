@@ -89,7 +89,10 @@ impl Flows {
     }
 
     fn solve(&self, source: usize, sink: usize) -> u64 {
-        let most = self.caps[source].min(self.caps[sink]);
+        // The narrowest cut is mostly at one end, and knowing that spares the search for longer routes.
+        let leaving: u64 = self.edges[source].iter().map(|&(edge, _)| self.capacities[edge]).sum();
+        let arriving = self.edges[sink].iter().map(|&(edge, _)| self.capacities[edge ^ 1]).sum();
+        let most = self.caps[source].min(self.caps[sink]).min(leaving).min(arriving);
         let mut residual =
             Residual { edges: &self.edges, left: self.capacities.clone(), hops: Vec::new() };
         let mut sent = 0;

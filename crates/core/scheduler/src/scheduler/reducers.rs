@@ -1,6 +1,9 @@
 //! Which replicas collect the partials, and when a result counts as saved.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
 
@@ -10,6 +13,8 @@ use gridspan_protocol::message::Reducers;
 
 /// How often the flows from the sites to the replicas are worked out again.
 const FLOW_INTERVAL: Duration = Duration::from_secs(2);
+/// One round does that for so many sites. All of a large consortium's would hold up the log.
+const SITES_A_ROUND: usize = 12;
 
 /// The rate that is assumed to a replica that is out of a site's reach: a megabit a second.
 const TRICKLE: Rate = Rate { bytes_per_second: 125e3 };
@@ -25,6 +30,8 @@ pub struct ReducerSelection {
     /// From each site to each other.
     round_trips: BTreeMap<Site, BTreeMap<Site, Duration>>,
     next_flows: Time,
+    /// The sites whose turn it has yet to be.
+    stale: Vec<Site>,
 }
 
 fn majority(view: View) -> usize {
@@ -35,16 +42,7 @@ impl ReducerSelection {
     /// Picks the replicas that the output can reach soonest, given how much `work` each site has.
     /// When a save is `stuck`, every replica is needed.
     pub fn revise(&mut self, now: Time, view: View, work: &BTreeMap<Site, u64>, stuck: bool) {
-        let senders = work.keys().copied().chain(view.voters.iter().map(|voter| voter.site));
-        let pairs =
-            senders.clone().flat_map(|from| view.voters.iter().map(move |to| (from, to.site)));
-        if now >= self.next_flows || !pairs.clone().all(|pair| self.flows.contains_key(&pair)) {
-            self.next_flows = now + FLOW_INTERVAL;
-            let flows = gridspan_planner::Flows::of(view.network);
-            let flow = |(from, to)| ((from, to), flows.between(from, to));
-            self.flows = pairs.map(flow).collect();
-            self.round_trips = senders.map(|site| (site, view.network.round_trips(site))).collect();
-        }
+        self.refresh_flows(now, view, work.keys().copied());
         let cost = |reducer: &Peer| {
             let times =
                 work.iter().map(|(&site, &n)| n as f64 / self.flow(site, reducer).bytes_per_second);
@@ -74,6 +72,26 @@ impl ReducerSelection {
         let all = needed.clone();
         needed.sort_by_key(|reducer| self.spreading_time(reducer, &all, LARGE_PARTIAL_BYTES));
         self.reducers = Reducers { needed, reserve, able, keeper };
+    }
+
+    fn refresh_flows(&mut self, now: Time, view: View, sites: impl Iterator<Item = Site>) {
+        let replicas = || view.voters.iter().map(|voter| voter.site);
+        let senders = BTreeSet::from_iter(sites.chain(replicas()));
+        let is_known = |&from: &Site| replicas().all(|to| self.flows.contains_key(&(from, to)));
+        if self.stale.is_empty() && (now >= self.next_flows || !senders.iter().all(is_known)) {
+            self.next_flows = now + FLOW_INTERVAL;
+            self.flows.retain(|(from, _), _| senders.contains(from));
+            self.round_trips.retain(|from, _| senders.contains(from));
+            self.stale.extend(senders);
+        }
+        if self.stale.is_empty() {
+            return;
+        }
+        let flows = gridspan_planner::Flows::of(view.network);
+        for from in self.stale.drain(self.stale.len().saturating_sub(SITES_A_ROUND)..) {
+            self.flows.extend(replicas().map(|to| ((from, to), flows.between(from, to))));
+            self.round_trips.insert(from, view.network.round_trips(from));
+        }
     }
 
     /// The reducers in the order in which `site` should try them with partials of this size: its
