@@ -94,6 +94,9 @@ impl<'a> Schedules<'a> {
     fn idle_margins(&self, site: Site) -> Result<(f64, f64), Error> {
         let Workload { topology, model, image, .. } = self.workload;
         let window_gb = model.gb * model.aperture;
+        if window_gb == 0.0 && image.gb == 0.0 {
+            return Ok((0.0, 0.0));
+        }
         let first =
             if site == model.at { 0.0 } else { window_gb / self.max_flow(model.at, site)? };
         let mut widest = 0.0_f64;
