@@ -17,6 +17,9 @@ use gridspan_protocol::{gang::Availability, message::JobReport};
 
 /// A job record goes into the log when its job ends, so it stays within about 100 kB.
 const MOST_SAMPLES: usize = 160;
+/// Each sample has every link, so a consortium of very many links keeps fewer, down to a handful.
+const MOST_LINK_SAMPLES: usize = 16_384;
+const LEAST_SAMPLES: usize = 4;
 const MOST_NOTES: usize = 300;
 const MOST_NOTE_BYTES: usize = 2000;
 const FIRST_SAMPLE_INTERVAL_S: f64 = 0.25;
@@ -139,12 +142,16 @@ impl JobHistory {
         if samples.last().is_none_or(|last| at_s - last.at_s >= self.sample_interval_s) {
             samples.push(sample(view, &progress, &self.readings));
         }
-        if samples.len() > MOST_SAMPLES {
+        if samples.len() > most_samples(view.network.links.len()) {
             *samples = samples.drain(..).step_by(2).collect();
             self.sample_interval_s *= 2.0;
         }
         self.job_record.progress = progress;
     }
+}
+
+fn most_samples(links: usize) -> usize {
+    (MOST_LINK_SAMPLES / links.max(1)).clamp(LEAST_SAMPLES, MOST_SAMPLES)
 }
 
 fn sample(view: View, progress: &Progress, readings: &BTreeMap<Site, Reading>) -> Sample {
