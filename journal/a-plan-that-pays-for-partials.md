@@ -51,7 +51,6 @@ from a build whose sets of chunks were sorted vectors and that left out the lead
 
 ## What is missing
 
-- `workloads/ratios.txt` is not recorded anew. `a_step_whose_costs_are_known…`, the simulator's unit tests and the planted bugs have not been run, and the seeds not to their end.
-- `few-rounds`, `few-shots` and `gradient` were not simulated at full size with the final code.
+- [The partials of the last round](one-partial-at-the-end.md) were dealt with afterwards. u100018 then took 1.81, and each of the twelve nights was quicker with its costs known than in its first run, which also had no caches.
 - The program is not warm-started: the solver changes one limit at a time, and a new deadline changes all.
 - The reducer scans all links for each partial, and the log recomputes round trips at each tick.
