@@ -120,8 +120,12 @@ impl Client {
                 let why = "an export of the job's files lets nothing be kept of them, as a stage or by --intermediate";
                 return Err(Error::Forbidden(why.into()));
             }
-            keeping.rules =
-                Rules { sites: rules.sites.clone(), relay: rules.relay, ..Rules::default() };
+            if !rules.relay && keeping.stage.is_some() {
+                let why =
+                    "its export forbids relaying the survey, which the holders of a stage would do";
+                return Err(Error::Forbidden(why.into()));
+            }
+            keeping.rules = Rules { sites: rules.sites.clone(), ..Rules::default() };
         }
         // `--software none` is the user's word that the nodes' programs are meant, and not their own.
         let programs = match means_sites_programs {

@@ -13,7 +13,8 @@ use gridspan_model::{
     Digest, InputDigest, Site,
     export::Rules,
     job::{
-        Divisible, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Split, Survey, Work,
+        Divisible, Earlier, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Split,
+        Survey, Work,
     },
     status::Outcome,
 };
@@ -81,14 +82,31 @@ impl Client {
                 return Ok(Submitted::new(status, true));
             }
         }
+        // The outputs that were not lost may be of an input that has changed since.
+        let was_repairing = earlier.chain.whole.is_some();
+        let earlier = &mut Divisible::clone(earlier);
+        earlier.abandon_repair();
         let (files, rules) = self.same_files(&status, earlier).await?;
+        let wait_again = || {
+            self.wait_again(
+                &status,
+                Divisible {
+                    files: files.clone(),
+                    skip_failed,
+                    acceptance: acceptance.clone(),
+                    ..earlier.clone()
+                },
+            )
+        };
         if earlier.chain.is_waiting {
-            let work = Divisible { files, skip_failed, acceptance, ..Divisible::clone(earlier) };
-            return self.wait_again(&status, work).await;
+            return wait_again().await;
         }
         let mut kept = self.kept_work(id).await?;
         if kept.job != status.job {
             return Ok(Submitted::new(self.status(id).await?, true));
+        }
+        if was_repairing {
+            kept.partials.clear();
         }
         let programs = programs_now(&status, earlier).await;
         if !kept.partials.is_empty() {
@@ -102,7 +120,14 @@ impl Client {
         let (listing, selection) = self.retry_from_start(|| self.manifest(id, earlier)).await?;
         self.require_ranks_view_again(&status, &selection.patterns).await?;
         let wanted = WantedInput::of(&earlier.survey, selection);
-        let now = self.list(&wanted, !kept.partials.is_empty() && can_be_hashed(earlier)).await??;
+        let now =
+            match self.list(&wanted, !kept.partials.is_empty() && can_be_hashed(earlier)).await {
+                // Only the leading replica can have lost outputs computed again.
+                Err(Error::Unavailable(_)) if earlier.earlier().any(Earlier::is_intermediate) => {
+                    return wait_again().await;
+                }
+                listed => listed??,
+            };
         require_same_input(id, (&earlier.survey, &listing), &now.listing)?;
         let warning = require_no_new_cut(id, &wanted, &listing, &now)?;
         let survey = self.save_survey(&now.listing, &wanted).await?;
@@ -139,8 +164,13 @@ impl Client {
         Ok(Submitted::new(self.identities.require_same(status)?, false))
     }
 
-    /// Resumes a job that stopped while it waited for others, and so has no work to carry on from.
-    async fn wait_again(&self, status: &JobStatus, work: Divisible) -> Result<Submitted, Error> {
+    /// Resumes a job from nothing, as one that waits for others.
+    async fn wait_again(
+        &self,
+        status: &JobStatus,
+        mut work: Divisible,
+    ) -> Result<Submitted, Error> {
+        work.wait_again();
         for earlier in work.earlier().filter(|earlier| earlier.made.is_none()) {
             let now = self.status(&earlier.job).await?;
             earlier.look_at(now.job, &now.spec, now.outcome.as_ref()).map_err(Error::Invalid)?;

@@ -218,6 +218,22 @@ impl Divisible {
         self.chain.whole.as_deref().unwrap_or(&self.survey)
     }
 
+    /// Makes it a job on all its input again, if it was computing only lost outputs.
+    pub fn abandon_repair(&mut self) {
+        self.chain.keeping.iter_mut().for_each(|keeping| keeping.repair = None);
+        if let Some(whole) = self.chain.whole.take() {
+            self.survey = *whole;
+        }
+    }
+
+    /// Makes it wait for the latest outputs of the intermediate jobs that it reads.
+    pub fn wait_again(&mut self) {
+        self.abandon_repair();
+        self.chain.is_waiting = true;
+        let kept = self.earlier_mut().filter(|earlier| earlier.is_intermediate());
+        kept.for_each(|earlier| earlier.made = None);
+    }
+
     /// What the replicas must keep of other jobs' results, and of its own earlier ones.
     pub(super) fn chained_blobs(&self) -> impl Iterator<Item = Blob> {
         let files = self.chain.files.values().filter(|_| self.chain.is_waiting);

@@ -78,16 +78,7 @@ impl Catalog {
             ChainStep::ComputeAgain { lost, site, reader } => {
                 self.compute_again(lost, site, reader)
             }
-            ChainStep::StartAgain(job) => self.renumber(job, |work| {
-                work.chain.is_waiting = true;
-                // None of its own outputs fits the new input, so a repair begins again as a whole.
-                work.chain.keeping.iter_mut().for_each(|keeping| keeping.repair = None);
-                if let Some(whole) = work.chain.whole.take() {
-                    work.survey = *whole;
-                }
-                let kept = work.earlier_mut().filter(|earlier| earlier.is_intermediate());
-                kept.for_each(|earlier| earlier.made = None);
-            }),
+            ChainStep::StartAgain(job) => self.renumber(job, Divisible::wait_again),
         }
     }
 

@@ -41,7 +41,12 @@ pub fn validate(spec: &JobSpec, user: Peer) -> Result<(), String> {
         "the arguments and environment are too long: put them in a file",
     )?;
     match &spec.work {
-        Work::Divisible(work) => validate_divisible(work),
+        Work::Divisible(work) => {
+            let is_repair = work.chain.whole.is_some()
+                || work.chain.keeping.iter().any(|keeping| keeping.repair.is_some());
+            require(!is_repair, "only the log can have lost outputs computed again")?;
+            validate_divisible(work)
+        }
         Work::Mpi(work) => validate_mpi(work),
     }
 }

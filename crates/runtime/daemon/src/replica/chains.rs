@@ -108,7 +108,9 @@ async fn lost_chunks(
     site: Site,
 ) -> Result<Survey, ApiError> {
     let receipts = held::latest_receipts(&context.fabric, keeping, None).await?;
-    let lost = (0..).zip(receipts).filter(|(_, receipt)| receipt.site == site);
+    // A job needs a chunk, so if the reader has named a site that has none, all are computed.
+    let has_any = receipts.iter().any(|receipt| receipt.site == site);
+    let lost = (0..).zip(receipts).filter(|(_, receipt)| receipt.site == site || !has_any);
     let lost = ChunkSet::from_iter(lost.map(|(chunk, _)| chunk..chunk + 1));
     let bytes = match whole.manifest.inline.clone() {
         Some(bytes) => bytes,

@@ -137,11 +137,12 @@ impl HeldInputs {
         self.failures.lock().unwrap().insert(site, Instant::now());
         let since = *self.missed.lock().unwrap().entry(place).or_insert_with(Instant::now);
         let Source { earlier, recovering, .. } = &self.sources[place.earlier];
-        if !earlier.is_intermediate() || since.elapsed() < LOST_AFTER {
-            return Err(SourceFault::OutOfReach(format!("{earlier}: {why}")));
-        }
-        if let Ok(_alone) = recovering.try_lock() {
+        let is_lost = earlier.keeping().is_some() && since.elapsed() >= LOST_AFTER;
+        if is_lost && let Ok(_alone) = recovering.try_lock() {
             self.recover(context, job, place, site).await?;
+        }
+        if !is_lost || !earlier.is_intermediate() {
+            return Err(SourceFault::OutOfReach(format!("{earlier}: {why}")));
         }
         Err(SourceFault::OutOfReach(format!(
             "{earlier}: it is computed again, since {site} has lost outputs"
@@ -168,7 +169,9 @@ impl HeldInputs {
         let lost = |why| {
             SourceFault::Fatal(format!("an output is lost, and cannot be computed again: {why}"))
         };
-        let Some(made) = now.map_err(lost)? else { return Ok(()) };
+        let Some(made) = now.map_err(lost)?.filter(|_| earlier.is_intermediate()) else {
+            return Ok(());
+        };
         let number = made.number;
         let again = source.again.lock().unwrap().as_ref().map(|&(number, _)| number);
         let step = if again.or(earlier.made.as_ref().map(|first| first.number)) == Some(number) {
