@@ -19,6 +19,8 @@ Its tree picks one attempt of each chunk, and its saved result is the log of dig
 A named stage is the same job with `cat` as its kernel, whose gateway also sends each output to the other holders. That gave it `status`, `resume`, `remove` and retries by id at no cost.
 Saving a stage on the replicas was the alternative. It would have put every survey on a majority of the result stores, and `--copies` would have meant nothing.
 
+Holders were first chosen by their slots. On the brief's six sites that picked luanda, which lies behind the thinnest links, so they are now chosen by their links.
+
 ## Who divides an input that does not exist yet
 
 The client cannot, since `submit` must return. So the catalog keeps the job as a queued row, and tells it what the earlier job has made in the very entry that ends that job.

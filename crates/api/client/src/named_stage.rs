@@ -68,7 +68,7 @@ impl Client {
         Ok(work.and_then(|work| Some(work.chain.keeping.clone()?.stage?.holders)))
     }
 
-    /// The sites that will compute most, and so gain most from a copy. One that exports the survey
+    /// The sites with the widest links, since the others will read from them. One that exports the survey
     /// has it already, and comes last.
     async fn choose_holders(
         &self,
@@ -98,7 +98,10 @@ impl Client {
                 names.join(", ")
             )));
         }
-        able.sort_by_key(|status| (exporters.contains(&status.site), Reverse(status.slots)));
+        able.sort_by_key(|status| {
+            let width = cluster.network.outbound(status.site).bytes_per_second as u64;
+            (exporters.contains(&status.site), Reverse(width))
+        });
         Ok(able[..copies].iter().map(|status| status.site).collect())
     }
 }
