@@ -205,7 +205,12 @@ fn only_the_outputs_of_a_lost_site_are_computed_again() {
     let read = "timeout 200 gridspan run --sites north -i job:a --split file --reduce concat -o /dev/stdout -- cat";
     let before = workstation.run(read);
     workstation.lab.event(r#"{ do = "kill", what = "site", site = "east" }"#);
-    let after = workstation.run(read);
+    // East may have had the scheduler, and a submission is refused until there is another.
+    let again = "gridspan submit --id b --sites north -i job:a --split file --reduce concat -- cat";
+    wait_until("a scheduler answers", || {
+        !matches!(workstation.lab.attempt("north", again).status.code(), Some(3 | 4))
+    });
+    let after = result(&workstation, "b");
     assert_eq!((before.lines().count(), after.lines().count()), (12, 12), "{before}{after}");
     for (number, (old, new)) in before.lines().zip(after.lines()).enumerate() {
         assert!(new.starts_with(&format!("{number}/12 north ")), "{after}");
