@@ -22,6 +22,11 @@ impl Client {
                 "{why}: stage the files with `gridspan stage --name`"
             )));
         }
+        if made != 0 && job.series.is_some() {
+            let why =
+                "--incremental compares files, so it cannot go with --input job:ID or stage:NAME";
+            return Err(Error::Invalid(why.into()));
+        }
         // Boxes, costs and a series' keys are worked out here, chunk by chunk.
         let needs_chunks = !job.crops.is_empty() || job.costs.is_some() || job.series.is_some();
         let inputs =

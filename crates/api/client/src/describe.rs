@@ -153,15 +153,16 @@ impl Client {
             (Err(gone), Some(id)) => return self.earlier_survey(id, wanted).await?.ok_or(gone),
             (Err(gone), None) => return Err(gone),
         };
-        Ok((self.save_survey(&inspected.listing, wanted).await?, inspected))
+        Ok((self.save_survey(&inspected, wanted).await?, inspected))
     }
 
     pub(crate) async fn save_survey(
         &self,
-        listing: &Listing,
+        listed: &Inspected,
         wanted: &WantedInput,
     ) -> Result<Survey, Error> {
-        let (survey, manifest) = wanted.summarise(listing)?;
+        let (mut survey, manifest) = wanted.summarise(&listed.listing)?;
+        survey.lineage.clone_from(&listed.lineage);
         if survey.manifest.stored().is_some() {
             self.upload_all(&manifest).await?;
         }
@@ -240,7 +241,7 @@ impl Client {
                 if !wanted.was_accepted {
                     wanted.require_whole_gathers(&listing, &keys)?;
                 }
-                Ok(Ok(Inspected { listing, digests, rules, keys }))
+                Ok(Ok(Inspected { listing, digests, rules, keys, ..Inspected::default() }))
             }
             Some(error) if unmatched.len() == patterns.len() => Ok(Err(error)),
             Some(error) => Err(error),

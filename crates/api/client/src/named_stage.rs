@@ -83,6 +83,13 @@ impl Client {
         let files = WantedInput::whole(selection(&job.inputs, &Split::File, self.site));
         let rules: Rules = self.list(&files, false).await??.rules;
         let cluster = self.cluster().await?;
+        let is_any_away =
+            cluster.sites.iter().any(|status| !cluster.network.reachable.contains(&status.leader));
+        let refusal = if is_any_away && copies <= self.sites.len() {
+            Error::Unavailable
+        } else {
+            Error::Invalid
+        };
         let mut able = cluster.sites;
         able.retain(|status| {
             status.nodes > 0
@@ -92,7 +99,7 @@ impl Client {
         });
         if able.len() < copies {
             let names = Vec::from_iter(able.iter().map(|status| status.site.to_string()));
-            return Err(Error::Invalid(format!(
+            return Err(refusal(format!(
                 "--copies {copies}: only {} of the sites in reach have nodes and may hold the survey ({})",
                 able.len(),
                 names.join(", ")

@@ -130,7 +130,7 @@ impl Client {
             };
         require_same_input(id, (&earlier.survey, &listing), &now.listing)?;
         let warning = require_no_new_cut(id, &wanted, &listing, &now)?;
-        let survey = self.save_survey(&now.listing, &wanted).await?;
+        let survey = self.save_survey(&now, &wanted).await?;
         if !earlier.crops.is_empty() && survey.input_chunks() != earlier.survey.input_chunks() {
             return Err(Error::Invalid(format!(
                 "the input of job {id} now has another number of chunks, so its --crop no longer \

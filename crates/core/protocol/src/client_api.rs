@@ -134,6 +134,8 @@ pub struct Inspected {
     /// Of each file, if they are split by a key that is sorted.
     #[serde(default)]
     pub keys: Vec<(PathBuf, GatherKeys)>,
+    /// Of the intermediate jobs whose outputs these are.
+    pub lineage: gridspan_model::job::Lineage,
 }
 
 /// One file's chunks. It begins like an [`Input`], which is what older builds send and read.

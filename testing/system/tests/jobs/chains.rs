@@ -39,6 +39,7 @@ fn a_saved_result_is_another_jobs_input() {
         ("--id me -i job:me --split file", "cycle"),
         ("-i job:a job:a --split file", "named twice"),
         ("-i job:a eight --split file", "either files"),
+        ("-i job:a --split file --incremental nights", "compares files"),
         ("-i job:n --split file", "job:n/x"),
         ("-i job:n/x --split segy:fldr", "has no traces"),
         ("-i job:s --split su:fldr", "use --split segy:fldr"),
@@ -89,7 +90,7 @@ fn a_job_on_a_stage_outlasts_the_exporting_site() {
     let stage = "gridspan stage --name shots -i shots.sgy --split segy:fldr";
     workstation.run(&format!("{stage} && {stage}"));
     assert_eq!(workstation.json("gridspan status stage:shots --json")["state"], "kept");
-    workstation.fails(&format!("{stage} --copies 4"), 2, &["only 3"]);
+    workstation.fails(&format!("{stage} --copies 4"), 2, &["--copies 4: only"]);
     workstation.write("shots.sgy", "rewritten");
     workstation.expect("-i stage:shots --reduce sum:segy -- cat", &Kind::Ieee.stack());
     let tell = "--chunks 1 --reduce concat -- sh -c 'echo $GRIDSPAN_FILE $GRIDSPAN_KEY'";
@@ -151,6 +152,7 @@ fn intermediate_outputs_stay_at_their_site_and_are_computed_again_if_lost() {
     workstation.run(&format!("{keep} --id orphan -i gone --split file --reduce concat -- cat"));
     let before = workstation
         .run("gridspan run -i job:dated --split file --reduce concat -o /dev/stdout -- cat");
+    workstation.run("gridspan run --id copy -i job:dated --split file --reduce concat -- cat");
     workstation.write("gone", "changed");
 
     let members = workstation.lab.processes().unwrap().into_iter().map(|process| process.member);
@@ -178,6 +180,16 @@ fn intermediate_outputs_stay_at_their_site_and_are_computed_again_if_lost() {
         "{after}"
     );
     workstation.expect("-i job:dated --split file --reduce concat -- cat", after.as_bytes());
+    for both in ["-i job:dated job:copy", "-i job:of-dated -b m=job:copy"] {
+        workstation.fails(
+            &format!("gridspan run {both} --split file {UPPER}"),
+            2,
+            &["two versions of job:dated"],
+        );
+    }
+    workstation.run(&format!(
+        "gridspan run -i job:dated job:of-dated job:same job:of-same --split file {UPPER}"
+    ));
     workstation.fails(
         "timeout 200 gridspan wait of-orphan",
         1,

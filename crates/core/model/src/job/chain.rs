@@ -18,6 +18,10 @@ use crate::{ChunkSet, Digest, JobId, Site, SubmissionId, export::Rules, status::
 /// A named stage is a job, whose id is its name after this.
 pub const STAGE_PREFIX: &str = "stage:";
 
+/// For each intermediate job that has gone into something, by its id and its dataset: a digest of all
+/// the outputs that it had then. They may differ once they have been computed again.
+pub type Lineage = BTreeMap<(String, u64), Digest>;
+
 /// A job's place among other jobs. Those whose results are its input are in its `Survey`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
@@ -63,6 +67,7 @@ pub struct Made {
     pub range: Range<u64>,
     /// If the blob is a list of receipts.
     pub keeping: Option<Keeping>,
+    pub lineage: Lineage,
 }
 
 /// How a job's outputs are kept at sites, in place of being combined and saved.
@@ -142,7 +147,13 @@ impl Earlier {
             None => return Ok(None),
             Some(&Outcome::Saved(blob)) => {
                 let range = range.unwrap_or(0..blob.bytes);
-                return Ok(Some(Made { number, blob, range, keeping: work.chain.keeping.clone() }));
+                return Ok(Some(Made {
+                    number,
+                    blob,
+                    range,
+                    keeping: work.chain.keeping.clone(),
+                    lineage: work.lineage()?,
+                }));
             }
             Some(Outcome::Incomplete { skipped, .. }) => {
                 format!(
@@ -218,6 +229,25 @@ impl Divisible {
         self.chain.whole.as_deref().unwrap_or(&self.survey)
     }
 
+    /// What has gone into all that it reads. Two versions of one job are refused, since no run
+    /// without a loss could give their mixture.
+    pub fn lineage(&self) -> Result<Lineage, String> {
+        let mut all = self.survey.lineage.clone();
+        for earlier in self.earlier() {
+            for (source, version) in earlier.made.iter().flat_map(|made| &made.lineage) {
+                if all.entry(source.clone()).or_insert(*version) != version {
+                    return Err(format!(
+                        "{earlier} and another of the job's inputs come from two versions of job:{}, \
+                         whose lost outputs came out different when they were computed again: run the \
+                         jobs between that one and this one again",
+                        source.0
+                    ));
+                }
+            }
+        }
+        Ok(all)
+    }
+
     /// Makes it a job on all its input again, if it was computing only lost outputs.
     pub fn abandon_repair(&mut self) {
         self.chain.keeping.iter_mut().for_each(|keeping| keeping.repair = None);
@@ -230,6 +260,7 @@ impl Divisible {
     pub fn wait_again(&mut self) {
         self.abandon_repair();
         self.chain.is_waiting = true;
+        self.survey.lineage.clear();
         let kept = self.earlier_mut().filter(|earlier| earlier.is_intermediate());
         kept.for_each(|earlier| earlier.made = None);
     }

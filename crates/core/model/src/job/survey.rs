@@ -8,7 +8,7 @@ use std::{ops::Range, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Earlier, Input, Listing, Malformed, Page, Source, Split, TraceFormat};
+use super::{Blob, Earlier, Input, Lineage, Listing, Malformed, Page, Source, Split, TraceFormat};
 use crate::{Chunk, ChunkSet, Digest, Site, version::Since};
 
 /// A manifest this small, of about a hundred files, is put in the job's description. That saves
@@ -38,6 +38,9 @@ pub struct Survey {
     /// the plan expects it to be read.
     #[serde(default)]
     pub earlier: Vec<Earlier>,
+    /// Those of them that are intermediate.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 /// Chosen chunks of an input. The scheduler and the combine tree count them from 0, while kernels
@@ -125,6 +128,7 @@ impl Survey {
                 subset: Since(None),
                 has_no_input: Since(false),
                 earlier: Vec::new(),
+                lineage: Lineage::new(),
                 gathers: match &selection.split {
                     Split::Gathers(format, key) => Some((*format, key.clone())),
                     _ => None,

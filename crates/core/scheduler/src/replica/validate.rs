@@ -82,6 +82,7 @@ fn validate_mpi(work: &Mpi) -> Result<(), String> {
 
 pub fn validate_divisible(work: &Divisible) -> Result<(), String> {
     validate_survey(&work.survey)?;
+    work.lineage()?;
     if let Output::Named { results, .. } = &work.output {
         require(
             NamedResult::are_sound(results),

@@ -62,8 +62,11 @@ pub async fn list(
         let is_divided = stage.is_some_and(|stage| stage.split == *split);
         let split = if is_divided { &Split::File } else { split };
         let question = Question { fabric, user, earlier, split, hashes_chunks };
-        let files =
-            named(index, files_of(fabric, earlier).await?, Survey::MAX_STRETCHES / all.len());
+        let files = files_of(fabric, earlier).await?;
+        if let Some(keeping) = earlier.keeping().filter(|_| earlier.is_intermediate()) {
+            inspected.lineage.insert((earlier.job.clone(), keeping.dataset), version_of(&files));
+        }
+        let files = named(index, files, Survey::MAX_STRETCHES / all.len());
         if files.is_empty() {
             return Err(invalid("it is empty"));
         }
@@ -83,6 +86,11 @@ pub async fn list(
         }
     }
     Ok(Inspected { listing: listing.finish(), ..inspected })
+}
+
+fn version_of(files: &[HeldFile]) -> Digest {
+    let outputs = Vec::from_iter(files.iter().map(|file| &file.held));
+    Digest(blake3::hash(&gridspan_model::codec::encode(&outputs)).into())
 }
 
 /// Gives each file that is not empty its entry in the listing. The entries' sites only steer the

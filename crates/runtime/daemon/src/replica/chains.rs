@@ -158,7 +158,7 @@ async fn describe(
         if let Some(keeping) = &mut work.chain.keeping {
             keeping.rules = keeping.rules.clone().and(listed.rules);
         }
-        work.survey = Survey { earlier, ..survey };
+        work.survey = Survey { earlier, lineage: listed.lineage, ..survey };
     }
     for file in work.files.iter_mut().filter(|file| file.origin == Origin::Uploaded(Blob::STAND_IN))
     {

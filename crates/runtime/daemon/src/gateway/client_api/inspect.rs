@@ -133,7 +133,7 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     }
     // Those of only some files would be taken for other chunks'.
     let digests = if are_too_many() { Vec::new() } else { digests };
-    Ok(Inspected { listing: listing.finish(), digests, rules, keys })
+    Ok(Inspected { listing: listing.finish(), digests, rules, keys, ..Inspected::default() })
 }
 
 /// Refuses if a host that is down or silent, or a folder that has lost its files, could have had
