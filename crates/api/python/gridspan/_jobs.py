@@ -87,7 +87,8 @@ def submit(
 ) -> Future:
     """Runs `function` on every chunk, and combines what it returns in a fixed order.
 
-    It returns an array of the result's `shape`; with `windows`, pairs of a first cell and an array;
+    It returns an array of the result's `shape`; with `windows`, pairs of a place and an array,
+    where a place is a first cell or a box such as `numpy.s_[10:90, 20:40]`;
     under `concat`, an array or bytes of any length. It travels with whatever it refers to, and with
     those of your own modules that it imports; `modules` names any others. Values that you have changed in
     them go too. Your virtual environment is sent as the job's `software`. With `software=False`, or

@@ -15,7 +15,7 @@ from typing import Any, BinaryIO, Literal
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _absent, _crop, _environ, _native, _restore
+from . import _absent, _boxes, _crop, _environ, _native, _restore
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -64,6 +64,11 @@ class Chunk:
         Only a function whose job concatenates a big-endian `dtype` writes big-endian cells.
         A float is not cut to an integer, nor an integer wrapped.
         """
+        self._output.write(self._converted(cells, dtype).reshape(-1).view("u1").data)
+        # Python drops an error that comes only when an abandoned loop is cleared away.
+        self._output.flush()
+
+    def _converted(self, cells: ArrayLike, dtype: DTypeLike) -> NDArray[Any]:
         array, wanted = _plain(cells), numpy.dtype(dtype).newbyteorder(self._byte_order)
         if array.size and array.dtype.kind not in {"c": "biufc", "f": "biuf"}.get(wanted.kind, "biu"):
             raise TypeError(f"the cells are {array.dtype}, and the job's are {wanted}")
@@ -71,9 +76,7 @@ class Chunk:
             low, high, room = int(array.min()), int(array.max()), numpy.iinfo(wanted.name)
             if low < room.min or high > room.max:
                 raise ValueError(f"cells from {low} to {high} do not fit in {wanted}: use a wider dtype")
-        self._output.write(numpy.ascontiguousarray(array, wanted).reshape(-1).view("u1").data)
-        # Python drops an error that comes only when an abandoned loop is cleared away.
-        self._output.flush()
+        return numpy.asarray(array, wanted, order="C")
 
     def write_window(self, first_cell: int, cells: ArrayLike, dtype: DTypeLike) -> None:
         """Appends one window, for a job with windows. They ascend and do not overlap."""
@@ -187,9 +190,15 @@ class Task:
 
     def _write(self, chunk: Chunk, output: Any, dtype: DTypeLike, shape: tuple[int, ...], first_cell: int) -> None:
         if self.windows:
+            boxes = []
             for first, cells in output:
+                if _boxes.is_box(first):
+                    boxes.append(_boxes.rows(first, chunk._converted(cells, dtype), shape, first_cell))
+                    continue
                 _check_window(first, numpy.shape(cells), shape)
                 chunk.write_window(first_cell + first, cells, dtype)
+            chunk._output.writelines(records.data for records in _boxes.in_order(boxes))
+            chunk._output.flush()
         elif isinstance(output, (bytes, bytearray, memoryview)):
             if _is_big_endian(dtype) and not self.is_concatenated:
                 raise TypeError("bytes are reduced as little-endian cells, and the dtype is not: return an array")
@@ -235,7 +244,7 @@ def _check_concatenated(given: tuple[int, ...], shape: tuple[int, ...]) -> None:
 def _within(name: str | None, windows: Any, size: int) -> Any:
     """One at a time, since a generator may give them all in one buffer."""
     for first, cells in windows:
-        if not 0 <= first <= size - numpy.size(cells):
+        if not _boxes.is_box(first) and not 0 <= first <= size - numpy.size(cells):
             raise ValueError(f"a window of `{name}` lies outside it: keep to its {size} cells")
         yield first, cells
 

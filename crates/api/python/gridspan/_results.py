@@ -20,7 +20,7 @@ Shape = int | Sequence[int]
 # A mapping holds a descriptor, so the many small results of a loop are read instead.
 MAPPED_FROM_BYTES = 64 << 20
 
-_REDUCIBLE = ("f4", "f8", "i4", "i8", "u4", "u8")
+_REDUCIBLE = ("f4", "f8", "i4", "i8", "u4", "u8", "c8", "c16")
 
 
 class Result(NamedTuple):

@@ -50,8 +50,8 @@ impl Operator {
     pub fn apply(self, cell: Cell, left: &mut [u8], right: &[u8]) {
         assert!(left.len() == right.len() && left.len().is_multiple_of(cell.bytes() as usize));
         match cell {
-            Cell::F32 => floats!(self, left, right, f32, 0x7fc0_0000),
-            Cell::F64 => floats!(self, left, right, f64, 0x7ff8_0000_0000_0000),
+            Cell::F32 | Cell::C64 => floats!(self, left, right, f32, 0x7fc0_0000),
+            Cell::F64 | Cell::C128 => floats!(self, left, right, f64, 0x7ff8_0000_0000_0000),
             Cell::I32 => integers!(self, left, right, i32),
             Cell::I64 => integers!(self, left, right, i64),
             Cell::U32 => integers!(self, left, right, u32),

@@ -158,3 +158,30 @@ fn tasks_outlast_the_site_that_submitted_them(workstation: &Workstation) {
     assert_eq!(result("t"), String::from_iter((0..200).map(|task| format!("{task}/200\n"))));
     assert_eq!(result("m"), checksum);
 }
+
+/// A narrow cell comes first, so that complex cells straddle the blocks of partials and of the result.
+#[test]
+fn complex_cells_are_summed() {
+    const PARTS: u32 = 1_200_000;
+    let workstation = Workstation::new();
+    let narrow =
+        |factor: f32| (0..5u8).flat_map(move |part| (factor * f32::from(part)).to_le_bytes());
+    let wide =
+        |factor: f64| (0..PARTS).flat_map(move |part| (factor * f64::from(part)).to_le_bytes());
+    let output = Vec::from_iter(narrow(1.0).chain(wide(1.0)));
+    workstation.write("output", output);
+    let results =
+        format!("--result a=sum:f32 --result b=sum:c64:2 --result c=sum:c128:{}", PARTS / 2);
+    let expected = Vec::from_iter(narrow(3.0).chain(wide(3.0)));
+    for place in ["", "--local"] {
+        workstation.run(&format!(
+            "gridspan run {place} --tasks 3 -b o=output {results} -o /dev/stdout -- cat {{o}} >sum"
+        ));
+        assert!(workstation.read("sum") == expected, "{place}");
+    }
+    workstation.fails(
+        "gridspan run --tasks 1 --reduce max:c64 --cells 1 -- true",
+        2,
+        &["no order"],
+    );
+}

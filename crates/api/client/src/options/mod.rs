@@ -61,8 +61,8 @@ pub struct JobOptions {
     /// Run each chunk as an MPI program, with one rank on each of K nodes of one site
     #[arg(long, value_name = "K")]
     pub nodes: Option<NonZeroU32>,
-    /// sum, min or max of f32, f64, i32, i64, u32, u64, su or segy, such as sum:f32; or concat,
-    /// or for seismic files concat:su or concat:segy
+    /// sum, min or max of f32, f64, i32, i64, u32, u64, su or segy, such as sum:f32; sum of complex
+    /// c64 or c128; or concat, or for seismic files concat:su or concat:segy
     #[arg(long, value_name = "OP:TYPE")]
     pub reduce: Option<String>,
     /// With concat:segy or concat:su: sort the traces by these header words, such as cdp,offset

@@ -89,7 +89,16 @@ pub fn output(reduce: &str, cells: Option<u64>, windows: bool) -> Result<Output,
         "i64" => Cell::I64,
         "u32" => Cell::U32,
         "u64" => Cell::U64,
-        _ => return Err("the type must be f32, f64, i32, i64, u32, u64, su or segy".into()),
+        "c64" | "c128" if operator != Operator::Sum => {
+            return Err("complex cells have no order: use sum".into());
+        }
+        "c64" => Cell::C64,
+        "c128" => Cell::C128,
+        _ => {
+            return Err(
+                "the type must be f32, f64, i32, i64, u32, u64, c64, c128, su or segy".into()
+            );
+        }
     };
     match cells {
         None | Some(0) => Err("it needs --cells, the result's length, above zero".into()),
@@ -111,7 +120,7 @@ pub fn regrouped(output: &Output, key: &str) -> Result<Output, String> {
 /// From `NAME=OP:TYPE[:SHAPE]`.
 pub fn named_result(text: &str) -> Result<NamedResult, String> {
     const ADVICE: &str = "use NAME=OP:TYPE[:SHAPE] with sum, min or max of f32, f64, i32, i64, u32 \
-                          or u64, such as image=sum:f32:401x101";
+                          or u64, or sum of c64 or c128, such as image=sum:f32:401x101";
     let (name, kind) = text.split_once('=').ok_or(ADVICE)?;
     if !NamedResult::is_name(name) {
         return Err("name it with 1 to 64 letters, digits or _".into());

@@ -247,13 +247,18 @@ pub enum Cell {
     I64,
     U32,
     U64,
+    /// Complex: a real and an imaginary `F32`.
+    C64,
+    /// Likewise, of two `F64`.
+    C128,
 }
 
 impl Cell {
     pub fn bytes(self) -> u64 {
         match self {
             Self::F32 | Self::I32 | Self::U32 => 4,
-            Self::F64 | Self::I64 | Self::U64 => 8,
+            Self::F64 | Self::I64 | Self::U64 | Self::C64 => 8,
+            Self::C128 => 16,
         }
     }
 }

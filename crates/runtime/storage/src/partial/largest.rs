@@ -14,17 +14,17 @@ const STEP_BYTES: u64 = 256 << 10;
 pub struct Largest(pub Option<f64>);
 
 impl Largest {
-    /// Says whether these cells are all finite.
+    /// Says whether these cells are all finite. The parts of a complex cell count one by one.
     pub(super) fn note(&mut self, cell: Cell, bytes: &[u8]) -> bool {
         let narrow = bytes.as_chunks().0.iter().copied().map(i32::from_le_bytes);
         let wide = bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes);
         // Without their signs, floats are in the order of their bits, and that loop is vectorised.
         let largest = match cell {
-            Cell::F32 => {
+            Cell::F32 | Cell::C64 => {
                 f32::from_bits(narrow.fold(0i32, |most, bits| most.max(bits & i32::MAX)) as u32)
                     .into()
             }
-            Cell::F64 => {
+            Cell::F64 | Cell::C128 => {
                 f64::from_bits(wide.fold(0i64, |most, bits| most.max(bits & i64::MAX)) as u64)
             }
             Cell::I32 => narrow.map(i32::unsigned_abs).fold(0, u32::max).into(),

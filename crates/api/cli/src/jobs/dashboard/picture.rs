@@ -142,6 +142,10 @@ fn decode(cell: Cell, bytes: &[u8]) -> Vec<f32> {
     let (narrow, wide) = (bytes.as_chunks().0.iter(), bytes.as_chunks().0.iter());
     match cell {
         Cell::F32 => narrow.map(|&it| f32::from_le_bytes(it)).collect(),
+        Cell::C64 | Cell::C128 => {
+            let parts = decode(if cell == Cell::C64 { Cell::F32 } else { Cell::F64 }, bytes);
+            parts.as_chunks().0.iter().map(|&[real, imaginary]| real.hypot(imaginary)).collect()
+        }
         Cell::I32 => narrow.map(|&it| i32::from_le_bytes(it) as f32).collect(),
         Cell::U32 => narrow.map(|&it| u32::from_le_bytes(it) as f32).collect(),
         Cell::F64 => wide.map(|&it| f64::from_le_bytes(it) as f32).collect(),
