@@ -159,7 +159,7 @@ def test_waiting_with_a_bar_still_times_out(capsys):
         (dict(input=3), "input: .*list of strings"),
         (dict(split="shots"), "segy:KEY"),
         (dict(dtype="f5"), "dtype: .*NumPy type"),
-        (dict(dtype="c8"), "dtype: complex64 cannot be reduced"),
+        (dict(dtype="f2"), "dtype: float16 cannot be reduced"),
         (dict(shape=None), "shape: give the size"),
         (dict(shape=(-2, -2)), "shape: give the size"),
         (dict(shape=1.5), "shape: .*integer"),
