@@ -23,6 +23,9 @@ quarter of an hour, and the node left before it could tell them again.
 Time is booked every half second while a kernel runs. The earlier draft booked a chunk at its end, in order to show repeated work apart, and so lost all of a long chunk with its node.
 A site gives the cores either way, and `chunks` shows the repeats.
 
+In one run on real daemons, on a machine with fifteen times more work than cores, six chunks of ten seconds took 60.24 s by their own clocks and 61.23 s by the nodes': 1.6% more,
+which includes each process's start and end. `usage` showed 65.47 s, since three second attempts had been started and stopped.
+
 ## `chunks`
 
 The same statements list each attempt, and a gateway appends them to a file for the job. `largest` replaces the search for NaNs in an output that is read into memory:
