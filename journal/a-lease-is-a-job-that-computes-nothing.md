@@ -13,7 +13,7 @@ Renewals are not in the log, so a new scheduler gives every holder the full time
 
 **An unsaved step** goes from the client to the leaders of the lease's sites, with a part of the tree for each, in proportion to its slots. The client combines their partials by the same tree, so the bits are those of a saved job.
 Nobody on that path judges a failure. At any trouble the client submits the step as an ordinary job, and removes that afterwards, so there is one copy of the rules for retries and blame.
-Steps that need the scheduler, such as those that verify or crop, take that way from the start.
+Steps that need the scheduler, such as those that verify, crop or read another job's result, take that way from the start.
 
 **Missing.** Only Python has leases. A step's shares are fixed, so a slow site holds it up. The simulator covers the kept slots but not unsaved steps, which have lab tests only.
 The times are in [Performance](../docs/results/performance.md).

@@ -13,6 +13,8 @@
 **A failure.** The new placement showed an old livelock in the simulator. A site stopped a speculative attempt for work that waited, but the chunk stayed in its share, where it then counted as work that waits.
 Two such chunks took one slot from each other every 150 ms. A stopped speculative chunk now leaves the site's share.
 
+**A wrong answer.** A warm kernel was judged by its files' stamps, which a store through a mapping may leave as they were. Each job hashes its data anyway, so the node now compares that with the last job's hash, and discards the attempts of older kernels.
+
 **Two writes were not reached.** A job costs three, for its submission, its register of reads and its end, and the client confirms the leader first.
 
 | to save a trip | why not |

@@ -50,7 +50,7 @@ class Lease:
         Once the lease has ended, or cannot be renewed, this raises `Refused`.
         """
         self._native.sites()
-        for name in ("home", "local", *(() if save else ("id", "keep", "incremental"))):
+        for name in ("home", "local", *(() if save else ("id", "keep", "incremental", "intermediate"))):
             if options.get(name):
                 why = "it belongs to a saved job" if name not in ("home", "local") else "the lease decides where jobs run"
                 raise InvalidJob(f"{name}: {why}, so leave it out")

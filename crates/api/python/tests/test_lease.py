@@ -55,6 +55,16 @@ def test_a_step_that_fails_is_judged_as_a_job_is():
             lease.submit(lambda _: 1 / 0, save=False, **ONE).result()
 
 
+def test_an_unsaved_step_waits_for_a_job_that_it_reads():
+    with gridspan.lease(slots=1) as lease:
+        first = lease.submit(lambda _: time.sleep(2) or [7], **ONE)
+        job = dict(ONE, tasks=None, input=first, split="bytes:8", broadcast={"same": first}, save=False)
+        step = lease.submit(lambda chunk: chunk.array("i8") * numpy.fromfile(chunk.files["same"], "i8"), **job)
+        assert step.result() == [49]
+        with pytest.raises(gridspan.InvalidJob, match="saved job"):
+            lease.submit(lambda _: b"a", tasks=1, save=False, intermediate=True)
+
+
 def test_kernels_stay_warm_and_steps_are_refused_once_the_lease_has_ended():
     def born(_):
         return [int(os.environ.setdefault("BORN", str(time.time_ns())))]

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
     ChunkSet, FileId, JobId, PartialId, Site, codec,
-    job::{Divisible, JobSpec},
+    job::{Chain, Divisible, JobSpec},
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,8 @@ pub fn is_step(job: JobId) -> bool {
 pub fn can_be_step(work: &Divisible) -> bool {
     work.crops.is_empty()
         && work.series.is_none()
+        && work.chain == Chain::default()
+        && work.survey.earlier.is_empty()
         && work.acceptance.verify.is_none()
         && !work.needs.verifies_input
         && work.needs.may_relay

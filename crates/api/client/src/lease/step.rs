@@ -107,6 +107,7 @@ impl Client {
     /// Reads all that the job needs of this machine.
     pub async fn prepare_step(&self, lease: &Lease, job: &ValidJob) -> Result<Step, Error> {
         lease.grant()?;
+        let job = &Box::pin(self.linked(job)).await?;
         let wanted = job.wanted_input(self.site);
         let describing = self.keeping_uploads(self.describe_with(job, &wanted));
         let (described, all) = carrying_small_files(MOST_STEP_BYTES, describing).await;
