@@ -36,6 +36,8 @@ Its chunks moved to others as ordinary ones, and ran last. Now the largest site 
 The stretch was then known at 88 s. That did not move `league`'s last chunk, but took random league 3 from 1.137 to 1.072.
 
 It failed twice first. A site threw away the timings of copies, which are usually long. And a site that was found slow before it had started any sample was never checked.
+Then it took a dense night of 20 GB from 1.92 floors to 4.67: the copy was saved before luanda had combined its own, which left it nine partials of nine minutes each.
+So it is not done where those partials would take longer than a chunk.
 
 ## What lost
 

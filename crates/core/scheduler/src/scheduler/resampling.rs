@@ -41,6 +41,10 @@ impl ScheduledJob {
             if !*share.began_slowly.get_or_insert(is_suspect) {
                 continue;
             }
+            // A copy that is saved first may leave the site a partial for each halving of its block.
+            if share.saving_time.saturating_mul(stride.ilog2()) > mean {
+                continue;
+            }
             // One that the site has yet to start would be taken out of its block.
             let started = share.report.started.ranges();
             for chunk in started.flat_map(|range| self.learner.estimate().early(range)) {
