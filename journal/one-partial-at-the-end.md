@@ -37,7 +37,7 @@ The stretch was then known at 88 s. That did not move `league`'s last chunk, but
 
 It failed twice first. A site threw away the timings of copies, which are usually long. And a site that was found slow before it had started any sample was never checked.
 Then it took a dense night of 20 GB from 1.92 floors to 4.67: the copy was saved before luanda had combined its own, which left it nine partials of nine minutes each.
-So it is not done where those partials would take longer than a chunk.
+So it is not done where those partials would take longer than a chunk, and that night takes 1.95.
 
 ## What lost
 
@@ -52,6 +52,7 @@ So it is not done where those partials would take longer than a chunk.
 
 On 64 sites in a full mesh (`night --shrink 80 --thin 5`) the longest step of the log's thread took 213 ms and the longest plan 1.2 s, on a crowded machine.
 With flows refreshed for twelve sites a round they took 240 ms and 1.1 s: samples had shown the flows in a long step, but it was not the longest.
+That was reading the job's record from the log, with every link in each of its samples. Fewer samples are now kept where links are many.
 Nearly two thirds of that thread's time is the reducer's.
 
 Names that compare as integers, fewer comparisons in the fetcher and another allocator took the simulation of `league-spot` from 182 to 100 processor seconds. The allocator is not part of the build.
