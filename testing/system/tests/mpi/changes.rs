@@ -125,7 +125,8 @@ fn a_cancel_waits_for_a_site_that_is_away_and_then_saves_its_files() {
     assert_eq!(["north", "east"].map(|name| user.read(name)), ["\0"; 2]);
 }
 
-/// The user's folder is in no export, so only their command could give the start of `log`.
+/// The user's folder is in no export, so only their command could give the start of `log`. That is
+/// too long to have come whole with a stray read.
 #[test]
 fn a_cancelled_job_saves_what_it_can_without_the_users_machine() {
     let user = User::at("north");
@@ -133,7 +134,7 @@ fn a_cancelled_job_saves_what_it_can_without_the_users_machine() {
     let rank = r#"echo more >>log; printf "\0" >result; echo up; exec sleep 600"#;
     fs::write(user.path("rank"), rank).unwrap();
     let script = format!(
-        "mount -t tmpfs mine {hidden} && cp rank {hidden} && cd {hidden} && echo first >log
+        "mount -t tmpfs mine {hidden} && cp rank {hidden} && cd {hidden} && seq 3000000 >log
          gridspan mpirun --id alone -n 1 --sites east sh rank >{up} &
          until [ -s {up} ]; do sleep .05; done; kill -9 $!",
         up = up.display()

@@ -37,6 +37,12 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
     }
     world.wait_for_work_at("d");
     wait_for_voters(&world, json!(["a", "b", "c", "d"]));
+    let done_again = |world: &World| {
+        let elsewhere = ["a", "b", "d"].map(|site| world.runs_at(site)).concat();
+        Vec::from_iter(world.runs_at("c").into_iter().filter(|chunk| elsewhere.contains(chunk)))
+    };
+    // A site may start a chunk just as that moves to a newcomer.
+    let raced = done_again(&world);
 
     world.run("c/gateway/g0", "timeout 100 gridspan drain c");
     let drained_at = (world.runs_at("c"), world.chunks_at("c"));
@@ -59,9 +65,7 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
     world.finish_job();
     assert_eq!(world.chunks_at("c"), credited);
     assert_eq!(world.runs_at("c"), drained_at);
-    let elsewhere = ["a", "b", "d"].map(|site| world.runs_at(site)).concat();
-    let again = Vec::from_iter(drained_at.iter().filter(|chunk| elsewhere.contains(chunk)));
-    assert!(again.is_empty(), "its work was done again: {again:?}");
+    assert_eq!(done_again(&world), raced, "its work was done again");
     // `result` is outside the exports, so it is uploaded to the replicas.
     let upload = "--input a:input --split bytes:1000000 --broadcast copy=result --reduce concat";
     world.run(USER, &format!("gridspan run {upload} -o again -- cat {{copy}}; cmp again result"));
