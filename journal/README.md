@@ -51,9 +51,30 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [One job's endless chunk, and the job beside it](a-chunk-that-never-ends.md)
 - [A queued job is a row in the catalog](a-queued-job-is-a-row.md)
 - [Flows on the log's thread](flows-on-the-logs-thread.md)
+- [A plan that pays for partials](a-plan-that-pays-for-partials.md)
+- [One partial at the end](one-partial-at-the-end.md)
+- [Keeping finished work when nodes are taken](lent-nodes.md)
+- [The night on separate machines](the-night-on-separate-machines.md)
+
+## Large results
+
+- [Results in tiles](results-in-tiles.md)
+- [Who makes a tile, and when it crosses](who-makes-a-tile.md)
+- [Store hosts](store-hosts.md)
+- [Fetching in stripes](fetching-in-stripes.md)
+- [Reserving room](reserving-room.md)
+- [Huge pages for a kernel's output](huge-pages-for-outputs.md)
+
+## Short jobs
+
+- [Small files and results ride in the log](small-blobs-ride-in-the-log.md)
+- [A short job repeats nothing](a-short-job-repeats-nothing.md)
+- [A lease is a job that computes nothing](a-lease-is-a-job-that-computes-nothing.md)
 
 ## The fabric
 
+- [Fast links](fast-links.md)
+- [Work that grows with the links](work-that-grows-with-the-links.md)
 - [A queue that the receiver sees](a-queue-that-the-receiver-sees.md)
 - [The queue on the way back](the-queue-on-the-way-back.md)
 - [Routes without a plan: queues as prices](queues-as-prices.md)
@@ -112,6 +133,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## MPI
 
+- [Races in the MPI tests](races-in-the-mpi-tests.md)
+- [The collectives' measurements, up to 0.4](measurements-of-the-collectives.md)
 - [A tunnel between ranks, not addresses](a-tunnel-between-ranks.md)
 - [Starting 3,000 ranks on one machine](starting-three-thousand-ranks.md)
 - [Why 8 MB entered a site up to ten times at 3,000 ranks](three-thousand-busy-ranks.md)
@@ -144,6 +167,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## Inputs, and work that is kept
 
+- [Chains, intermediate jobs and stages are one mechanism](receipts-for-kept-outputs.md)
 - [A manifest for the inputs](a-manifest-for-the-inputs.md)
 - [Keeping finished work](keeping-finished-work.md)
 - [Seismic files that were wrong with exit 0](wrong-seismic-files.md)
@@ -153,6 +177,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## Running a consortium
 
+- [A site keeps its own accounts](a-site-keeps-its-own-accounts.md)
+- [A site's leader enforces its policy](a-sites-leader-enforces-its-policy.md)
 - [One authority, and a signed membership](one-registrar-and-a-charter.md)
 - [Each gateway is its site's issuer, and the root key stays offline](each-gateway-issues.md)
 - [One file, one secret a site, one command a host](one-file-and-one-secret.md)
