@@ -72,6 +72,6 @@ At the end of a run with faults one replica was killed for good, and every resul
 | A warm kernel outlives another user's job; `c8` can be reduced; the report's wording | They follow changes that were meant |
 | The store hosts' wait for a repair | It was loosened after failing, from an end within 120 s to progress within 120 s. The old limit is back |
 | `a_cancelled_job_saves…` | The old one refused a better outcome. Its file is larger, and its assertion the same |
-| `a_site_and_its_replica_take_the_place…` | The old one failed on a legal race as a site joined. The new one, as reviewed, is **less strict**: it also passes up to three chunks that a drain causes to be done again |
+| `a_site_and_its_replica_take_the_place…` | The old one failed on a legal race as a site joined. Its first replacement was less strict, and passed up to three chunks that a drain caused to be done again. The second counts from the first drain on, and was accepted |
 
 Reading the new lab tests gave about ten warnings, mostly of a status asserted at one instant, or a fault with no gate. Their authors mended most, and showed two to be wrong.

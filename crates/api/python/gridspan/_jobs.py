@@ -133,7 +133,7 @@ def submit(
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
     if optional["software"] not in (None, _NO_SOFTWARE) and python == sys.executable:
         python = "python3"
-    with argument("input", "give a string or a future, or a list of them"):
+    with argument("input", "give a string, a future, or a list of strings and futures"):
         several = [input] if isinstance(input, (str, os.PathLike, Future)) else input
         inputs = [each._as_input() if isinstance(each, Future) else os.fsdecode(each) for each in several]
     with argument("broadcast", "give a dictionary of names, each with a path or an array"):
