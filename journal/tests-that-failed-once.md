@@ -34,3 +34,5 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `a_site_and_its_replica_take_the_place…` | once, at a load of 500 | Two sites began one chunk at the moment that one of them joined, before the drain and the dismissal that the test is about. | It counts from the first drain on. The race itself is not mended. |
 | two tests of `site/stores.rs` | 2 of 11, at a load of 420 | A repair was given up after 2 s of silence, and starved. | Fixed. |
 | `a_browser_shows…` | once, at a load of 480 | **Not found.** It assumes that a chunk of 3 s is among the slowest. | It runs in the quiet lane. |
+| `jobs_with_faults_leave_no…` | always, once gateways kept accounts | It took those for a job's leftovers. | It leaves that folder out, as it does the cache. Only its author has read the change. |
+| `test_a_signal_s_handler…`, and two cases of `test_a_wrong_argument…` | always, with leases and chains | A future took a wrapped client for a local job, and a message had lost a word. | Fixed in the package. |

@@ -40,7 +40,7 @@ class Future(concurrent.futures.Future[Any]):
         self._is_cancelling = False
         self._outcome: Literal["cancelled", "ended"] | None = None
         self._collector = threading.Thread(target=self._collect, daemon=True)
-        if not isinstance(job, _native.Client):
+        if isinstance(job, _native.LocalJob | _native.Step):
             atexit.register(self._abandon)
         self._collector.start()
 
@@ -56,7 +56,7 @@ class Future(concurrent.futures.Future[Any]):
 
     def progress(self) -> tuple[int, int]:
         """How many chunks have been computed, and how many the job has."""
-        if not isinstance(self._job, _native.Client):
+        if isinstance(self._job, _native.LocalJob | _native.Step):
             return self._job.latest()[:2]
         return self._job.progress(self.id)
 
@@ -73,7 +73,7 @@ class Future(concurrent.futures.Future[Any]):
                 self._is_cancelling = True
                 is_first = self._outcome is None
                 if is_first:
-                    if not isinstance(self._job, _native.Client):
+                    if isinstance(self._job, _native.LocalJob | _native.Step):
                         self._job.cancel()
                     elif not self._job.cancel(self.id):
                         return False
@@ -118,7 +118,7 @@ class Future(concurrent.futures.Future[Any]):
         return self._layout.output
 
     def _client(self, done: str) -> _native.Client:
-        if not isinstance(self._job, _native.Client):
+        if isinstance(self._job, _native.LocalJob | _native.Step):
             raise InvalidJob(f"a local or unsaved job keeps nothing, so it cannot be {done}: submit it again")
         return self._job
 
@@ -145,7 +145,7 @@ class Future(concurrent.futures.Future[Any]):
 
     def _collect(self) -> None:
         try:
-            if not isinstance(self._job, _native.Client):
+            if isinstance(self._job, _native.LocalJob | _native.Step):
                 output = self._job.run(self._layout.output)
             else:
                 output = self._job.result(self.id, self._layout.output)

@@ -176,7 +176,7 @@ fn scratch_bytes(workstation: &Workstation) -> u64 {
 
 fn bytes_under(path: &Path) -> u64 {
     match fs::read_dir(path) {
-        Ok(_) if path.ends_with("cache") => 0,
+        Ok(_) if path.ends_with("cache") || path.ends_with("accounts") => 0,
         Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
         Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
     }
