@@ -36,3 +36,5 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `a_browser_shows…` | once, at a load of 480 | **Not found.** It assumes that a chunk of 3 s is among the slowest. | It runs in the quiet lane. |
 | `jobs_with_faults_leave_no…` | always, once gateways kept accounts | It took those for a job's leftovers. | It leaves that folder out, as it does the cache. Only its author has read the change. |
 | `test_a_signal_s_handler…`, and two cases of `test_a_wrong_argument…` | always, with leases and chains | A future took a wrapped client for a local job, and a message had lost a word. | Fixed in the package. |
+| `nothing_is_done_while_a_majority_s_syncs_fail` | once, in its first run since small results ride in the log | Its result of 16 KiB was in the log of a majority, so the job was rightly done although their stores could not sync. | That case has 48 KiB, and the two others are as they were. Only its author has read the change. |
+| `test_an_unsaved_step_has_the_bits…` | once | An earlier test's job still held slots, and it demanded certain sites. | It repeats the step until that has run directly. |

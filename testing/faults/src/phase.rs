@@ -24,7 +24,7 @@ use crate::{TIMEOUT, job::TestJob, trial::Trial, wait_until};
 pub const HOME: &str = "a";
 pub const CHUNKS: usize = 120;
 /// Larger than any other job's result, by which its save is told from theirs.
-const CELLS: usize = 2048;
+pub const CELLS: usize = 2048;
 const MODEL_BYTES: usize = 6 << 20;
 /// The model then takes three seconds to leave its site, or more.
 const BROADCAST_MBIT: u32 = 4;
@@ -60,8 +60,12 @@ impl<'a> WatchedJob<'a> {
 
     /// Its last chunk waits until the gate is opened.
     pub fn submit(trial: &'a Trial, phase: Phase) -> Result<Self> {
+        Self::submit_sized(trial, phase, CELLS)
+    }
+
+    pub fn submit_sized(trial: &'a Trial, phase: Phase, cells: usize) -> Result<Self> {
         let (id, user) = (trial.new_id("watched"), trial.user(HOME));
-        let fragile = (phase != Phase::Midway).then_some(CELLS);
+        let fragile = (phase != Phase::Midway).then_some(cells);
         let mut spec = TestJob::new(&id, CHUNKS, fragile, 0.0);
         let files = marks(trial, &id, "$GRIDSPAN_SITE");
         let mut check = String::new();
@@ -77,7 +81,7 @@ impl<'a> WatchedJob<'a> {
             check = format!(
                 "cmp {{model}} {} >&2 || exec head -c {} /dev/zero; ",
                 copy.display(),
-                8 * CELLS
+                8 * cells
             );
             set_links_from_home(trial, Some(BROADCAST_MBIT))?;
         }

@@ -10,7 +10,7 @@ use gridspan_nemesis::{Fault, Phase};
 use crate::{
     job::TestJob,
     pause,
-    phase::{CHUNKS, HOME, PHASES, WatchedJob},
+    phase::{CELLS, CHUNKS, HOME, PHASES, WatchedJob},
     trial::Trial,
     wait_until,
 };
@@ -103,8 +103,12 @@ pub fn full_disks_lose_nothing(trial: &Trial) -> Result<()> {
 pub fn nothing_is_done_while_a_majority_s_syncs_fail(trial: &Trial) -> Result<()> {
     trial.may_crash.store(true, Relaxed);
     let replicas = trial.hosts(Role::Replica);
-    for (failing, files) in [(3, "/blob_store"), (3, "/log"), (1, "/")] {
-        let (job, failing) = (WatchedJob::submit(trial, Phase::Save)?, &replicas[..failing]);
+    // A result of up to 32 KiB is saved in the log, and needs no majority of the stores.
+    for (failing, files, cells) in
+        [(3, "/blob_store", 3 * CELLS), (3, "/log", CELLS), (1, "/", CELLS)]
+    {
+        let job = WatchedJob::submit_sized(trial, Phase::Save, cells)?;
+        let failing = &replicas[..failing];
         wait_until("most chunks are computed", || Ok(job.ended().len() >= CHUNKS * 3 / 4))?;
         trial.fault_injection.start(failing, IoFault::FailSyncs, files, 0)?;
         trial.count(Fault::FailSyncs);
