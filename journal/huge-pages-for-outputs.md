@@ -19,3 +19,14 @@ The add takes 0.08. To add each piece as it is read, in place of a pass through 
 **The choice.** A new file of huge pages is as quick as an old one, and starts empty. A `memfd` follows the host's setting, which is seldom on, so each node makes a `tmpfs` of its own in a user namespace, and mounts it nowhere.
 Outputs of 4 MiB and more go there. Such a file cannot be sealed, so it is read before its slot takes the next chunk. It is read and not mapped, since a kernel that lives on could cut it short under the node.
 Landlock lets a program reopen a `memfd` as `/dev/stdout`, but needs a rule for this file system. Combines may now use half of the cores, and not an eighth.
+
+**What it gains.** One node with eight cores took 128 outputs of 100 MB. The builds took turns on a quiet machine, with six runs each. The newer has other changes too, and I did not time the two of this page apart.
+
+| | before | after |
+| --- | --- | --- |
+| GB/s, from submit to saved | 1.4, and 3.6 to 4.4 | 4.9 to 5.9 |
+| to the last chunk | 1.5, and 4.4 to 5.4 | 6.0 to 8.1 |
+| the node's core-seconds a GB | 0.80 to 1.28 | 0.54 to 0.70 |
+
+The plain loop reached 10.8 to 15.6 in the same runs, so this is about 42% of it, and the goal of 70% is missed. The table above predicts 0.2 core-seconds for the node. I have not found the rest.
+A quarter of each run is the save, and eight threads share the memory's bandwidth, which my trial with one thread left out.
