@@ -38,3 +38,5 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `test_a_signal_s_handler…`, and two cases of `test_a_wrong_argument…` | always, with leases and chains | A future took a wrapped client for a local job, and a message had lost a word. | Fixed in the package. |
 | `nothing_is_done_while_a_majority_s_syncs_fail` | once, in its first run since small results ride in the log | Its result of 16 KiB was in the log of a majority, so the job was rightly done although their stores could not sync. | That case has 48 KiB, and the two others are as they were. Only its author has read the change. |
 | `test_an_unsaved_step_has_the_bits…` | once | An earlier test's job still held slots, and it demanded certain sites. | It repeats the step until that has run directly. |
+| `narrow_chunks_do_not_starve…` | once, at a load of 570 | **Not found.** One of eight node sets ran, and then none for 65 s while the other job had the nodes. A slow first chunk may have used up its share. | It runs in the quiet lane. |
+| `a_site_and_its_replica_take_the_place…` | 1 of 5, at a load of 570 | The site was credited with 45 chunks and later with 42. At least three of its first had also run elsewhere, which fits a new scheduler giving them to the other site. **Not proved.** | It runs in the quiet lane. |

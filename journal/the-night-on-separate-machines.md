@@ -37,3 +37,10 @@ That made 51 machines with 138 cores, at a782a0aa. The links were not shaped, an
 All 8,750,000,000 cells were then right. They were fetched in seven ranges, at 2.8 Gb/s. A fetch of the whole into a pipe failed after 80 s, since it first fills a temporary file, and no machine had the room.
 
 One store host of thirty had joined and was given nothing in two jobs.
+
+## The second night
+
+It ran at a53ed70a, on new machines of the same sizes and a new survey. It took **1,389.5 s, or 1.043 floors**, and all cells were right. That meets the goal by half a second, in one run, and earlier nights of one build differed by 12 s.
+
+The near sites began at 15.6 to 16.0 s, now that a site's hosts take the model from all of its gateways. The sites ended between 1,383.2 and 1,387.8 s, and the save took 1.4 s, now that every large result is made in tiles.
+The model's start is still twice what the links need.
