@@ -87,7 +87,7 @@ fuzz:
 ratios:
 	cargo run --release --locked -p gridspan-simulator -- ratios --record
 
-# Records this release's messages and files, once, as it is released.
+# Records this release's stored layouts, once, as it is released.
 schemas:
 	GRIDSPAN_RECORD_SCHEMAS=1 cargo test $(CARGO_FLAGS) --lib schema_is_compatible
 	cargo test $(CARGO_FLAGS) --test coverage

@@ -1,4 +1,4 @@
-# scripts/build-docs copies this beside the pages, which keep the paths that they have in the repository.
+# scripts/docs/build copies this beside the pages, which keep the paths that they have in the repository.
 site_name: Gridspan
 docs_dir: pages
 site_dir: ../site
@@ -23,41 +23,31 @@ nav:
   - Guides:
       - Using:
           - docs/guide/running-jobs.md
-          - docs/guide/seismic-files.md
+          - docs/guide/large-jobs.md
           - docs/guide/chains.md
-          - docs/guide/large-models.md
-          - docs/guide/large-results.md
-          - docs/guide/watching.md
           - docs/guide/programming.md
           - docs/guide/mpi.md
           - docs/guide/mpi-folder.md
-          - docs/guide/mpi-sites.md
-          - docs/guide/software.md
-          - docs/guide/caches.md
-          - docs/guide/sharing.md
       - Operating:
           - docs/guide/operating.md
           - docs/guide/your-nodes.md
-          - docs/guide/interconnect.md
-          - docs/guide/links.md
-          - docs/guide/export-rules.md
           - docs/guide/upgrading.md
       - Measuring:
           - docs/guide/lab.md
-          - docs/guide/deploying-a-night.md
           - Workloads: workloads/README.md
   - Reference:
       - docs/reference/commands.md
       - docs/reference/python.md
+      - docs/reference/formats.md
+      - docs/reference/settings.md
+      - docs/reference/limits.md
   - Design:
       - docs/contributing.md
       - docs/design/architecture.md
-      - docs/design/data-path.md
       - docs/design/glossary.md
       - docs/design/faults.md
       - docs/design/security.md
       - docs/design/collectives.md
-      - docs/design/shared-folder.md
       - docs/design/simulator.md
       - docs/design/changing-the-protocol.md
       - journal/README.md

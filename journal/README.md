@@ -74,6 +74,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 ## The fabric
 
 - [Fast links](fast-links.md)
+- [Links that stayed slow](links-that-stayed-slow.md)
 - [Work that grows with the links](work-that-grows-with-the-links.md)
 - [A queue that the receiver sees](a-queue-that-the-receiver-sees.md)
 - [The queue on the way back](the-queue-on-the-way-back.md)
@@ -91,7 +92,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## Faults, and proof
 
-- [Attacking tiles, chains and leases](attacking-tiles-chains-and-leases.md)
+- [Attacking tiles, chains and leases](attacking-tiles-chains-and-leases.md), and [arrays, object stores and repairs](attacking-arrays-stores-and-repairs.md)
 - [Measurements](measurements-of-0.3-and-0.4.md) and [checks](checks-of-0.3-and-0.4.md) of 0.3 and 0.4
 - [Tests that can be trusted](tests-that-can-be-trusted.md), and [every failure that was seen](tests-that-failed-once.md)
 - [Disks that come back old](disks-that-come-back-old.md)
@@ -169,6 +170,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 ## Inputs, and work that is kept
 
 - [Chains, intermediate jobs and stages are one mechanism](receipts-for-kept-outputs.md)
+- [Sorts that merge, and a sum beside a concat](merging-sorts-and-mixed-results.md)
+- [A stage that loses copies](a-stage-that-loses-copies.md)
 - [A manifest for the inputs](a-manifest-for-the-inputs.md)
 - [Keeping finished work](keeping-finished-work.md)
 - [Seismic files that were wrong with exit 0](wrong-seismic-files.md)
@@ -187,6 +190,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Changing the replicas without breaking promise 1](changing-the-replicas.md)
 - [A second break, at 0.5](a-second-break.md)
 - [Formats that grow, and releases that replace each other](formats-that-grow.md)
+- [A release talks only to itself](a-release-talks-only-to-itself.md)
 
 ## Whose data it is
 
@@ -205,3 +209,16 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Three ways to the user's files, and one way back](three-ways-to-the-users-files.md)
 - [Keeping what a kernel compiles](compiled-code.md)
 - [Sharing a GPU](sharing-a-gpu.md)
+
+## Sizes, copies and checks of 0.5
+
+- [Measurements](measurements-of-0.5.md) and [checks](checks-of-0.5.md) of 0.5
+- [Which record checks which promise](which-record-checks-which-promise.md)
+- [The league behind two gateways](the-league-behind-two-gateways.md)
+- [A queue of partials on thin links](a-queue-of-partials-on-thin-links.md)
+- [Where the last tenth goes](where-the-last-tenth-goes.md)
+- [Copies on the data path](copies-on-the-data-path.md)
+- [Reading a result back](reading-a-result-back.md)
+- [Objects and slabs are listed as files](objects-and-slabs-are-files.md)
+- [The collectives, call by call](the-collectives-call-by-call.md)
+- [Three paths through the code](three-paths-through-the-code.md)

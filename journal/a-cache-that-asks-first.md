@@ -73,3 +73,78 @@ nothing on `tmpfs`, which was [fixed later](a-survey-that-stamps-cannot-watch.md
   can compute 13%, but the links are otherwise idle, and move the difference during the run.
 - That uploads needed nothing more. The replicas dropped one 15 minutes after it was offered, so the next night's job
   sent the same software to them again. They now keep each user's latest.
+
+## Details, as of release 0.5
+
+### For users
+
+```sh
+gridspan stage --input 'bergen:survey/*.sgy' --split segy:fldr   # or: gridspan stage night.toml
+gridspan cache                                                   # what each site holds; also --json
+gridspan cache --clear                                           # drop what your jobs used last
+```
+
+`stage` sends each site its stretch of the survey before the first job, in proportion to its slots, with only
+what the links have to spare. `--sites` limits it to those that will compute. It runs for as long as the
+command does, and the same command carries on after an interruption. It exits with 5 if the caches have no room
+for all of the survey.
+
+With `--name` it makes [a snapshot](../docs/guide/chains.md#named-stages) instead, whose jobs do not need the exporting site.
+
+It does not wait for the whole share of a site behind thin links. The others take the end of that share, up to a tenth
+more than their own, and the site fetches it afterwards: those chunks are listed as `to follow`. A job that starts
+at once may be up to a tenth slower than one that starts after they have arrived.
+
+**Between jobs the caches warm themselves.** If the links held a job up, each site goes on to fetch the share that it
+would have had with faster links, so the next job on that survey is shorter. It uses only what the links have to spare,
+and stops while any job is open. `gridspan cache --clear` or a change of the site's leader ends it until the next job.
+
+- A chunk is found again if a job names its file by the same path and splits it in the same way. Other files
+  may come and go around it.
+- A survey that has been renamed, moved or copied, even to another site, is found by its bytes. It must have as many
+  chunks and bytes as before, in the same order, and most of them unchanged. A renamed part of a survey crosses again.
+- A broadcast file, a kernel or software is found by its bytes, whatever its name. It goes only to the sites that
+  have been given chunks.
+- Nothing under 4 KiB is cached.
+
+**The cache never changes an answer.** Before a cached chunk is used, the site that exports it reads and hashes
+it again. Only a chunk that differs crosses again. The cached bytes are checked against that hash as they are
+read. So a job needs the exporting site to be in reach, and goes no faster than that site can read the survey,
+unless the export is immutable.
+
+### For operators
+
+By default each gateway keeps a cache in its data folder, of a tenth of the room that it finds there. To name
+other disks, on gateways or on nodes, give `gridspan join` one `--cache DIR[=MIB]` for each, or write in
+`gridspan.toml`:
+
+```toml
+[[cache]]
+folder = "/scratch/gridspan-cache"
+quota_mib = 200000
+```
+
+`cache = []` turns a host's cache off. A site needs room for its share of a survey, and for the models.
+
+- **Nodes.** A folder on the nodes' local disks spreads the reading over many hosts. It outlasts the allocation, and
+  is used again whenever a node runs on that host. Name one outside the node's data folder if Slurm clears that.
+  One process has a folder at a time, so a folder on a shared file system belongs on a gateway.
+- **Eviction.** The survey or file that was used longest ago goes first, and one that a running job uses never
+  makes room for more. So a survey of twice the cache's size finds half of its chunks every time.
+- **A full disk.** The cache gives way once less than a twentieth of its disk, or 4 GiB if that is less, is free.
+- **Memory.** A host lists at most 256 entries for each MiB of `memory_mib`.
+- **Damage.** The folder may be deleted, corrupted or restored from a backup at any time. That costs only time.
+- **Clearing.** In a gateway's home, `gridspan cache --clear` empties the site's cache, and with `--export DIR` it
+  drops what came from that export at every site. It exits with 5 if a host did not answer. Hosts on which no
+  node is running are not reached.
+
+An export's owner has two settings, in the file `gridspan-export.toml` at its root:
+
+| setting | meaning |
+| --- | --- |
+| `keep = false` | Other sites cache nothing from it |
+| `immutable = true` | Its files are never changed in place, so chunks that are cached from now on are trusted by their file's length, inode and times, and are not hashed again. A file that is seen to be open for writing is hashed all the same. A write through a mapping on another host, or one that has been closed since, may change none of those |
+
+`gridspan_imported_bytes_total` and `gridspan_cache_hit_bytes_total`, in a gateway's `/metrics`, show how much
+has crossed and how much has not needed to. `gridspan_refetched_bytes_total` counts the chunks that crossed twice in
+one job, because a second attempt needed one that the cache had no room for.

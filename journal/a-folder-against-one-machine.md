@@ -31,3 +31,17 @@ Now a lock, a sync, or an open of a file that is open already stores the file's 
 By hand, on three sites, before that fix. `fsx` passed 5,000 operations at each site, mappings and holes among them. All 21 of the ROMIO tests that were tried pass under MPICH;
 one needs a single `malloc` arena, since it keeps the distance between two allocations in an `int`. Under Open MPI 17 of them compile and 16 pass. `atomicity` did
 not end in 60 s on a loaded machine.
+
+## Details, as of release 0.5
+
+### What has been run
+
+`make test` runs hpcc, LAMMPS, ScaLAPACK's LU and inversion tests and an mpi4py program across three
+sites, at small sizes. By hand, on four ranks at three sites with Debian's own input files (with an earlier release only):
+
+| program | outcome |
+| --- | --- |
+| hpcc | `Success=1` |
+| 15 of ScaLAPACK's double-precision drivers, under each MPI | 14 pass, with no failed check. `xdllt` is stopped because its ranks disagree on a collective: a [known deadlock](https://github.com/Reference-ScaLAPACK/scalapack/issues/121), which also hangs the stock launchers |
+
+LAMMPS's time beside the stock MPI's, and other projects' tests, are in [the journal](measurements-of-the-collectives.md#lammps).

@@ -80,3 +80,50 @@ A copy that replaces the table, as `sed -i` makes, stands for it unless it is sh
 | `unshared.rs`: rank 0's checkpoint for all ranks | Refused without the shared folder |
 | `ranks/*` | The same checker and the same comparison with one machine. With restart files the last checkpoint is a step earlier, and with files the job names them by `--restart-files`. |
 | the scheduler's two tests of skips and looks | Gone: a skipped cut is never reported to it. The simulator's ranks are unchanged, since it only sees numbers. |
+
+## Details, as of release 0.5
+
+### Calling for a checkpoint
+
+`gridspan_checkpoint()` is in `gridspan.h` and the Python package. A program that should not link to
+Gridspan can declare `int gridspan_checkpoint(void) __attribute__((weak));`.
+
+- It returns when all ranks have called it, like a barrier. Once any rank has finalized or exited it takes no checkpoint, and the job's log says so.
+- It is the only way with `--no-shared-folder` or `--in-place`.
+- `$GRIDSPAN_CHECKPOINT` is then on the node's own disk, and must fit its limit of scratch space. All ranks' may have 50,000 files, whose list may take 16 MiB.
+  A link to a file or a folder outside it comes back as what it led to.
+
+### Using the program's own restart files
+
+```sh
+gridspan mpirun -n 60 --checkpoint-on melt.restart lmp -in melt.in
+gridspan mpirun -n 60 --checkpoint-each 'state.*' --restart-files 'field.*' ./solver
+```
+
+Use `--checkpoint-on` for one restart file, whichever ranks write it, and `--checkpoint-each` if every rank writes its own. Name only what the program reads when it starts again.
+The pattern may match a file's name, its path within the job's folder or `$GRIDSPAN_CHECKPOINT`, or its whole path. One that begins with `./` matches only a path within those two.
+
+| step | what counts |
+| --- | --- |
+| The restart file is **finished**. | All who changed it have closed it, or it is renamed into place. Under `--checkpoint-each`, every rank has finished one since the same collective call of all ranks, or, with no such calls between steps, equally many. |
+| The next is **begun**. That call waits while the checkpoint is taken. | The finished file is cut short, replaced or removed. Or a rank that has finished it writes over it, or makes a file of a later step. Appends, other ranks' parts, and further files of the step begin nothing. |
+
+So a restart goes on from the last restart file but one, and a program that writes only one takes no checkpoint. A job that ends without any says so.
+
+- **The program repeats the steps since that file, with their outputs still there.** If it appends again to a file that had grown since, `mpirun` names the file and exits with 5: some rows may be there twice.
+  A program that rewrites its outputs, or cuts them back as GROMACS does, exits with 0. Printed rows of those steps come twice, and `mpirun` says so.
+- **An old restart file is never paired with newer state.** If anything else that existed when it was finished is overwritten, moved or removed before the next is begun, that checkpoint is skipped.
+  The one before stays, and the job's log names the file.
+- **`--restart-files GLOB` says that such files belong to the restart state,** as does all that is in a folder which matches. The first change to one then takes the checkpoint. Give it, as often as you need, for files that
+  a step changes *before* its restart file. That also keeps a table's rows from coming twice.
+- **The pattern says which number is the step.** It is the one that the pattern leaves open, not counting the rank's own under `--checkpoint-each`. If there are several, as in `restart.7.2` or a date, mark it:
+  `'restart.{step}.*'`, `'wrfrst_d0?_{step}'`. A file may then be opened any number of times in its step. Without the mark such names take no checkpoint, and the job's log says so. If no number is the step, as in `part0` and `part1`, give the last as the pattern, and the others to `--restart-files`.
+
+### Buffers
+
+A rank that calls for a checkpoint or finishes a restart file first flushes `std::cout`, and what C's streams, Python's files and the units of gfortran's shared library (release 8 or later) hold for files and for its standard output.
+Rows in any other buffer are lost by a restart, as on one cluster: flush a C++ file stream, an asynchronous unit or a compressed file that stays open.
+Under `--checkpoint-on`, ranks that write no restart file flush their own files, and their `std::cout` is unbuffered unless it is redirected.
+
+[examples/lammps/melt.in](../examples/lammps/melt.in) carries Debian's LAMMPS over the loss of a site with its own
+restart files.

@@ -25,3 +25,40 @@ Two such chunks took one slot from each other every 150 ms. A stopped speculativ
 
 **Missing.** Directives are whole, not deltas. Raft shares its thread with the scheduler, and each entry costs a walk of the started jobs. A warm Python job still looks three times at each of its interpreter's paths, and reports 80 KB of them.
 A large broadcast goes to a majority before it goes to the sites. The times are in [Performance](../docs/results/performance.md).
+
+## What a warm job still repeats
+
+The title claims too much. One job of eight tiny chunks on eight warm Python kernels was traced at its node with `strace -f`, on three emulated sites. The machine was overloaded, so only the counts mean anything, and no timeline in milliseconds was drawn.
+The trace lasted 8 s, so it also holds the node's periodic work and the start of the next job.
+
+| calls by the node | count |
+| --- | --- |
+| `statx` | 10,682 |
+| `readlink`, of which 236 asked about one folder | 4,089 |
+| `getdents64` | 1,066 |
+| calls that look for the marker of a private folder | 838 |
+| all calls on the process's first thread | 2,924 |
+
+One module of the standard library was looked at 21 times. Two changes were built, and **are not merged**, since the tests of Python and of exports' rules have not been run on them.
+Each build ran once, for 40 jobs, at a load of 120 to 170 on 32 cores, **so the medians are mostly noise**. Processor time is from `perf`, and includes the node's periodic work.
+
+| ms a job | the node's processor time | saved: least, median | `save=False` |
+| --- | ---: | --- | --- |
+| before | 90 | 174, 237 | 107, 156 |
+| The listed folders are searched for keys at most once a job, not three times, and not on the work thread. | 87 | 197, 334 | 98, 131 |
+| Also, kernels that have read the same paths share any look at them that began after they asked. A state that follows from a stamp is kept, so a warm job needs no search for keys. | 45 | 119, 202 | 58, 77 |
+
+The first gained nothing that could be measured. **Not chosen:** to drop the look after a kernel's first chunk. A library that is overwritten under that chunk would then go unseen.
+
+One job before these changes, from the debug logs, at a load of 60:
+
+| until, ms | step | not tried |
+| ---: | --- | --- |
+| 36 | The client's work, its confirmation, and the first write | Each write syncs the log twice. One sync could do. |
+| 45 | The task reaches the node | |
+| 177 | Eight chunks, their checks, and the register's write | Name the last job's report by its digest. Replicas and gateways each spend 25 to 50 ms of processor time a job, partly on decoding it. |
+| 200 | The node combines, most of it only after a directive | |
+| 221 | The partial goes to a replica, which makes the result | Offer a small result to the log before it is synced. |
+| 247 | The last write, and the answer | |
+
+**A wrong guess:** that pickling was much of a submission. Under `cProfile`, on the same overloaded machine, it was 7% of `submit` and under 2% of the job. The wait for the result was 77%.

@@ -48,3 +48,28 @@ Simulated nights of `night.toml`, shrunk and thinned 20 times, one seed. The cal
 
 A cut site's figure is low, probably because that site also relayed for Luanda, whose idle slots go to Luanda's own links. Each night also has 1 to 2 s
 under "other jobs' shares" although there were none: a report's busy and idle slots are counted at different moments.
+
+## Details, as of release 0.5
+
+### Read what has been used
+
+```text
+$ gridspan usage --since 2027-01-01 --until 2027-02-01
+ user       site   core time     GPU time  wide area  stored now
+ ada@perth  oslo   912 h 04 min  0.0 s     310.20 GB  0 B
+ bob@oslo   oslo   40 h 11 min   6 h 30 min  1.10 GB  2.00 GB
+```
+
+An operator sees everybody at their site, and their site's users everywhere. A user sees their own. `--json` and `--csv` have these fields:
+
+| field | counts |
+| --- | --- |
+| `core_seconds`, `gpu_seconds` | for how long kernels and ranks ran, times the cores and GPUs that they held. Attempts that failed or were stopped count. A warm kernel that waits does not |
+| `wide_area_bytes` | the chunks, broadcast files and MPI messages that came to the site, and the partials that left it. Each counts once, however many links it crosses. Copies between replicas, uploads, fetches and an MPI job's files do not count |
+| `stored_bytes` | what each replica keeps for the user now, whatever the period. It is shown at the user's own site |
+
+Periods begin and end on quarters of an hour. Each site keeps its own accounts, in `accounts` in the data folder of every gateway, and a gateway that has lost them copies them from the others.
+With one gateway, back that folder up. If a site does not answer, `usage` says so and exits with 5. A node that dies loses its last half second.
+
+Gateways serve their site's totals to Prometheus by `user`: `gridspan_core_seconds_total`, `gridspan_gpu_seconds_total` and `gridspan_wide_area_bytes_total`.
+Replicas serve `gridspan_stored_bytes`. Take the `max` over a site's gateways, or over the replicas, and not the `sum`.

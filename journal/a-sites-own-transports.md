@@ -35,4 +35,58 @@ adds nothing and an old gateway drops the count, so it is full either everywhere
 - Two crashes in random trials at one site were the vendors' own, and recur under their launchers: MPICH 4.0's `MPI_Reduce` in place at a root other
   than 0, and Open MPI 4.1 at 17 ranks, in `MPI_Ialltoall`.
 
-**Not done.** Nothing here has met an RDMA device; [the guide](../docs/guide/interconnect.md#what-is-unproved) lists what that leaves open.
+**Not done.** Nothing here has met an RDMA device; [the guide](a-sites-own-transports.md#what-is-unproved) lists what that leaves open.
+
+## Details, as of release 0.5
+
+### InfiniBand in a job across sites
+
+UCX and Open MPI take a peer for reachable if its port has the same subnet prefix. Two sites on the default, `fe80::`, would look like
+one network, and the job would hang. So such a port, and any RoCE port, is left out of these jobs; `ib0` still carries TCP over it.
+To use RDMA, give the site a prefix that no other member has (`subnet_prefix` in `opensm.conf`). Gridspan does not compare the sites' prefixes.
+
+| MPI | RDMA within a site, in a job across sites |
+| --- | --- |
+| MPICH over UCX | yes |
+| Open MPI 4 | through `openib`, or with `--mca pml ucx` |
+| Open MPI 5 | only with `--mca pml ucx`, and every site's build needs UCX |
+| an MPI over libfabric | no: it has one provider for all peers, which must be `tcp` |
+
+### What is unproved
+
+**No RDMA device has been tried.** These have been run, on one machine:
+
+- a second IP interface, under all four tested MPIs, at one site and across sites, with its bytes counted;
+- the layers that InfiniBand and its like use, but over TCP: Open MPI 4 and 5 with `pml ucx` (also across sites) and with `pml cm` on
+  libfabric, and MPICH over UCX and over libfabric;
+- the choice of variables, against made-up files in place of `/sys/class/infiniband`.
+
+These have not:
+
+- that a rank can open `/dev/infiniband` and register memory from within its sandbox, which is written to allow it;
+- that UCX and `openib` fall back to TCP for a peer with another prefix. That is read from their sources;
+- that MPICH's connecting on first use works on RDMA transports as it does on TCP and shared memory;
+- that libraries such as HCOLL and UCC find what they need in Gridspan's PMIx server, which describes only the rank's own node;
+- Omni-Path and Slingshot, which may want keys that only the site's own launcher hands out;
+- any speed over RDMA. Floating-point reductions keep their fixed order, so no switch adds for them.
+
+To check a site, run the OSU benchmarks under `gridspan mpirun --sites SITE -N 1` and under your own launcher.
+
+### Other limits
+
+- A chunk's ranks (`--nodes`) use TCP unless `interconnect` names RDMA ports.
+- Without user namespaces ranks may not read each other's memory. Large messages are then copied twice, and under MPICH 4.0 pass by TCP.
+
+### How messages travel
+
+| between | by |
+| --- | --- |
+| the ranks of one node | shared memory. They form one `MPI_COMM_TYPE_SHARED`, and may share windows. |
+| the nodes of one site | [the site's interconnect](../docs/reference/settings.md#the-interconnect), directly |
+| sites | TCP, through the gateways. A message of up to 256 KiB takes one crossing; a longer one may first wait for its receiver |
+
+A rank that has only TCP sleeps while it waits. Ranks that share a node or use RDMA spin, as under the MPI's own launcher, but
+give way to whatever else wants their cores.
+
+MPICH's map of the nodes has room for about 80 runs of equal nodes. With more, as under `--map-by round-robin` on many nodes of
+several cores, it treats each rank as a node of its own.

@@ -28,3 +28,19 @@ keeps being one of the majority that saves new results.
 
 **Left.** Half of the votes at one site is allowed, with a warning, because going from three replicas
 to two cannot avoid it. Losing that site then harms no result, but needs `--refound`.
+
+## Details, as of release 0.5
+
+### Changing the replicas
+
+Every change keeps promise 1.
+
+- A replica joins only if the root key has listed it, and leaves only
+  when the signed membership dismisses it. One that returns with an empty disk needs neither again.
+- The scheduler gives no vote to a replica, and takes none from one, if a site would then hold a
+  majority. With half of the votes at one site, its loss harms no result, but stops the consortium
+  until it is back or another replica is refounded. `dismiss` and `doctor` warn of that.
+- The log commits only what is on replicas at two sites. This covers the moments in which a site has a
+  majority because a replica elsewhere is being given a new identity.
+- A dismissed replica first loses its vote. It is revoked only once a majority of the others, at two
+  sites or more, has a copy of every result and of all kept work. `--abandon-results` skips that wait.

@@ -89,7 +89,7 @@ The 100 schedules that compare a job's folder with one machine's all passed at 7
 
 ## Fuzzing
 
-All 19 [targets](../docs/design/security.md#fuzzing) ran for 200 s each on the code of 1720aed with the client's changes of
+All 19 [targets](fuzzing-past-the-parsers.md#fuzzing) ran for 200 s each on the code of 1720aed with the client's changes of
 dbdf1b3, four at once, on a machine that was overloaded fourfold. So each had well under a core, and these runs are short.
 Four ran for another 260 or 300 s on dbdf1b3.
 

@@ -55,3 +55,13 @@ The rule needs only the size of the parts at hand, so nodes and site leaders app
 | the Devito example on six one-slot sites, on a loaded machine | 114 s | 45 s | 10 of 48 |
 
 The Devito image had the bits of a fresh run, which took 132 s. The price is in the first run, which uploads 10.8 GB of partials for a 2 GB image.
+
+## Details, as of release 0.5
+
+### Why a few more chunks may be computed
+
+- The replicas keep sums of neighbouring chunks, and one changed chunk costs its whole sum. A job of up to 512 chunks with small outputs keeps each chunk apart.
+  Larger jobs keep about a fiftieth of the survey's bytes, or two results, or 128 MB, whichever is most. If every chunk writes the whole of a large image, that leaves only a few sums: use `--windows`.
+- Only the latest job of a series that has a result is kept, with those that failed after it, and only for your latest eight series. `gridspan remove` drops what its job has kept.
+- What is damaged, or dropped by a replica that is short of room, is computed again.
+- Nothing is kept if an [export's rules](../docs/guide/your-nodes.md#limit-who-may-read-a-survey) say `keep = false`, and nothing is reused from before a host was revoked.

@@ -67,3 +67,20 @@ together fill such a link. A site now stripes only if its links could outrun hal
 **No gain where one host holds the model.** On separate machines the sites had it 0.1 to 0.6 s after the leader had read it, striped or not, but for luanda and once halifax. That read
 took 1.6 s, and 1.6 to 2.1 s when striped, since it competes with the first chunks for the host's interface. It now uses twelve connections in place of four; one run
 each gave 1.63 s against 1.83.
+
+## Details, as of release 0.5
+
+### Every gateway carries bulk
+
+A **rail** joins the first gateway of every site, another the second, and so on; a site with fewer
+gateways serves several rails with one. A stream keeps to its rail, relays included. The leader gives each
+chunk and each partial to the rail with the fewest under way, so gateways carry in proportion to what they
+can. When one is lost, the next takes over its rail, and only its own chunks are fetched again.
+
+Each gateway measures what its machine can move, and the plan takes their sum as a limit on the site.
+A job's file is striped too, between sites whose links could outrun one gateway. The leader decides which block to ask for on
+which rail. Another gateway keeps the blocks that pass through it, and gets from the leader any other that it is asked for.
+MPI messages are not striped: they take the leader's rail.
+
+Where the links into a site are close to full, the host that reads a chunk compresses it, if a sample shows that it
+shrinks and a core is free. The site reports by how much, and the plan counts the smaller size.

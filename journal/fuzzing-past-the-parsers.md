@@ -23,3 +23,38 @@ nothing says so. A script's mutator now adds steps that are made from today's ty
 that the schema tests' tracer makes up. `values` starts from the samples in `packaging/schemas`. With no stored seed, the
 replica reached 19,036 edges in 200 s and the gateway 11,400. The code has grown too, so those do not compare with the
 figures above.
+
+## Details, as of release 0.5
+
+### Fuzzing
+
+`make fuzz` runs every target in `testing/fuzz/` for ten minutes, as many at once as there are cores (it installs a
+nightly compiler and cargo-fuzz; `scripts/fuzz TARGET…`, `FUZZ_SECONDS` and `FUZZ_JOBS` choose). A panic, an overflow, a
+hang or one allocation of over 64 MiB is a finding. [The journal](checks-of-0.3-and-0.4.md#fuzzing) has the runs.
+
+| target | bytes | fed on to |
+| --- | --- | --- |
+| `router` | the overlay's frames | the router and its streams |
+| `values` | some 60 kinds of value on streams and ranks' sockets; enrolment requests; ranks' output; thumbnails' grids | |
+| `gateway` | directives, and what nodes say | a site's leader |
+| `worker` | what gateways say | a node's worker |
+| `replica` | requests, reports, holdings | the scheduler and the reducer |
+| `broadcast` | plans, messages, bundles | the broadcast |
+| `launcher` | ELF files, PMI-1 lines | the PMI server |
+| `partials` | kernels' outputs, named results, partials' files | combining, and the result |
+| `disk` | the log, the blob store | replay |
+| `cache` | a cache disk's log; compressed chunks | the cache's index |
+| `seismic` | SEG-Y, SU | dividing, separating, joining |
+| `manifest` | a job's list of input files | paging, and writing it again |
+| `archive` | an archive of software, and its list of relocations | unpacking, which may change nothing outside |
+| `software` | programs, image files, `pyvenv.cfg`, conda-pack's script | packing |
+| `base` | ranks' queries about the user's files | serving, which may not leave the folder |
+| `folder` | ranks' operations and writes, the client's listings | a site's copy of the folder, and its checkpoints |
+| `changes` | a job's saved changes | the user's folder, outside which nothing may change |
+| `options` | the words of `run` and `mpirun`, such as `--chunks` and `--result` | validation |
+| `texts` | workloads, job files, configuration, export rules, `consortium.toml`, sites' secrets, memberships, invitations, certificates | validation, and founding a consortium |
+
+Not fuzzed: the frames between the ranks of one job, and UCX's addresses; the requests of Linux's FUSE driver; the
+channels to a sandbox and to a long-lived kernel; Slurm's answers; the daemons' own handling of the folder's and the
+caches' calls, beyond their decoding; the OpenPMIx, rustls, quinn and yamux libraries; and Raft's
+messages from a replica, beyond their decoding. A replica that lies in those can stop the others.

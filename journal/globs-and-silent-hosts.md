@@ -56,3 +56,29 @@ folder has been emptied. Network file systems were tested only as lines of a mou
 - A host whose export lies below the glob's start does not search, yet was counted as having answered.
 - Of two hosts' files at one path, the first to be reported won. Different lengths are now refused. Equal
   lengths are still taken for copies: their times differ in any case, and comparing them would read both.
+
+## Details, as of release 0.5
+
+### Hosts that hold inputs
+
+The replicas remember which host exports which folder, and a node that exports any gets no work until
+they do. While a host is down, a glob that could match in a folder of its own is refused.
+
+| a host that is down | holds up globs |
+| --- | --- |
+| exports nothing | no |
+| exports a folder that a live host mounts from the same server (NFS, Lustre, GPFS, Ceph, BeeGFS, CIFS, Gluster, PanFS, Weka), at the same path | no |
+| exports another folder, which never held a file, or held only `gridspan-export.toml`, when its node was stopped with SIGTERM, as by Slurm | no |
+| exports any other folder | those that can reach it, until it is back or `gridspan forget HOST` is run from a gateway's home |
+
+A host that is up counts as down for a folder that has vanished, or is no longer mounted. To give that
+folder up, restart the host's daemons and then `forget` it.
+
+A folder in which a daemon has once seen a file, or whose times show a change since it was seen empty, and which now
+has none, may have been purged. Globs that
+can reach it are refused until it holds a file again. If you empty an export on purpose, leave a file named
+`gridspan-export.toml` in it, which may be empty and which no glob matches.
+
+So let compute nodes export only what they must. `forget` is also the remedy when a host has changed
+its name or address, or no longer exports a folder; it spares what the host's running daemons export. Restart a host's daemons after mounting something
+under an export, and do not link from a shared export into a host's own.

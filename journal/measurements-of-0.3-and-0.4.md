@@ -45,7 +45,7 @@ In all three, a few of bergen's nodes reported "no space left on device" at 35 t
 ## The full-size night on small gateways
 
 The same night as [below](#the-full-size-night), on a new survey, now that [every gateway carries bulk](every-gateway-carries-bulk.md)
-and links run over QUIC. It was [deployed](../docs/guide/deploying-a-night.md) with the steps of `scripts/deploy/host`, on 67 virtual machines with 218 cores.
+and links run over QUIC. It was [deployed](../docs/guide/lab.md#on-your-own-machines) with the steps of `scripts/deploy/host`, on 67 virtual machines with 218 cores.
 The links were emulated and the kernel paced as below, with packets of up to 60,000 bytes. Settings were the defaults, so caches were on, and empty.
 
 | | bergen | oslo | aberdeen | delft | halifax | luanda |

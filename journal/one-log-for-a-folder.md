@@ -1,7 +1,7 @@
 # One log for a job's folder, and a clock on the messages
 
 **The problem.** Ranks that wrote their own parts of one file kept 1 record in 6. They need NFS's guarantees over links of up to 150 ms,
-a checkpoint that is cut at each rank's own point, and no crossing for an open. [The design](../docs/design/shared-folder.md) is the outcome.
+a checkpoint that is cut at each rank's own point, and no crossing for an open. [The design](one-log-for-a-folder.md) is the outcome.
 
 ## Who orders the changes
 
@@ -65,3 +65,114 @@ under half used are now made again.
 - FUSE's pass-through would give a node's own files at the disk's speed, but needs root. A program that does little but write is slower than on a plain disk.
 - Nodes ask their gateway for every name that could change. To cache them would need a recall from each node before a `close` returns.
 - A mapping that changes every few bytes of a large file makes as many extents, and over four million fail the job.
+
+## Details, as of release 0.5
+
+### Names and bytes
+
+The **sequencer** puts every change in one log, and each site applies that to its **mirror**. A look-up, an `open` or a listing is
+answered from the site's mirror. The first look into one of the user's folders puts its listing in the log too, so all sites see one version of it.
+
+A change that can be refused (create, link, rename, remove, lock) waits for the sequencer. A write cannot be refused. It goes to a file on the
+node's own disk, and at a close, a sync, a lock, an unlock, a change of length or a checkpoint, or after a second, that file becomes a **piece** and never changes again. The
+log then says which stretches of the file are in the piece. Pieces are checked whenever they are read, and damage restarts the job. A gateway's copies are in its store, and a damaged one is fetched again. An append has no offset until the log gives it one.
+With `O_DSYNC`, which MPI-IO is given, and through a mapping, each write that reaches the rank launcher is published at once.
+
+A reader fetches a piece by the block, through its site proxy, which keeps a copy and reads ahead. Bytes that have been overwritten or deleted
+go back to the disk as soon as no checkpoint can need them. So a node that removes a file which it has open first copies other nodes' pieces of it.
+
+The user's own files come the same way, and then go down a **tree** of the site's nodes, which each joins at its first long read. A node asks its parent
+first. The parent answers from memory if it has the block or is about to read it, and otherwise the node asks the site proxy. So a block that all read at about
+one time leaves the gateway twice. A parent admits only a caller with its random key, which the site proxy tells its children.
+
+### Why a close crosses no link
+
+NFS makes `close` wait for the server, because it cannot see the message that follows. Gridspan carries that message. Each site numbers what
+it sends to the sequencer, and the tunnels and the fences carry a vector clock of those numbers. A site that has been shown a clock answers no request about the folder
+until its mirror has caught up. Messages themselves are never held.
+
+Within a site, messages do not pass the gateway. So there `close` does wait, for the site proxy, and nodes cache no names that could change.
+A job on one node lets Linux cache them all.
+
+Linux keeps a file's pages from one `open` to the next only if the file's version is the same, or the job is on one node. Write-only descriptors bypass that cache, but not
+before Linux 6.6, where such a write would leave the old pages in it.
+
+Linux answers `..` and `getcwd` without asking the mount. So the move of a folder returns only once each other node that knows it has looked up its new path, which makes Linux move its entry,
+and has checked in `/proc` that no process has it in the old place (`rank_launcher/folder/moves.rs`). If two nodes move each other's working folders at once, neither can, and the job restarts.
+
+### Mappings
+
+Linux writes a mapping back in whole pages, whose other bytes may be another node's. The rank launcher remembers where the bytes that it
+gave to Linux, or that were written through its cache, came from, and records only those that differ.
+
+Millions of separate runs would take minutes to record. So after 131,072 between two syncs a node **joins** them, with the unchanged bytes between, and tells the sequencer
+what it had read there. If another node has written there meanwhile, the job fails and names the file (`folder/joins.rs`).
+
+A stale page would hide a store that puts its old bytes back. So a sync or a close that follows stores **recalls** their range: it waits until every other node has dropped
+those pages (`site_proxy/folder/recall.rs`). Plain writes are recalled too, but only from the nodes that may have the file mapped: the one that made it, and those that have told
+all sites before they opened it for reading and writing. Only these closes cross a link.
+
+A second after a stop, a node gives up its ranks' waiting calls, so that they can die. It still takes the pages that Linux writes back as they do: until none has come for 30 s, or for 30 s in all after a cancel.
+
+### Checkpoints and the result
+
+A checkpoint is the log up to a **cut**. The site proxy of rank 0 makes each one (`site_proxy/cuts.rs`):
+
+1. Every node publishes its open pieces, and from then on publishes each write before it returns. The log has what one rank did before what another did in answer, so any start of it is now the folder at one instant.
+2. Once the log has all that the nodes have published, the sequencer appends the cut.
+3. Every node marks what its ranks have printed, and goes back to holding writes.
+
+In `gridspan_checkpoint()` each rank does the first step for itself, and the cut is made when the last has arrived. With restart files, the folder sees the real writes: a node
+announces the first change to such a file to the sequencer and waits for the answer, and reports the close that ends it. From those and the log, `folder/arming.rs` decides:
+
+| the cut is | when |
+| --- | --- |
+| armed | the restart files are finished. Under `--checkpoint-on` all nodes then publish, so that the log shows what exists |
+| fired | a change is announced that begins the next ones, or that touches a file of `--restart-files` |
+| spoiled, and not made | another change has overwritten or removed what existed when it was armed |
+
+A cut lists the files that have grown since it was armed. A restored tree remembers them, and the result names those whose next change was an append.
+With restart files, `$GRIDSPAN_CHECKPOINT` is a folder of the tree that no other lists. Otherwise each node copies it at the call.
+
+A checkpoint is then saved in four steps:
+
+| | what happens | where |
+| --- | --- | --- |
+| 1 | Each site makes the checkpoint's tree from its mirror. | `folder/mirror.rs` |
+| 2 | It hashes its own ranks' new bytes into **packs** of 32 MiB, and tells the sequencer what went where. A pack that is mostly unused is packed anew. | `site_proxy/folder/saving.rs` |
+| 3 | The sequencer has the user's site confirm that no file which was read has changed (if that site stays silent, the result names the files and exits with 5), and writes the tree with packs in place of pieces. | `folder/saving.rs` |
+| 4 | The replicated log names those blobs, each site stores its own on a majority of replicas, and the log seals them. | `scheduler/gang` |
+
+The result is saved in the same way when the ranks finish, fail or are cancelled. It lists the paths that differ, and holds every changed
+file whole, so it needs nothing of the user's. If the old bytes of such a file can no longer be read, the result holds what the job wrote to it, which is delivered beside it with exit 5. If it wrote nothing, or a folder that has moved cannot be listed, the job fails and names it.
+The original is then kept and named, and the job's other removals are made. A job that cannot restart has its last checkpoint for a result. That holds none of the user's bytes, so the same rules apply to the files that it had changed or moved.
+
+### Delivery
+
+One rule holds at every instant, through errors and kills. Bytes of the user's go only if, once moved aside, they are verified to be what the job replaced or removed,
+and only once their successor is durable. Whatever else is displaced is kept and named, with exit 5. The code is in `crates/api/client/src/mpi/folder/commit`.
+
+| stage | what happens |
+| --- | --- |
+| prepare | Protected folders are opened. A probe shows that each folder can be reached by a rename from a **shelf**, a private folder on its file system. Every draft is put on its shelf. That of a file which has only moved is a link to the user's own, and is downloaded only if no link can be made. |
+| apply | Each path is compared again, and its draft is exchanged with what is there. What is replaced or removed goes to the shelf, under a name that says what it must be in order to go. New names come before removals, unless both may be spellings of one name. |
+| settle | The folders are synced. A file on a shelf is dropped if nobody has it open for writing and it has the expected inode, time and length. Otherwise it is put back, or beside its successor. |
+
+A journal in the job's state folder tells the next attempt what differed at first, which folders were opened, and which conflicts were found.
+Writers are found by a lease, or in `/proc` where Linux grants none. A writer on another machine that shares the file system cannot be seen.
+
+### What it costs
+
+| a rank | waits for |
+| --- | --- |
+| reads one of your files | the blocks that it reads. Each enters a site once, is passed on between nodes that read it at about one time, and stays in [its cache](../docs/guide/large-jobs.md#run-a-survey-again) for the next job |
+| opens a file, or looks for a missing one | its own site's gateway. Only the first look into a folder crosses a link |
+| writes, closes or syncs | its own node's disk and its gateway. The bytes leave the site when another reads them, or when they are saved |
+| syncs or closes a file after stores through a mapping | a round trip to all the job's other nodes |
+| first at its site, opens for reading and writing a file that its node has not made | a round trip to the other sites |
+| syncs or closes after writes, other than appends, to a file that other nodes have made or have opened so | a round trip to those nodes |
+| creates, renames, deletes or locks | a round trip to the site of rank 0 |
+
+A file that is deleted before the next checkpoint never leaves its site. Still, thousands of small scratch files are faster in `$TMPDIR`.
+What a node's ranks have written stays on its disk until the job ends, and counts as their scratch space.
+`scripts/time-folder` measures all this on an emulated consortium, and [the design](one-log-for-a-folder.md) has the reasons.

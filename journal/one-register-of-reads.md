@@ -71,3 +71,39 @@ inherit them, or one job's conflict would leave a host out of an unrelated job.
 [Ranks](tracing-ranks.md) and [some further reads](bugs/reads-that-the-register-missed.md) came later.
 
 A node remembered digests by stamp only for paths that looked like software, which `/opt/bin/migrate` does not. It now does so for any ELF file. A second job with a program of 100 MB had its node read 100 MB, and now 15 kB.
+
+## Details, as of release 0.5
+
+### Installed programs and data
+
+Every chunk is computed by the same program, on the same bytes. Nodes trace what a kernel reads outside its job, or looks for and does not find, and
+enter its digest in the job's **register** before the output counts. Files are matched by path, and programs and libraries on `PATH` or `LD_LIBRARY_PATH` also by name.
+Modules, and the libraries and `share` of an installation whose `bin` is on `PATH`, are matched whatever their prefix.
+
+| what | must be |
+| --- | --- |
+| programs, libraries, modules and data | the same wherever they are read, and unchanged while the job runs |
+| the system's folders (`/usr` but not `/usr/local`, `/lib`, `/etc`), the site's MPI and drivers, what its operator lists as `per_site` or in `--kernel-env`, and where links lead | unchanged while the job runs |
+| `/proc`, `/sys`, `/dev`, scratch space, `$GRIDSPAN_CACHE` and Python's bytecode | nothing: they are not recorded |
+| what is read from the network or in a `writable` folder | nothing: that is the kernel's own affair, as on one cluster. Such work is never reused. If the kernel only looked for an empty file or a folder there, its work is reused while that stays as it was |
+
+**If hosts differ,** your own site's version wins, and for a program that your command or its scripts name, that of the machine on which you submit. A missing file never wins.
+Hosts with another version compute nothing, and `run` and `status` name them and the file (`left_out` in `--json`). If work has already used the other version, the job starts again by itself.
+If your site has no version, or several, the job fails and names both sides. So does one under which a file changes: put the file back, and `resume`.
+
+**If each site has its own build,** and you know them to be equivalent, give `--site-builds`. Programs, libraries, modules and all under an installation's `bin`, `lib`, `include`, `share` and `etc` may then differ.
+Other data must still be the same.
+
+`resume`, `--incremental` and a job that is run again under its id ask the nodes whether they still have all that is in the register. Other sites' nodes stand in for a site that has none.
+What cannot be confirmed is computed again, as is work from before an upgrade to 0.5. A job that is done is never run twice: under its id it then exits 3, and `fetch` still gives its result.
+
+The limits:
+
+- A file above 16 GiB fails the job, unless it is `per_site`, or the command or a variable names it. Every node then reads a named one whole.
+- What a command had read when it wrote to `$GRIDSPAN_CACHE` counts as read by its later attempts too, and by any command that uses what it wrote.
+- A kernel that lists a folder, looks at its files and opens only some may be taking the newest, so their dates must be in the same order at every site, or the very same if they lie in several folders. Copy data with `rsync -a`.
+- The names that Python finds in a folder of modules may differ and change: that only keeps the work from being reused. What is read from it is compared, and a host is left out that lacks a module which another has imported.
+- A job that uses over 50,000 paths at a site fails. Make them its input.
+- A 32-bit kernel cannot be traced, nor one whose own signals keep interrupting its calls. Its job fails, unless it has one site in `--sites`, or `--site-builds`.
+  Then, and on a host that its operator runs `uncontained`, only the programs and files that the command names are checked, and the work is not reused.
+- An attempt is repeated if a file that it reads is touched meanwhile. If that keeps happening, the job fails.

@@ -96,3 +96,48 @@ is bergen's own early saves, and saving a quarter as often would gain about 5 s 
 - The simulator runs the fetcher between sites. Among hosts it only estimates the time: 750 hosts and 2,000 blocks would be 20 million events a night.
 
 MPI's broadcast keeps the seeding state machine, without its summaries, expiry and late joiners. Its members never fail alone, and pushing saves it a round trip.
+
+## Details, as of release 0.5
+
+### The store
+
+Each gateway and node has one `Store` (`crates/runtime/blob`), with one budget for memory and one for disk.
+A blob may have only some of its blocks, and can be read while others are still arriving. It stays for as long as some task holds it.
+
+A block on a disk has a checksum, which stays in memory. A block that fails it is no longer held, and is fetched again like
+any other that is missing. The store waits for its disk on threads of its own, so a disk that hangs never stops a heartbeat.
+
+Saved results are not in this store. They lie in the replicas' own (`storage/blob_store`), are synced, and go only once the log has
+committed their removal.
+
+### The request
+
+`Get { name, range }` (`protocol/get.rs`) asks for a range of a blob, and any holder may answer it. A name grants no access:
+`BlobName::may_get` says which roles may ask which, and an export's rules are checked at every read.
+
+The answer comes in steps (`daemon/get`). A holder that finds a changed file or a damaged block sends a fault in place of the next step,
+so no doubtful byte ever leaves it.
+
+### The fetcher
+
+Receivers pull (`crates/core/fetch`). Holders announce which blocks they have. A receiver keeps each of its **providers** busy, and asks
+for the block that it needs soonest, and among those for the rarest.
+
+| receiver | its providers |
+| --- | --- |
+| the leader at the file's origin | the user's file, or the replicas. What another site is waiting for is read first |
+| another site's leader | each site with a direct link, once for each rail. All sites, if nothing is arriving. Its own hosts, if they kept blocks from an earlier leader |
+| another gateway | its leader |
+| a host | about eight other hosts, and the leader as a last resort |
+
+**A provider is judged by what it delivers.** Its rate is measured from the arrival of its blocks, and a slow one gets fewer requests.
+A request that has taken twice as long as it should also goes to another provider, and whichever loses is cancelled. What was
+measured of an idle provider fades, so one bad spell shuts nobody out.
+
+**The leader sends its hosts about one copy.** It tells the first host of a block at once, and each later host a little later. By then they
+have usually had the block from each other. If the first hosts are slow, the next ones simply get it from the leader.
+Where a file is striped between sites, a host asks the gateway of the block's rail in place of the leader, until one fails or is slow.
+A host through which the leader reads such a file offers none of it meanwhile.
+
+An MPI job's large broadcast does not use the fetcher. Its members start together and never fail alone, so its root can send unasked,
+which saves a round trip ([collectives](../docs/design/collectives.md)).

@@ -73,3 +73,33 @@ A variable that the program merely inherited is not its state, and unless the co
 
 **`type(x)` asks a stand-in nothing.** To delete the name in its place would let `hasattr` and `dict.get` give wrong answers. To send the program's `time.time()` would keep every such module's job from attaching after a crash, and would not help a socket.
 To refuse any job that has both a stand-in and a `type` would refuse many sound ones. So in such a kernel, the user's code that names `type` gets a subclass of it, which refuses stand-ins and otherwise passes for the original.
+
+## Details, as of release 0.5
+
+### State that cannot be sent
+
+Nothing is approximated. A value that cannot be sent exactly is named, in `InvalidJob` at once or in `JobFailed` when a kernel uses it.
+Pass what it is made from as an argument, or make it in an `initializer`:
+
+```python
+def connect():
+    solver.WELLS = sqlite3.connect("/data/wells.db")
+
+gridspan.submit(solver.shot, initializer=connect, input="survey.sgy", split="segy:fldr", dtype="f8", shape=1)
+```
+
+Each kernel calls it once for the job, after your modules have got their values and before its first chunk, also under `local=True`.
+
+| what is refused | when | what else you can do |
+| --- | --- | --- |
+| a connection, a lock or another value that cannot be pickled, which your program has made or changed | at once; with an initializer, if the old value is used | |
+| a compiled object that hides its state, such as a socket or a decompressor, even one that the import makes | if it is used | |
+| a number, a string or a generator that differs at every import, such as a process id, `time.time()` or an unseeded generator | if it is used | seed a generator from `chunk.number` |
+| an object that a node's import makes otherwise, such as a set, a date or an array of another shape. Numbers, strings, paths and up to 16 MiB of arrays get your program's values instead, `os.cpu_count()` too | if it is used | make it in the function |
+| a variable that your program has set or removed, or that your code names and the node lacks | if your code reads it, or names it in a command. One that you have changed, also if your code starts any process | give it in `env=` |
+| two overlapping views of cells that no plain array owns, as after `numpy.frombuffer` | at once | `copy()` one |
+| a cached result that cannot be pickled or belongs to its process, such as a compiled operator | if that call is made | `cache_clear()` before the job |
+| a call that is cached only for what it does, and that your program has made | if that call is made | make it only in the initializer |
+
+**A retry under an `id` attaches only if your modules hold the same,** and its refusal names the values that it would send. An array from `numpy.empty`
+differs in each run, and so does a list that was filled from a set of strings. Use `zeros` and `sorted`, and clear caches before each job.

@@ -105,3 +105,60 @@ and gateways measure their own machines, packets stall for 10 to 200 ms. One suc
 
 Fewer idle directions are within 10% than before (21 of 30 against 26, one run each), and false uplinks are still found.
 [The runs](measurements-of-0.3-and-0.4.md#links-under-a-small-night-on-separate-machines).
+
+## Details, as of release 0.5
+
+### One controller for each link
+
+Two gateways meet over TCP, and move their session to QUIC if UDP gets through (`transport/src/quic`). One
+congestion controller for each pair decides how fast either transport is fed (`transport/src/measure`). It
+follows the delay on the way there, and not loss, so queues stay short and a full way back costs nothing. What it delivers to a full
+link is the capacity that the routes and the plan use. Control frames have their own connection, which a slow pace of bulk does not slow.
+When a link falls and its buffer holds them up, the receiver reports the delay, and Raft's timeouts grow by it for a few seconds.
+On a link of 2 Gb/s or more, bulk moves on to several TCP connections, called lanes, since the kernel makes packets more cheaply and each lane can have a core.
+It comes back to QUIC if they prove slower, and at once if the link collapses (`measure/carrier.rs`).
+[Links between sites](../docs/guide/operating.md#size-the-hosts) is the operator's side of it.
+
+Every member knows every link. A gateway reports on its own four times a second while they carry bulk, and ever more rarely at rest.
+A report travels down a tree, so it takes one frame for each member. The membership spreads from neighbour to neighbour, and only its changed parts travel.
+
+### What to open
+
+Let other sites' gateways reach each gateway's one port, by **TCP and UDP**. Sites need not all be linked: the others relay.
+Two gateways meet over TCP
+and then move to QUIC, which Gridspan paces itself: it needs no BBR and no root, and random loss costs
+only the lost packets. Where UDP does not get through they stay on TCP, and try again every minute.
+Where it stops after the handshake, or is throttled so hard that over 5% is lost and TCP does four times as well,
+they move to TCP and try again ever less often. Each such move can cost the replicas an election.
+TCP needs BBR to cope with loss. To use only TCP, put `udp = false` in the gateways' `gridspan.toml`.
+
+One pair of gateways is one flow. If your network limits each flow, add gateways.
+
+### Links of 2 Gb/s and more
+
+Once such a link has carried 250 MB, its bulk moves to between 3 and 64 TCP connections, which cost less processor time and use several cores.
+It moves back if they are slower, as they are on a lossy link without BBR. The gateway's log notes each move.
+
+A gateway keeps up to a quarter of `memory_mib` in flight, and has a thread for each 128 MiB of it, and at least four.
+So give it four times its rate multiplied by the round trip: 25 Gb/s at 100 ms needs about 1,200 MiB.
+
+### What limits a gateway
+
+`gridspan doctor` names each of these, with the gateway and the remedy:
+
+| it says | do this |
+| --- | --- |
+| UDP does not get through | open the port; failing that, allow BBR |
+| small socket buffers | raise `net.core.rmem_max` and `wmem_max` to 8 MiB. The usual 208 KiB suit links up to about 150 Mb/s |
+| too little processor | allow one core for each Gb/s, on a processor with AES instructions. Gateways have used 0.5 to 0.9, and `doctor` warns below 0.4 |
+| slow machines | add a gateway, or use faster interfaces |
+
+Each gateway's `/metrics` has, for each link out of its site:
+
+| metric | meaning |
+| --- | --- |
+| `gridspan_link_sent_bytes_total` | sent by this gateway, resent bytes included |
+| `gridspan_link_resent_bytes_total` | lost and sent again. Over 2% of the above, beyond the link's own loss, is worth a look |
+| `gridspan_link_silences_total` | times that a gateway there was not heard for about a second |
+| `gridspan_link_uses_tcp` | 1 while UDP does not get through |
+| `gridspan_link_capacity_bytes_per_second` | the whole link, as last measured |

@@ -39,6 +39,27 @@ goes on where it was. Otherwise it starts again. A stage is never computed again
 anything moves, and a shuffle of its own, and the sorted result must reach a majority of the replicas in any case. So traces travel exactly as for `concat`, with 8 bytes and 8 a key word in front of each,
 and each reducer runs one external merge sort as it writes the result. Uneven keys cost nothing. The price is that the sort begins only when the last chunk is in, and that a result must fit three times on a replica's disk.
 
-## Not done
+Both that and a sum beside a `concat` were [changed later](merging-sorts-and-mixed-results.md).
 
-A sum and a `concat` in one job. A partial is either cells or bytes, and tiles assume that a result's length is known. Two jobs on one intermediate job do the same.
+## Details, as of release 0.5
+
+### Inputs that other jobs have made
+
+A saved result, a stage and an intermediate job's outputs are **held**: Gridspan has them itself, under their digests. A manifest lists them like files, and their chunks travel like any others.
+Only the ends differ (`daemon/gateway/held`): the reader chooses among the sites that hold a file, and the holder reads it from a replica or from its cache.
+
+A node hands an output that is to be **kept** to its site's cache, and puts a **receipt** into the combine tree in its place. So such a job saves only a list of digests and sites, with each chunk in it once.
+
+A job whose earlier jobs have not ended is a row in the catalog (`scheduler/catalog/chains.rs`). Once they have, the leading replica has its input divided, and the job joins the queue (`daemon/replica/chains.rs`).
+
+### Outputs that stay where they are made
+
+A saved result goes to a majority of the replicas. For a filtered survey that is more traffic than the migration itself. With `--intermediate`, each output
+stays in the cache of the site that made it, and the next job runs there.
+
+- It needs `--reduce concat`, `concat:su` or `concat:segy`. The job ends as `kept`, and has nothing to `fetch`.
+- **Each output is a file of its own** to the next job, and chunks do not span files. `--split file` makes one chunk of each. A gather with traces in two outputs is refused.
+- The outputs take room in the caches until you `gridspan remove` the job, or its `--keep` time has passed. A chunk fails at a site whose cache is full of kept outputs.
+- If a job cannot get an output for 15 seconds, that site's outputs are computed again, so keep their input as it is. If they come out different, the job that needs them
+  starts again. If their input has changed, or their job has been removed, it fails.
+- No result mixes two versions. A job is refused, or fails, if it reads the new outputs beside something that was made from the old ones.

@@ -49,3 +49,31 @@ In the third step of `steps`, replicas sent each other 302 GB in place of 776: 2
 **Wrong guesses.** I expected the owner that has most of a tile to win, since fewer bytes cross. On `steps` sharing out moves a quarter to a third more slices, and is faster.
 I expected much for the dense night, and got 5%. And at first each replica told how many of a tile's slices it had, its own partials included. That count
 lagged behind its list of partials, so two replicas each thought themselves ahead and fetched from each other: 21 slices for partials that had 18.
+
+## Details, as of release 0.5
+
+### Large results
+
+A partial is never smaller than one chunk's output, which may take gigabytes. So what matters is how many cross, and how often.
+
+- **Few partials.** Shares are made of aligned blocks, no finer than the **grain** at which one more partial costs as much
+  time as a better balance saves. The plan also charges each site the bytes that it must send back (`planner/{assign,program}.rs`).
+- **One partial at the end.** Each site keeps one block, its **finale**, for its last round, and runs the blocks that move to it first.
+  So all its other partials cross while slots still work (`planner/{finale,queue}.rs`).
+- **Mirrors.** A large partial waits on its node for its sibling. Where nodes are often lost, or one has notice, a second node gets a copy (`gateway/{partials,losses}.rs`).
+- **Tiles.** A result of 4 MiB or more is cut into **tiles**: up to 128, or up to 4,096 if it is huge. They are made, hashed and
+  written while the job runs, and again if a later partial touches them (`scheduler/reducer/tiles`, `storage/partial/tiled.rs`).
+- **Light results.** If partials are narrow and the result is small beside the survey, every reducer copies all partials and makes all tiles.
+- **Shared work.** If partials exceed a 32nd of the result, or the result a 16th of the survey, each stays on the replica that it was sent to.
+  A tile's **owner** is the replica that was sent all its partials. Other tiles are dealt by link capacity, and their owners fetch the partials' **slices**
+  and combine them in the tree's order. The reducers copy only combined tiles, as soon as no more chunks are expected there, and through each other where that avoids a thin link.
+
+A tile is named by the digests of the partials in it. A reducer seals its result only when all tiles have the names that one choice
+of partials gives them, and that choice holds each chunk once. So no result mixes two attempts, and ownership is only a schedule.
+A replica whose disk fails it, or whose save stands still, copies whole partials instead.
+
+Nodes keep what they have sent until two sites have it. One reducer, the **keeper**, copies a shared job's partials with what the links have to spare:
+every five seconds, or every five minutes if each covers most of the result. Large ones are not copied for up to a minute after the first has come.
+While the links out of the survey's site are busy, a result of over a 16th of the survey gets no such copies, and tiles yield to chunks until three quarters of those are in.
+
+No host holds a whole result in memory: files are combined a block at a time, and a result is made a tile at a time.

@@ -90,3 +90,54 @@ pool of six slots gave 1.79 for a step of priority. `SLICE` and `UNTIMED_PATIENC
 are new, so there are 20 again. `JITTER` stays, since the simulator has none of the noise that it is for. So does `SHORT_CHUNK`: at
 zero, real chunks of 0.1 s would wait for their loading, and without a bound long chunks would be tied to nodes. The timeouts
 have still not been swept.
+
+## Details, as of release 0.5
+
+### Your share
+
+Slots are shared by user before job. Users who have work get equal parts, however many jobs each has
+queued, and what one cannot use goes to the others. An operator can [weight a user](../docs/guide/operating.md), or cap
+their priority. A chunk counts for the resource of which it takes the most: one that needs half of a
+node's memory counts as half of its cores.
+
+`--priority N`, from -8 to 8, doubles a job's share for each step, against your own jobs and other users'.
+It raises your share only as far as that job can use it.
+
+Shares hold for the consortium as a whole. If full links keep your chunks from one site, you get up to
+about half as much again at the others. They matter only while every slot is busy. The cores of your
+MPI ranks count in your share, so your chunks get only what they leave of it.
+
+Each user has a queue of their own, of up to 20,000 open jobs, highest priority first and then in order:
+
+| | starts |
+| --- | --- |
+| a job with more chunks than there are slots | when at most one other such job of yours, of the same priority and needs, is running. The second gets an eighth of the first one's share, and all that the first leaves at its end |
+| a smaller job | while your small jobs that are running could not fill the consortium twice. If more than four users have jobs waiting, each runs fewer, but at least one |
+| any job beyond your 32nd | while your running jobs' broadcast files come to no more than 4 GiB, up to 1,024 jobs |
+
+A job that waits for an input that is out of reach yields its place.
+
+### Preemption
+
+A job that has had chunks ready, and less than its share of a site, for ten seconds takes slots from jobs
+of **lower priority** that are over their share. Their youngest chunks are stopped and run again later.
+That is not a failure, `logs` tells of it, and no chunk is preempted more than twice. Jobs of equal
+priority wait for chunks to end. MPI ranks are never preempted. They wait for the chunks on their nodes, but stop one
+that may hang: one that is far overdue or whose job has no timing yet, once they have waited for 30 s and for longer than it had run before.
+
+The ten seconds add up across pauses in which the job has no chunk at that site. The slots that it wins are
+kept for it until it has left them unused for 10 to 20 s, so a pause does not restart the preempted chunks.
+
+A speculative attempt, which is a second run of a chunk that is late, at its own site or another, makes way at once for any job that
+is short of its share.
+
+### Jobs of different shapes
+
+Chunks of different jobs share a node as long as they fit. When a wide chunk is due a turn, a node is kept
+for it. Meanwhile that node takes only chunks that should end before the wide one fits. A job that fits on no node is refused with exit 2, and told
+what the nodes lack. If some site has not been heard from, or no site has a node yet, it waits instead.
+For `--nodes`, a site counts with the most nodes that it has ever had at once, less those that were revoked.
+For five minutes after the only nodes that fit have left, as for a restart, the answer is exit 3: try again.
+
+A host that [cannot isolate users](../docs/guide/operating.md) runs one user's work at a time, and changes hands when
+its chunks have ended.

@@ -98,3 +98,33 @@ late because few pings to anybody are quick on so busy a machine. TCP's own deli
 Twenty nights with new data and a blip of 3 s at a random link and time (`bench soak --fault 'link: blips'`; three labs with seven, seven and
 six nights back to back) took 1.074 to 1.126 floors, with a median of 1.108. Three missed the target of 1.12. The cores were 93% busy, and the
 time did not depend on where the blip fell, so one lab alone should be tried next.
+
+## Details, as of release 0.5
+
+### Slow and hung parts
+
+A heartbeat shows only that a process lives. So daemons also give each part a little work, and time it.
+
+| part | it is sick if | found by |
+| --- | --- | --- |
+| a disk | for 3 s no write of 256 KiB runs at 10 MB/s and syncs promptly, and the device does less than that in all | its own daemon |
+| a disk, too | for 3 s its writes fail with an error of the device, or for 30 s one does not end, however busy the device is | its own daemon |
+| a replica's disk, too | in the last 30 s it has not given back a partial that had just been written to it | its own daemon |
+| the exports' mount | the same for opening the exports, and reading again what a job has just read | its own daemon |
+| a processor | for 3 s a thread never wakes three times running without being 0.1 s late | its own daemon |
+| a cable | two visits' pings all run under 250 Mb/s, while pings to other hosts are quick | the site's gateways |
+| a gateway's way to its nodes | it reaches under half as many hosts as another gateway | that other gateway |
+| the way to a compute host | ten visits in a row fail | the site's leader |
+
+Gateways visit each of their site's hosts every 1.5 s, or 20 hosts a second in a large site. What they find travels with
+the routes, so every member knows it without a scheduler. `gridspan status` and `gridspan doctor` name the part.
+
+| a sick | then |
+| --- | --- |
+| gateway | leaves its rail and stops leading, if its site has a healthy one. A leader with MPI ranks stays, since a change would halt them, unless it has hung for 20 s while a job needs that very site |
+| replica | stops leading and collecting partials, if the healthy ones are a majority. What only it holds is sent again from the nodes |
+| compute host | gets no chunks while its disk or its mount hangs, or its leader cannot call it. A slow one just gets fewer, and reads its site's files through a gateway if its own mount is slow |
+
+A part is cleared by its first quick probe, and takes up its work again.
+
+A submission takes a host whose mount hangs to be down, unless all of that site's mounts hang.

@@ -53,3 +53,41 @@ kernels are not given; and it cannot make mount points in an image, so `{binds}`
 
 An archive from conda-pack 0.9.2 (of a hand-made environment of one package) and a root file system of Debian's packages ran at once. mpi4py with PyPI's MPICH 5 in a
 virtual environment, under `--nodes 2`, did not: it gives up when offered both PMI-1 and PMIx, so it is now told which to use. It then ran, and so did PyPI's Open MPI 5.
+
+## Details, as of release 0.5
+
+### What it costs
+
+The software is packed into one file, whose bytes depend only on its files' names, contents and execute bits, and on the
+times of `.py` files. That file goes to the replicas, and to each site like a model, so an unchanged environment does
+not cross a link again while the sites' caches have it. Each host unpacks it once, and fetches it no more. The archives of your last four folders
+of 8 MiB or more are kept in `~/.cache/gridspan`. A later job only looks at the files' stamps, or reads the files if their file system's stamps may miss a write.
+
+- **In memory**, if it takes at most a sixteenth of what the chunks' `--mem` leaves of the node's. It cannot rot there, any write to it is noticed, and it costs a chunk nothing.
+  The host keeps the latest that no job is using.
+- **On the disk** otherwise, or if the node's `--host-memory` (`/dev/shm`) is missing or mounted `noexec`, or the host has only
+  Landlock. The host keeps the four latest. Whatever Linux evicts of it from memory is read and checked again before the next chunk's output counts,
+  so that a disk's fault cannot spoil a result. That costs nothing until the host runs short of memory.
+
+### For operators: image files
+
+A node takes jobs with an image file only if its `gridspan.toml` names the command that enters one. The kernel's words
+are appended to it. `{image}` stands for the file, and `{binds}` for the paths that the kernel must see.
+
+```toml
+[node]
+wrapper = ["apptainer", "exec", "--bind", "{binds}", "{image}"]
+```
+
+The wrapper runs inside the kernel's sandbox, so it cannot be setuid, and the node must not run as root, or the wrapper
+cannot map its user. Mounting an image needs `/dev/fuse`. Only kernels that the wrapper starts may mount anything, and [they are less contained](../docs/design/security.md#limits).
+
+Apptainer itself has not been tried. Debian 12's Charliecloud has, with a SquashFS image and a broadcast file, on a node that ran as `nobody`:
+
+```toml
+wrapper = ["env", "USER=gridspan", "ch-run", "--cd=/tmp", "--set-env=HOME=/tmp", "--set-env=TMPDIR=/tmp", "{image}", "--"]
+```
+
+It cannot add folders to an image, so its kernels find the job's files only while the host holds them in `/dev/shm`:
+while they take at most a quarter of the memory that the chunks' `--mem` leaves.
+A script of `squashfuse` and `bwrap` that mounts `{binds}` worked too. The tests use `unsquashfs` and `unshare`.

@@ -45,3 +45,33 @@ and the store hosts had dropped its partials while their log host was still read
 - A preview is made whole on the log host. One partial must fit on one host.
 - Pieces are not moved to a new host, and a dismissed host's pieces come again from other sites and not from itself.
 - Each host rereads its tiles before it seals them, which the simulator does not charge.
+
+## Details, as of release 0.5
+
+### Store hosts
+
+The reducer and the scrubber see one replica. Below them its log host decides where large things lie (`scheduler/src/stores`), and sends each of the reducer's effects to one store host.
+That runs the replica's own drivers (`daemon/src/replica/stores`). Whoever asks the log host for bytes is referred to the host that has them.
+
+| what | where it lies |
+| --- | --- |
+| a partial | whole on one host. The others read it there, by range |
+| a tile and its slices | on the host that first got one of them |
+| a saved blob | in pieces of up to 1 GiB. A file of pieces is a **share**, and its synced **label** names the blob and has the pieces' hashes |
+
+The pieces' hashes are subtrees of the blob's BLAKE3 hash, so a blob has the same name however it is cut. The log host stores nothing of all this: a store host lists what it has when it joins.
+A replica holds a blob only while verified pieces cover it, and all that a store host has said lapses with its session.
+
+### Lose or remove one
+
+| what happens | what the replica does |
+| --- | --- |
+| a store host dies, hangs or is silent for 15 s | It no longer counts as having those results, and fetches just the missing pieces from the other replicas. Running jobs' lost partials and tiles are made again |
+| it comes back, or the log host restarts | Its pieces can be fetched at once, and count again when it has reread them |
+| a piece rots | A read or the scrub finds it, and that piece is fetched again. Each host rereads all that it has within a week |
+| the log host loses its disk | The store hosts' pieces stay, and are used again |
+
+`gridspan status` shows how much each replica has yet to copy or reread, and `doctor` names store hosts that do not answer.
+
+To remove one, run `gridspan dismiss oslo/store/s0` on a gateway of its site, and then stop it. The command first waits until a majority of replicas at other sites has every result.
+The other store hosts, or else the log host, need room for what it held.

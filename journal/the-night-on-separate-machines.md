@@ -44,3 +44,14 @@ It ran at a53ed70a, on new machines of the same sizes and a new survey. It took 
 
 The near sites began at 15.6 to 16.0 s, now that a site's hosts take the model from all of its gateways. The sites ended between 1,383.2 and 1,387.8 s, and the save took 1.4 s, now that every large result is made in tiles.
 The model's start is still twice what the links need.
+
+## The third night
+
+**The question.** The controller now [takes arrival times from the kernel, and counts jitter as noise](links-that-stayed-slow.md). Does it still fill luanda's links on machines whose paths really jitter?
+The cluster is the same as for the first night.
+
+It ran at 38377d3e, on 69 new machines with 218 cores and a new survey. It took **1,395.4 s, or 1.047 floors**, and all cells were right. **That misses the goal by 5 s.**
+One run cannot say whether the 6 s since the second night are the build's or chance.
+
+**The controller holds.** After 43 s luanda's five links carried 292 of their 300 Mb/s, and it computed 11,776 chunks. 25 of the 30 link directions were then estimated within 12%. The others, which carried little, were 15 to 24% low.
+The sites ended between 1,387.3 and 1,391.7 s, and the save took 3.6 s.

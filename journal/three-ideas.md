@@ -62,3 +62,35 @@ could have none. The second was that a site which has finished nothing is as fas
 
 A job asks, carries on with its last plan, and applies the answer to what is then still unstarted. The simulator charges 0.1 µs for each unit of the
 programs' squared size: about a millisecond for six sites, and seconds for twenty with several classes of cost. Charging measured time would have made runs differ.
+
+## Details, as of release 0.5
+
+### The scheduler's three ideas
+
+| idea | what it says | where |
+| --- | --- | --- |
+| One ledger | Each chunk is in exactly one state: unassigned, assigned, moving, started, kept or saved. Plans, backups and trials change it through five operations, and its invariants are asserted every round | `scheduler/ledger.rs` |
+| One estimate of time left | From a site's pace and an attempt's age. It says when slots come free, which attempts are repeated within a site, and which are copied to another | `Pace::time_left`, `scheduler/{paces,backups}.rs` |
+| One table of blame | From evidence to a verdict on a chunk or a site, with no clock and no state. Its tests go through every case of up to three sites, or five | `scheduler/blame` |
+
+Shares come from a linear program. A job of up to eight chunks a slot whose costs are known runs the longest first, and its shares are mended
+in the largest aligned blocks that end in time (`planner/longest_first`). Each further partial has a price, so shots are picked one by one only if outputs are small. Plans are worked out on another thread than the log's, so a slow one never costs an election.
+
+### Whose fault a failure is
+
+A chunk whose [attempt does not count](../docs/guide/running-jobs.md#which-attempts-count) is tried again, on another host if there is one, and on one that has finished
+other chunks if there is one. After three failures its site gives it up, and another site tries it.
+
+| blamed | when | what follows |
+| --- | --- | --- |
+| a node | three chunks in a row fail there | it gets none of the job's chunks for two seconds, and for twice as long after each further failure, up to five minutes |
+| a site | no node there finishes a chunk, and three chunks have failed, or one that then succeeded elsewhere | it is **set aside** for that job, which ends at the other sites. `status` and `logs` name it, with the kernel's last words. It is tried again if no other site is left |
+| a chunk | it is given up at two sites that have finished other chunks of the job, or at every site that can run it. A site that has run it for 30 s and 64 times a chunk's time counts as having dropped out, unless it has finished other chunks | it is **condemned**: the job fails, or [skips it](../docs/guide/running-jobs.md#when-a-shot-is-bad) |
+
+A kernel that fails everywhere fails its job as soon as every site has the job's files and has tried one
+chunk. If a site that could try it has just dropped out, or only one node has tried and others may
+come back, the job waits 30 s first, and meanwhile tries the chunk again every five seconds.
+If the chunk has failed only where no chunk succeeds, it also waits for a site that has finished another in the last 30 s.
+A later job with one node to run on does not wait for a site that has been silent for 30 s already.
+Once a job has waited in vain, it and its resumptions wait only for sites that have had its files.
+A chunk that hangs has not failed, so give `--chunk-timeout` if it might. A kernel that a signal keeps stopped for 30 s is ended, and its chunk is computed again. That node then gives the job's kernels three times as long.

@@ -46,3 +46,19 @@ and every Python job would need version 3.
 its shots in every step; scattered once, they stay. Gridspan's bytes are mostly its promise: the links' counts fit a picture in which nearly every shot's 156 kB is uploaded uncombined, because
 that is cheap beside its input, and is then copied to the other replicas. The rest is shots that move to a site which has not cached them, and that falls from step to step.
 Holding small partials back in a job of seconds would save most of the first part, and was not tried.
+
+## Details, as of release 0.5
+
+### Keep kernels warm between jobs
+
+An optimiser submits the same job again and again. With `warm=True` the kernels wait for your next job, so what their modules hold,
+such as imports and compiled operators, is paid for once. Each job's function, arrays and files are delivered afresh: take them from
+`chunk`, and keep none in a module.
+
+- A kernel is reused only for the same user, program, arguments, own modules, `initializer` with its values, broadcast folders, software, `env`, `cpus`, `gpus` and `mem`,
+  the same names of broadcast files, and results of the same size. After any other change a new one starts, and so it does once anything
+  that the kernel has read on its node has changed, such as a package. A broadcast file that is a script, a program or a library counts as part of the program.
+- It keeps its sandbox, with its scratch folder, and sees no job's files but those that it serves.
+- It waits for ten minutes, also beside other users' jobs. It is stopped sooner if they need its memory or its GPU, if it computes while it waits beside them,
+  or if MPI ranks come to its node. A node whose sandboxes have no namespaces keeps none.
+- If its chunk is no longer wanted, as after `cancel()`, it has five seconds to finish before it is killed.

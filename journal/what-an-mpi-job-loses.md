@@ -57,3 +57,41 @@ a receipt (offset, length and hash) into the stream of printed output before it 
 already saved with each checkpoint and with the result, and every `mpirun` reads all of it and compares the receipts with
 its own input. That also catches two commands that feed one job. The price is that a job which prints nothing now saves
 a segment too. A second command may still add to a running job's input before it meets the first receipt; then both exit with 2.
+
+## Details, as of release 0.5
+
+### The queue
+
+MPI jobs start one at a time, by priority and then in order, once they have a slot for every rank.
+They wait for divisible jobs of a higher priority that can use slots, and take slots from the others: a chosen slot gets
+no more chunks, and the ranks start when the chunks in hand have made room for them all. A
+[divisible job that a rank submits](../docs/guide/programming.md) may use the nodes of that rank's job.
+A job that needs a site or nodes that are away waits for them up to its `--outage-limit`, and lets the jobs behind it start.
+Then it starts on the slots that are left, as it would in a restart. But it fails with "too many ranks" if the present scheduler has never
+had a slot for each of its ranks, and does so within seconds if even the nodes that are away would be too few.
+
+### The result
+
+**What the ranks print** is saved with each checkpoint, with the result, and when a rank fails. `mpirun` shows
+it as it comes, takes from the replicas whatever it missed, and exits with 0 only once it has written all of it.
+`gridspan logs ID` shows what is saved, one start and one site after another. A site's ranks may print 4 GiB; more fails the job.
+
+A restart undoes what the ranks printed after the checkpoint, like their other writes:
+
+| standard output is | the rows that were undone |
+| --- | --- |
+| a terminal | stay, above the notice of the halt |
+| a file | are cut out when the job ends |
+| a pipe | stand for the same rows when those come again. If any does not come again, `mpirun` exits with 5, unless the job has restart files |
+
+What a program prints as it starts, it prints again at each restart.
+
+Each rank's rows come in its own order, and in whole lines of up to 12 MiB. The start of a line is shown by itself after a pause of 0.2 s, as a prompt needs, or of 10 s if it has 1,000 bytes and no carriage return.
+
+**What they do to the folder** is [saved too, and comes back](../docs/guide/mpi-folder.md). A file that they leave in `$HOME` or above the
+working folder cannot come back, so it fails the job by name. One that they leave in `/tmp` or `/var/tmp`, as Madagascar does unless `DATAPATH=./`, is named, and the
+exit code is 5. So is one under a name with a dot in `$HOME`, which may be a setting or a result: keep it with `--share ~/.solver`.
+If a job leaves such files, also one that fails or is cancelled, the files of yours that its ranks read and then removed or replaced are kept, since they may have been moved there.
+Scratch and caches are dropped without a word: `$TMPDIR`, `/dev/shm`, names in `/tmp` that begin with a dot, and well-known caches in `$HOME`, such as `.cache` and `.nv`.
+But if a file there has the size of one of yours that the ranks read, or had it when they removed yours, and the job then fails, restarts or is cancelled, yours are kept too, unless a file as long has taken that one's place.
+Under `--no-shared-folder` a file of any size there does that, if one of yours is gone.

@@ -51,4 +51,17 @@ Every pair of gateways on a link still has a session, so eight gateways a site m
 ## The league's night
 
 `bench league.toml --shrink 20 --thin 100 --scale 50 --gateways 2 --hosts 1` was run once on real processes. It was right in all 20 million cells, and took **1.68 floors**:
-210 s against 125, with the nodes 60% busy and 11 of 8,000 chunks computed twice. Why it is so slow is not known. Its simulation at the same scale had not ended after five minutes on a crowded machine.
+210 s against 125, with the nodes 60% busy and 11 of 8,000 chunks computed twice. Most of that is [the two gateways](the-league-behind-two-gateways.md), with which its simulation takes 1.45.
+
+## What idle links carry
+
+A build that logged every frame counted 20 s of the idle league, at `--thin 1000 --scale 50` with two gateways a site. One run, **at a load of 180 on 32 cores.** In kb/s, without packets' headers and acknowledgements:
+
+| | reports on links | messages, other than vital ones | Raft's vital messages | all else |
+| --- | --- | --- | --- | --- |
+| the median direction | 73 | 66 | 0 | 11 |
+| the busiest | 384 | 628 | 37 | 12 |
+| all 76 together | 14,300 | 6,950 | 300 | 700 |
+
+So Raft's heartbeats were a wrong guess. The messages average up to 1 kB, which fits the scheduler's directives: each repeats every site's leader, the reducers and the voters.
+The reports are probably the load's doing, since a link whose control frames are 60 ms late counts as busy. The next step is a directive that says only that nothing has changed. It is not built.

@@ -6,7 +6,7 @@
 
 **Cause.** All paths were compared once. They were then removed and overwritten without another look, and removals came first.
 
-**Fix.** A delivery has three stages, which [the design](../../docs/design/shared-folder.md#delivery) describes. It prepares all that can fail. It then exchanges each draft with what is there, which goes to a private shelf. Only when the new names are durable is each displaced file verified, and dropped or kept by name. A journal carries conflicts over a kill. The marker goes before the state folder, and `wait` clears away a state folder that has no marker, which a kill used to leave for good.
+**Fix.** A delivery has three stages, which [the design](../one-log-for-a-folder.md#delivery) describes. It prepares all that can fail. It then exchanges each draft with what is there, which goes to a private shelf. Only when the new names are durable is each displaced file verified, and dropped or kept by name. A journal carries conflicts over a kill. The marker goes before the state folder, and `wait` clears away a state folder that has no marker, which a kill used to leave for good.
 
 **Test.** `commit/tests/interrupted.rs` in the client kills a delivery at each of its steps, and edits the folder at each, without root's rights. `wait_clears_up_after_a_killed_command` in `testing/system/tests/mpi/origin.rs`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** That `/tmp` is then an overlay. The project's mount point is made in its lower layer, and removed from there once it is mounted on. So its path works, and no listing has it. A link in place of the project was rejected, since `find /tmp/project` would find nothing.
 
-**What is left.** Where no overlay can be mounted, all is as before.
+**Where no overlay can be mounted,** the job [is now refused](the-last-limits-of-the-contracts.md).
 
 **Test.** `a_local_kernel_that_empties_its_temporary_folders_spares_a_folder_that_it_may_write_to` in `testing/system/tests/jobs/own_files.rs`.
 

@@ -35,6 +35,10 @@ class Job:
     def inputs(self):
         return ["--input", self.name]
 
+    def earlier(self):
+        """The commands that must succeed first."""
+        return []
+
 
 class Divisible(Job):
     """A job whose kernel copies its chunk, so that the input holds every chunk's output."""
@@ -361,6 +365,101 @@ class Again(Job):
         return "".join(f"{hashlib.md5(chunk + self.model).hexdigest()}  -\n" for chunk in chunks).encode()
 
 
+class Chained(Divisible):
+    """Its input has passed through one or two other jobs, whose outputs are saved or left where they were made."""
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.links = [self.random.choice([[], ["--intermediate"]]) for _ in range(self.random.randint(1, 2))]
+
+    def earlier(self):
+        source = self.name
+        for number, keeping in enumerate(self.links):
+            options = ["--input", source, *self.options()[:2], "--reduce=concat", *keeping]
+            yield ["submit", f"--id={self.name}-{number}", *options, "--", *self.kernel]
+            source = f"job:{self.name}-{number}"
+
+    def inputs(self):
+        return ["--input", f"job:{self.name}-{len(self.links) - 1}"]
+
+
+class Sorted(Job):
+    """Shots are copied, and then regrouped by two signed keys with many ties. Each new gather is hashed."""
+
+    kernel = ["md5sum"]
+
+    def __init__(self, name):
+        super().__init__(name)
+        samples, self.traces = self.random.randint(1, 2000), []
+        for shot in range(self.random.randint(1, 40)):
+            for _ in range(self.random.randint(1, 60)):
+                cdp, offset = self.random.randrange(-9, 30, 2), self.random.randint(-3, 3)
+                header = struct.pack("<8xi8xi12xi74xHH122x", shot + 1, cdp, offset, samples, 4000)
+                self.traces.append((cdp, offset, header + self.random.randbytes(4 * samples)))
+        self.keeping = self.random.choice([[], ["--intermediate"]])
+
+    def files(self):
+        return {f"{self.name}.su": b"".join(trace for _, _, trace in self.traces)}
+
+    def earlier(self):
+        copy = ["--split=su:fldr", "--reduce=concat:su", "--", *Job.kernel]
+        yield ["submit", f"--id={self.name}-0", f"--input={self.name}.su", *self.keeping, *copy]
+        yield ["submit", f"--id={self.name}-1", f"--input=job:{self.name}-0", "--regroup=cdp,offset", *copy]
+
+    def inputs(self):
+        return ["--input", f"job:{self.name}-1"]
+
+    def options(self):
+        return ["--split=su:cdp", "--reduce=concat"]
+
+    def result(self):
+        gathers = {}
+        for cdp, _, trace in sorted(self.traces, key=lambda trace: trace[:2]):
+            gathers.setdefault(cdp, hashlib.md5()).update(trace)
+        return "".join(f"{gather.hexdigest()}  -\n" for gather in gathers.values()).encode()
+
+
+class Staged(Divisible):
+    """Reads a named stage. The probe overwrites the file once the stage is made."""
+
+    def earlier(self):
+        yield ["stage", f"--name={self.name}-0", "--input", self.name, *super().options()[:2]]
+
+    def inputs(self):
+        return ["--input", f"stage:{self.name}-0"]
+
+    def options(self):
+        return super().options()[2:]
+
+
+class Modelled(Broadcast):
+    """Its model is another job's result."""
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.path = f"job:{name}-0"
+
+    def files(self):
+        return {self.name: b"".join(self.chunks), f"{self.name}.model": self.model}
+
+    def earlier(self):
+        copy = ["--split=bytes:100000", "--reduce=concat", "--", *Job.kernel]
+        yield ["submit", f"--id={self.name}-0", f"--input={self.name}.model", *copy]
+
+
+class Tiled(Divisible):
+    """Overlapping windows of floats in a result of 9 to 12 MB, which is made in tiles."""
+
+    def __init__(self, name):
+        super().__init__(name)
+        self.shape, self.operator, self.type, self.format = "windows", "sum", "f64", "d"
+        self.cells, self.width = self.random.randint(1_100_000, 1_500_000), self.random.randint(20_000, 60_000)
+        self.outputs = [self.draw_output() for _ in range(self.random.randint(10, 30))]
+
+    def draw_cell(self):
+        return self.random.random() ** 9
+
+
 KINDS = {
     "run": Divisible,
     "abandoned": Divisible,
@@ -381,6 +480,12 @@ KINDS = {
     "scattered": Scattered,
     "named": Named,
     "again": Again,
+    "chained": Chained,
+    "sorted": Sorted,
+    "staged": Staged,
+    "modelled": Modelled,
+    "tiled": Tiled,
+    "leased": Divisible,
 }
 
 

@@ -127,6 +127,7 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         owner_revoked_before: <_>::default(),
         keep: None,
         is_lease: false,
+step_of: None,
 submission: Default::default(),
 globs: Default::default(),
 programs: Default::default(),

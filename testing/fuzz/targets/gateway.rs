@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gridspan_fuzz::{CHUNKS, network, peer, site, spec, values, work};
 use gridspan_model::{
-    ChunkSet, Epoch, HostId, JobId, NodeId, Role, Time, job::Work, version::ProtocolVersion,
+    ChunkSet, Epoch, HostId, JobId, NodeId, Role, Time, job::Work,
 };
 use gridspan_protocol::message::{
     Computed, Directive, FromNode, Hello, JobDirective, Leadership, Reducers, Serial,
@@ -32,12 +32,12 @@ enum Step {
 
 fn direct(count: u64, order: JobDirective) -> Event {
     let directive = Directive {
+        policy_edition: None,
         serial: Serial { term: 1, count },
         leadership: Some(Leadership { gateway: peer(0, Role::Gateway), epoch: Epoch(1) }),
         leaders: (0..3).map(|n| (site(n), peer(n, Role::Gateway))).collect(),
         reducers: Reducers { needed: [0, 1].map(|n| peer(n, Role::Replica)).into(), ..Reducers::default() },
         next_job: JobId(2),
-        version: ProtocolVersion::NEWEST,
         open: vec![JOB],
         jobs: vec![order],
         gangs: Vec::new(),

@@ -1,19 +1,31 @@
 //! A night as it unfolds: how busy each site's slots are, and what the links carry.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
 
-use gridspan_model::{Priority, Site};
+use gridspan_model::{Chunk, Priority, Site};
 
 use crate::{process::Program, world::World};
 
 /// Each row is the mean of this many snapshots.
 const SNAPSHOTS_PER_ROW: usize = 10;
 
+/// The job's end waits for the last partials, so that many of them are listed.
+const UPLOADS_SHOWN: usize = 30;
+
 /// Snapshots of one run, at even intervals.
 #[derive(Clone, Default)]
 pub struct Timeline {
     sites: Vec<(Site, u64)>,
     snapshots: Vec<Snapshot>,
+    pub(crate) uploads: Vec<Delivery>,
+}
+
+/// A partial that a site has sent to a replica.
+#[derive(Clone)]
+pub(crate) struct Delivery {
+    pub site: Site,
+    pub chunks: Range<Chunk>,
+    pub during: Range<Duration>,
 }
 
 #[derive(Clone)]
@@ -70,6 +82,15 @@ impl fmt::Display for Timeline {
                 let bytes = |it: &Snapshot| it.wide_bytes.get(&priority).copied().unwrap_or(0.0);
                 write!(f, "{:7.0}", mbit(bytes(last) - bytes(first)))?;
             }
+        }
+        write!(f, "\n\nthe last partials\n  left_s  came_s  site         first chunk  chunks")?;
+        let began = self.snapshots.first().map(|snapshot| snapshot.at).unwrap_or_default();
+        for Delivery { site, chunks, during } in self.uploads.iter().rev().take(UPLOADS_SHOWN).rev()
+        {
+            let left_s = during.start.saturating_sub(began).as_secs_f64();
+            let came_s = during.end.saturating_sub(began).as_secs_f64();
+            let count = chunks.end - chunks.start;
+            write!(f, "\n{left_s:8.1}{came_s:8.1}  {site:12}{:12}{count:8}", chunks.start)?;
         }
         Ok(())
     }

@@ -126,3 +126,8 @@ fn a_resumed_job_does_not_wait_again_for_a_site_that_cannot_run_it() {
 fn a_partial_does_not_wait_for_a_sibling_that_another_site_has_delivered() {
     pass(&[500000044, 500000098]);
 }
+
+#[test]
+fn a_failed_chunk_stays_at_its_second_site_until_it_arrives() {
+    pass(&[7000040376, 7000047921, 7000097912]);
+}

@@ -35,15 +35,7 @@ impl Client {
             stream::iter(Vec::from_iter(inputs)).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         for (earlier, status) in found {
             let refusal = |why| Error::Invalid(format!("--input {earlier}: {why}"));
-            if job
-                .earlier
-                .iter()
-                .any(|other| (&other.job, &other.result) == (&earlier.job, &earlier.result))
-            {
-                return Err(refusal(
-                    "it is named twice, so it would count twice: name it once".into(),
-                ));
-            }
+            require_new(&earlier, &job.earlier)?;
             job.fit_split(&status).map_err(refusal)?;
             job.earlier.push(earlier);
         }
@@ -85,7 +77,7 @@ impl Client {
         if waits && status.outcome.is_none() {
             status = self.watch(&id, |_| {}).await?;
         }
-        let submission = *status.spec.submission;
+        let submission = status.spec.submission;
         let mut earlier =
             Earlier { job: id, result: result.map(Into::into), submission, made: None };
         let made = earlier.look_at(status.job, &status.spec, status.outcome.as_ref());
@@ -138,14 +130,22 @@ impl Client {
             *location = place(name.as_ref())?;
             self.copy_saved(&earlier, &location.path).await?;
         }
+        let mut brought = Vec::new();
         for input in std::mem::take(&mut job.inputs) {
             if input.job().is_none() {
                 job.inputs.push(input);
                 continue;
             }
             let (earlier, status) = self.earlier("", &input, true).await?;
+            require_new(&earlier, &brought)?;
+            brought.push(earlier.clone());
             job.fit_split(&status)
                 .map_err(|why| Error::Invalid(format!("--input {earlier}: {why}")))?;
+            if matches!(job.split, Split::Zarr(_)) {
+                return Err(Error::Invalid(format!(
+                    "--local reads an array itself, and not {earlier}: give its path"
+                )));
+            }
             if earlier.keeping().is_none() {
                 let copy = place(&input.path)?;
                 self.copy_saved(&earlier, &copy.path).await?;
@@ -164,6 +164,14 @@ impl Client {
         }
         Ok(())
     }
+}
+
+fn require_new(input: &Earlier, before: &[Earlier]) -> Result<(), Error> {
+    if before.iter().any(|other| (&other.job, &other.result) == (&input.job, &input.result)) {
+        let why = "it is named twice, so it would count twice: name it once";
+        return Err(Error::Invalid(format!("--input {input}: {why}")));
+    }
+    Ok(())
 }
 
 impl ValidJob {
@@ -190,7 +198,9 @@ impl ValidJob {
             if !std::mem::replace(&mut self.has_split, true) {
                 self.split = stage.split.clone();
             }
-            if ![&self.split, &Split::File].contains(&&stage.split) {
+            let has_whole_files =
+                stage.split == Split::File && !matches!(self.split, Split::Zarr(_));
+            if stage.split != self.split && !has_whole_files {
                 return Err(
                     "it was staged with another --split: leave --split out, or stage it again"
                         .into(),

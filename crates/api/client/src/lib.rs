@@ -29,6 +29,7 @@ mod lease;
 pub mod local;
 mod mpi;
 mod named_stage;
+mod objects;
 mod one_chunk;
 mod options;
 mod output;
@@ -52,6 +53,7 @@ pub use gridspan_model::{
     job::{Blob, NamedResult, Output},
     status::{Outcome, Progress},
 };
+pub use gridspan_objects::is_object;
 pub use gridspan_protocol::{
     call::ChunkLogs,
     request::{ClusterStatus, JobStatus, JobSummary},

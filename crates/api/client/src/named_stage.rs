@@ -80,22 +80,23 @@ impl Client {
         if let Some(unknown) = named.iter().find(|site| !self.sites.contains(site)) {
             return Err(Error::Invalid(format!("--sites: the consortium has no site {unknown}")));
         }
-        let files = WantedInput::whole(selection(&job.inputs, &Split::File, self.site));
+        // Only the rules are wanted, so no headers are read.
+        let split = if matches!(job.split, Split::Zarr(_)) { &job.split } else { &Split::File };
+        let files = WantedInput::whole(selection(&job.inputs, split, self.site));
         let rules: Rules = self.list(&files, false).await??.rules;
         let cluster = self.cluster().await?;
-        let is_any_away =
-            cluster.sites.iter().any(|status| !cluster.network.reachable.contains(&status.leader));
-        let refusal = if is_any_away && copies <= self.sites.len() {
-            Error::Unavailable
-        } else {
-            Error::Invalid
+        let may_hold =
+            |site: &Site| rules.computes_at(*site) && (named.is_empty() || named.contains(site));
+        // A site that is away, or whose nodes are, may come back.
+        let refusal = match copies <= self.sites.iter().filter(|site| may_hold(site)).count() {
+            true => Error::Unavailable,
+            false => Error::Invalid,
         };
         let mut able = cluster.sites;
         able.retain(|status| {
             status.nodes > 0
                 && cluster.network.reachable.contains(&status.leader)
-                && rules.computes_at(status.site)
-                && (named.is_empty() || named.contains(&status.site))
+                && may_hold(&status.site)
         });
         if able.len() < copies {
             let names = Vec::from_iter(able.iter().map(|status| status.site.to_string()));

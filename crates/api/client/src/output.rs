@@ -39,6 +39,8 @@ enum Kind {
     /// A descriptor of this process, as `/dev/stdout` names one. Writing through it keeps the place
     /// in the file that the shell shares with other commands.
     Descriptor(File),
+    /// An object, which is uploaded once it is whole.
+    Object(gridspan_objects::Bucket),
 }
 
 impl OutputFile {
@@ -46,6 +48,11 @@ impl OutputFile {
         let failed = |reason: &dyn std::fmt::Display| {
             Error::in_file(path, format!("cannot write it: {reason}"))
         };
+        if let Some(bucket) = crate::objects::bucket_of(path).map_err(|error| failed(&error))? {
+            bucket.try_writing(path).map_err(|error| failed(&error))?;
+            let draft = NamedTempFile::with_prefix(".gridspan-").map_err(Error::in_scratch)?;
+            return Ok(Self { path: path.into(), draft, kind: Kind::Object(bucket) });
+        }
         Self::require_here(path)?;
         if path.is_dir() || path.as_os_str().as_encoded_bytes().ends_with(b"/") {
             return Err(failed(&"it is a folder"));
@@ -98,6 +105,11 @@ impl OutputFile {
         !path.is_dir() && resolve(path).is_ok_and(|(_, kind)| !matches!(kind, Kind::Ordinary))
     }
 
+    /// Where an output at `path` would be written. `None` if its folder does not exist.
+    pub(crate) fn real_path(path: &Path) -> Option<PathBuf> {
+        resolve(path).ok().map(|(real, _)| real)
+    }
+
     /// Refuses `SITE:PATH`, which would otherwise make a file of that name on this machine.
     pub fn require_here(path: &Path) -> Result<(), Error> {
         let Some((site, _)) = path.to_str().and_then(site_prefix) else { return Ok(()) };
@@ -109,7 +121,7 @@ impl OutputFile {
     }
 
     pub fn is_special(&self) -> bool {
-        !matches!(self.kind, Kind::Ordinary)
+        matches!(self.kind, Kind::Stream | Kind::Descriptor(_))
     }
 
     /// Syncs the file and gives it its name.
@@ -121,7 +133,7 @@ impl OutputFile {
     /// once, so the old ones go before the first new one appears, and only when all the new ones
     /// are on the disk. A kill can then leave some missing, but never old beside new.
     pub(crate) fn keep_together(outputs: Vec<Self>) -> Result<(), Error> {
-        let ordinary = || outputs.iter().filter(|output| !output.is_special());
+        let ordinary = || outputs.iter().filter(|output| matches!(output.kind, Kind::Ordinary));
         for output in ordinary() {
             output.inherit_rights();
             output.draft.as_file().sync_all().map_err(|it| Error::in_file(&output.path, it))?;
@@ -171,6 +183,7 @@ impl OutputFile {
                 File::options().write(true).append(self.path.is_file()).open(&self.path)?
             }
             Kind::Descriptor(file) => file,
+            Kind::Object(bucket) => return bucket.write(&self.path, self.draft.reopen()?),
         };
         self.draft.rewind()?;
         io::copy(&mut self.draft, &mut target).map(drop)

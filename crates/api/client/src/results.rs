@@ -36,11 +36,11 @@ impl<W> Splitter<W> {
         output: &Output,
         mut sink: impl FnMut(Option<&str>) -> Result<W, Error>,
     ) -> Result<Self, Error> {
-        let named = output.named();
+        let named = output.places();
         if named.is_empty() {
             return Ok(Self::of(0..u64::MAX, sink(None)?));
         }
-        let parts = named.into_iter().map(|(it, bytes)| Ok((bytes, sink(Some(&it.name))?)));
+        let parts = named.into_iter().map(|(name, bytes)| Ok((bytes, sink(Some(name))?)));
         Ok(Self { parts: parts.collect::<Result<_, Error>>()?, offset: 0 })
     }
 
@@ -74,13 +74,16 @@ impl<W: Write> Write for Splitter<W> {
 impl ResultFiles {
     /// A pipe, a device or standard output takes all the results, end to end.
     pub fn create(path: &Path, output: &Output) -> Result<Self, Error> {
-        OutputFile::require_here(path)?;
+        let is_object = gridspan_objects::is_object(path);
+        if !is_object {
+            OutputFile::require_here(path)?;
+        }
         if output.named().is_empty() || OutputFile::is_stream(path) {
             let files = Splitter::of(0..u64::MAX, OutputFile::create(path)?);
             return Ok(Self { files, _made: None });
         }
         let make = || fs::create_dir(path).map(|()| NewFolder(path.into()));
-        let made = (!path.is_dir()).then(make).transpose().map_err(|error| {
+        let made = (!is_object && !path.is_dir()).then(make).transpose().map_err(|error| {
             let advice = "the job writes a file for each of its results, so name a folder";
             Error::in_file(path, format!("{}: {advice}", error.kind()))
         })?;
@@ -138,7 +141,10 @@ pub fn output_kind(status: &JobStatus) -> &Output {
 
 /// Where the result of this name is in what the job saves.
 pub fn find_result(status: &JobStatus, name: &str) -> Result<Range<u64>, Error> {
-    output_kind(status).find(&status.spec.name, name).map_err(Error::Invalid)
+    match output_kind(status).find(&status.spec.name, name).map_err(Error::Invalid)? {
+        Range { start, end: u64::MAX } => Ok(start..crate::Client::output_of(status)?.bytes),
+        bytes => Ok(bytes),
+    }
 }
 
 /// Where these bytes of the result of this name, or else of all that the job saves, are in that.

@@ -318,7 +318,7 @@ async fn programs_now(status: &JobStatus, work: &Divisible) -> OwnPrograms {
 
 /// A gateway's bound is for one pattern, and a job may have thousands.
 pub(crate) fn can_be_hashed(work: &Divisible) -> bool {
-    *work.survey.has_no_input
+    work.survey.has_no_input
         || work.survey.input_chunks() <= gridspan_protocol::client_api::MAX_HASHED_CHUNKS
 }
 
@@ -337,7 +337,7 @@ fn unless_moved(
         Ok(names)
     };
     let mut digests = digests.to_vec();
-    if !(digests.is_empty() || *work.survey.has_no_input) {
+    if !(digests.is_empty() || work.survey.has_no_input) {
         let chosen = work.survey.subset.as_ref().map(|it| now.only(&it.chosen)).transpose()?;
         let now = names(chosen.as_ref().map_or(now, |(listing, _)| listing))?;
         for (digest, (old, new)) in digests.iter_mut().zip(names(earlier)?.into_iter().zip(now)) {
@@ -393,8 +393,8 @@ fn require_same_input(
     (survey, earlier): (&Survey, &Listing),
     now: &Listing,
 ) -> Result<(), Error> {
-    match &*survey.subset {
-        _ if *survey.has_no_input => Ok(()),
+    match &survey.subset {
+        _ if survey.has_no_input => Ok(()),
         None => require_same_paths(id, earlier, now),
         Some(subset) => match now.only(&subset.chosen)? {
             (chosen, of) if of == subset.of => require_same_paths(id, earlier, &chosen),

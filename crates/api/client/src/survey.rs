@@ -60,11 +60,12 @@ impl WantedInput {
     pub fn summarise(&self, listing: &Listing) -> Result<(Survey, Vec<u8>), Error> {
         if self.earlier.is_empty() {
             require_sound_files(listing, &self.replaced)?;
+            self.replaced.spare_arrays(&self.selection, listing)?;
         }
         let summary = Survey::choosing(listing, &self.selection, self.chosen.as_ref());
         let (mut survey, manifest) = summary.map_err(Error::Invalid)?;
         survey.earlier.clone_from(&self.earlier);
-        *survey.has_no_input = self.tasks.is_some();
+        survey.has_no_input = self.tasks.is_some();
         match survey.chunks() {
             ..=Tree::MAX_CHUNKS => Ok((survey, manifest)),
             chunks => Err(Error::Invalid(format!("--split: {chunks} chunks are too many"))),

@@ -16,7 +16,7 @@ from numpy.typing import DTypeLike, NDArray
 from . import _crop, _future, _native, _pickling
 from ._errors import InvalidJob, argument
 from ._future import Future
-from ._kernel import MODULES, TASK, Chunk, Task, is_masked
+from ._kernel import ANY_LENGTH, MODULES, TASK, Chunk, Task, is_masked
 from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
 
@@ -98,6 +98,7 @@ def submit(
     which each kernel calls once for the job, before its first chunk.
 
     In place of `dtype`, `shape` and `reduce`, `results` names several arrays, each with a `Result`.
+    The last may be `"concat"`: the bytes of each chunk's value, in order, as an array of `uint8`.
     The function then returns a dictionary of them, and so does the future; `output` is a folder.
     In place of `input` and `split`, `tasks` runs so many empty chunks. `chunks` runs only those.
 
@@ -360,6 +361,10 @@ def _outputs(
     arrays: dict[str | None, tuple[DTypeLike, tuple[int, ...]]] = {}
     with argument("results", 'give a dictionary such as {"image": ("f4", (401, 101)), "misfit": "f8"}'):
         for name, value in results.items():
+            if isinstance(value, str) and value == "concat":
+                options.append(f"--result={name}=concat")
+                arrays[name] = ("u1", ANY_LENGTH)
+                continue
             result = Result(*value) if isinstance(value, tuple) else Result(value)
             own = Layout.of(result.dtype, result.shape)
             sizes = f":{'x'.join(map(str, own.shape))}" if own.shape else ""

@@ -50,8 +50,11 @@ class Chunk:
         """A file with its bytes, for libraries and programs that want one. Only read it."""
         return f"/proc/{os.readlink('/proc/self')}/fd/{self._input}"
 
-    def box(self, name: str) -> tuple[slice, ...]:
-        """Where this chunk's part of a cropped array lies in the whole: a slice for each axis."""
+    def box(self, name: str | None = None) -> tuple[slice, ...]:
+        """Where this chunk's part of a cropped array lies in the whole: a slice for each axis.
+
+        With no name, where the chunk itself lies in its Zarr array.
+        """
         return _crop.box_of(name)
 
     def array(self, dtype: DTypeLike) -> NDArray[Any]:
@@ -126,6 +129,10 @@ def chunks(
             yield Chunk(number, count, site, data, files or {}, arrays or {}, input, sink)
 
 
+# The shape of a named result that is concatenated.
+ANY_LENGTH = (-1,)
+
+
 @dataclass(frozen=True)
 class Task:
     """What `submit` sends to the nodes."""
@@ -181,6 +188,10 @@ class Task:
         first_cell = 0
         for name, (dtype, shape) in self.results.items():
             value, size = output[name], math.prod(shape)
+            if shape == ANY_LENGTH:
+                data = _bytes_of(name, value)
+                self._write(chunk, [(0, data)] if self.windows else data, dtype, data.shape, first_cell)
+                continue
             if self.windows:
                 # A result that a chunk fills is one window.
                 is_whole = isinstance(value, numpy.ndarray) or numpy.isscalar(value)
@@ -205,6 +216,14 @@ class Task:
             chunk.write(numpy.frombuffer(output, "u1"), "u1")
         else:
             chunk.write(output, dtype)
+
+
+def _bytes_of(name: str | None, value: Any) -> NDArray[numpy.uint8]:
+    if isinstance(value, (numpy.ndarray, numpy.generic)) and not value.dtype.hasobject:
+        return numpy.frombuffer(_plain(value).tobytes(), numpy.uint8)
+    if isinstance(value, (bytes, bytearray, memoryview)):
+        return numpy.frombuffer(bytes(value), numpy.uint8)
+    raise TypeError(f"{name} is concatenated: return bytes, or a NumPy array that holds no objects")
 
 
 def _is_big_endian(dtype: DTypeLike) -> bool:

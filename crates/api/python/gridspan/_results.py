@@ -48,6 +48,8 @@ class Layout:
                 raise TypeError(f"{cell} has no fixed bytes")
         with argument("shape", "give an integer, or a tuple of integers"):
             sizes = None if shape is None else tuple(map(operator.index, numpy.ravel(shape)))
+        if isinstance(output, str) and output.startswith("s3://"):
+            return Layout(cell, sizes, output)
         is_wrong, kind = (os.path.isfile, "folder") if cell is None else (os.path.isdir, "file")
         with argument("output", f"name a {kind} in a folder that you can write to"):
             path = None if output is None else os.path.abspath(output)
@@ -83,7 +85,7 @@ class Layout:
             if about is None:
                 return self._array(data, saved, shortfall is not None)
             name, shape = about
-            named[name] = numpy.frombuffer(data, saved).reshape(shape)
+            named[name] = numpy.frombuffer(data, saved).reshape(shape) if cell else numpy.frombuffer(data, "u1")
         return named
 
     def _array(

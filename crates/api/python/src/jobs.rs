@@ -200,6 +200,7 @@ impl LocalJob {
     fn run(&self, py: Python, output: Option<PathBuf>) -> PyResult<Output> {
         let job = self.work.lock().expect("no holder panics").as_ref().map(|it| it.0.clone());
         let job = job.ok_or_else(|| raise(Error::Invalid("the job has run already".into())))?;
+        pass_on(py, Vec::from_iter(job.warning(None)))?;
         let outcome = block_on(py, async || {
             let mut sink = Sink::create(output.as_deref(), job.output())?;
             tokio::select! {

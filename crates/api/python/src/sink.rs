@@ -24,6 +24,8 @@ enum Files {
     Named(ResultFiles, PathBuf),
     /// Files with no name, each of which lasts as long as its array.
     Temporary(Splitter<File>),
+    /// The same, beside the objects that the user's `output=` names.
+    Uploaded(Splitter<File>, ResultFiles),
 }
 
 impl Sink {
@@ -36,6 +38,9 @@ impl Sink {
                 files if files.is_special() => {
                     let why = format!("output={}: name an ordinary file", path.display());
                     return Err(Error::Invalid(why));
+                }
+                files if gridspan_client::is_object(path) => {
+                    Files::Uploaded(Splitter::new(output, |_| temporary())?, files)
                 }
                 files => Files::Named(files, path.to_owned()),
             },
@@ -53,6 +58,7 @@ impl Sink {
     pub fn finish(self) -> Result<Vec<ResultFile>, Error> {
         let files = match self.files {
             Files::Temporary(files) => files,
+            Files::Uploaded(files, objects) => objects.keep().map(|()| files)?,
             Files::Named(files, path) => {
                 files.keep()?;
                 Splitter::new(&self.output, |name| {
@@ -67,7 +73,9 @@ impl Sink {
         let describe = |file: File| {
             let result = named.next();
             let cell = result.map(|it| it.cell).or(only).map(|it| format!("{it:?}").to_lowercase());
-            (file.into_raw_fd(), cell, result.map(|it| (it.name.clone(), it.shape.clone())))
+            let concat = || Some((self.output.concat()?.clone(), Vec::new()));
+            let about = result.map(|it| (it.name.clone(), it.shape.clone())).or_else(concat);
+            (file.into_raw_fd(), cell, about)
         };
         Ok(files.into_sinks().map(describe).collect())
     }
@@ -78,6 +86,10 @@ impl Write for Sink {
         match &mut self.files {
             Files::Named(files, _) => files.write(bytes),
             Files::Temporary(files) => files.write(bytes).map_err(no_room),
+            Files::Uploaded(files, objects) => {
+                files.write_all(bytes).map_err(no_room)?;
+                objects.write_all(bytes).map(|()| bytes.len())
+            }
         }
     }
 

@@ -49,3 +49,21 @@ def test_a_box_that_does_not_fit_fails_the_job(boxes, words):
 
     with pytest.raises(gridspan.JobFailed, match=words):
         gridspan.submit(image, tasks=1, dtype="f4", shape=(4, 4), windows=True, local=True).result()
+
+
+def test_futures_are_inputs_and_broadcasts(tmp_path):
+    def count(chunk):
+        return numpy.arange(4) + 4 * chunk.number
+
+    def scale(chunk):
+        return chunk.array("i8") * numpy.fromfile(chunk.files["gain"], "i8")
+
+    numbers = gridspan.submit(count, tasks=3, dtype="i8", reduce="concat", intermediate=True)
+    gain = gridspan.submit(lambda chunk: [5], tasks=2, dtype="i8", shape=1)
+    options = {"split": "bytes:16", "dtype": "i8", "shape": 2, "broadcast": {"gain": gain}}
+    assert list(gridspan.submit(scale, input=numbers, **options).result()) == [300, 360]
+    assert list(gridspan.submit(scale, input=[numbers], local=True, **options).result()) == [300, 360]
+    assert numbers.result() is None
+
+    here = gridspan.submit(count, tasks=3, dtype="i8", reduce="concat", local=True, output=tmp_path / "numbers")
+    assert list(gridspan.submit(scale, input=here, local=True, **options).result()) == [300, 360]

@@ -119,6 +119,16 @@ def test_named_windows_may_come_in_one_buffer():
     assert future.result()["image"].tolist() == [0, 0, 1, 1, 2, 2]
 
 
+@pytest.mark.parametrize("windows", [False, True])
+def test_the_last_named_result_may_be_concatenated(windows):
+    def picked(chunk):
+        return {"image": numpy.ones(2), "picks": numpy.arange(chunk.number, dtype="<i4")}
+
+    results = {"image": ("f8", 2), "picks": "concat"}
+    found = gridspan.submit(picked, tasks=4, results=results, windows=windows, local=True).result()
+    assert (found["image"].tolist(), found["picks"].view("<i4").tolist()) == ([4, 4], [0, 0, 1, 0, 1, 2])
+
+
 def test_a_function_sees_its_programs_arguments_and_not_the_kernels(monkeypatch):
     monkeypatch.setattr("sys.argv", ["job.py", "30"])
     job = {"tasks": 1, "dtype": "u1", "reduce": "concat", "local": True}

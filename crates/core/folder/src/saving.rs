@@ -4,16 +4,19 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_model::{
-    folder::{Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath},
+    folder::{
+        BYTECODE_FOLDER, Browsed, Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath,
+    },
     job::Blob,
 };
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Inode, InodeId, Place, Source, Store, Tree};
+use crate::{Found, Inode, InodeId, Place, Source, Store, Tree};
 
 /// Of one site, in one checkpoint. Every pack is named in the replicated log.
 const MOST_SMALL_PACKS: usize = 16;
@@ -245,13 +248,38 @@ impl Tree {
                 changes.push(Change::new(relative(&found.path), was, now));
             }
         }
-        let files = self.read_files().filter(|found| found.original.kind == Kind::File);
+        let files = self.read_files().chain(self.sources_of_read_bytecode());
+        let files = files.filter(|found| found.original.kind == Kind::File);
         let inputs = files.map(|found| (found.path.clone(), found.original.clone())).collect();
         let missed = self
             .missed
             .iter()
             .filter_map(|at| Some(RawPath::new(self.found.get(&at.folder)?.path.join(&*at.name))));
-        (ChangeSet { changes, inputs, missed: missed.collect() }, left_out)
+        (ChangeSet { changes, inputs, missed: missed.collect(), browsed: self.browsed() }, left_out)
+    }
+
+    /// Python only looks at a module's source, if it has the bytecode.
+    fn sources_of_read_bytecode(&self) -> impl Iterator<Item = &Arc<Found>> {
+        let source_of = |path: &RawPath| {
+            let cache = path.parent().filter(|it| it.ends_with(BYTECODE_FOLDER))?;
+            Some(cache.with_file_name(path.file_prefix()?).with_extension("py"))
+        };
+        let sources = BTreeSet::from_iter(self.read.iter().filter_map(source_of));
+        self.found.values().filter(move |found| sources.contains(&*found.path))
+    }
+
+    fn browsed(&self) -> Vec<Browsed> {
+        let mut folders = BTreeMap::new();
+        for found in self.browsed.iter().filter_map(|id| self.found.get(id)) {
+            let folder = Browsed { path: found.path.clone(), names: BTreeSet::new() };
+            folders.insert(&*found.path, folder);
+        }
+        for found in self.found.values() {
+            if let Some(folder) = found.path.parent().and_then(|parent| folders.get_mut(parent)) {
+                folder.names.extend(found.path.file_name().map(RawPath::new));
+            }
+        }
+        folders.into_values().collect()
     }
 
     /// Has a delivery keep the user's files that ranks have read and then removed or rewritten. That

@@ -28,7 +28,7 @@ pub struct Membership {
     pub certificate_life_s: u64,
     /// Sites that get no new work.
     pub draining: BTreeSet<Site>,
-    /// The gateway whose operator gives the orders that hold at every site, such as `upgrade finish`.
+    /// The gateway whose operator gives the orders that hold at every site, such as `queue allow`.
     pub authority: Peer,
     /// The first replicas, which alone may bootstrap the log.
     pub founders: Vec<Peer>,
@@ -54,6 +54,9 @@ pub struct Membership {
     /// it has heard any record.
     #[serde(default, rename = "founder_joining")]
     pub founder_joinings: BTreeSet<Member>,
+    /// The fingerprints of the users' keys that stay although only the previous root spoke for them.
+    #[serde(default)]
+    pub vouched: BTreeSet<String>,
 }
 
 /// What one gateway has decided for its own site.
@@ -200,6 +203,22 @@ impl<T> Order<T> {
 }
 
 impl Membership {
+    /// What shuts out the users of the previous root's `admissions` for whom this one has not vouched.
+    pub fn disown<'a>(
+        &self,
+        admissions: impl Iterator<Item = &'a RootAdmission>,
+    ) -> Vec<Revocation> {
+        admissions
+            .filter(|it| {
+                it.member.peer.role == Role::User && !self.vouched.contains(&it.fingerprint)
+            })
+            .map(|RootAdmission { member, .. }| Revocation {
+                whom: member.peer.into(),
+                before: Version(member.joined.0 + 1),
+            })
+            .collect()
+    }
+
     /// This charter, with all that the gateways have decided. Each has a say over its own site alone,
     /// and none once that is dismissed: the charter then has what they had decided.
     pub fn with_records(mut self, records: &[(Member, &SiteRecord)]) -> Self {
@@ -474,4 +493,4 @@ mod tests {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(membership, Versioned: Membership, SiteRecord);
+gridspan_schema::keep!(membership, Free: Membership, SiteRecord);

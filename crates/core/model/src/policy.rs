@@ -83,6 +83,18 @@ pub struct Terms {
     pub evicted: BTreeSet<JobId>,
     /// The kinds of node that the site can ask for, and the most of each.
     pub on_demand: Vec<(Arc<Resources>, u32)>,
+    pub basis: Basis,
+}
+
+/// Where a gateway has its [`Terms`] from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Basis {
+    /// It knows of no policy.
+    Default,
+    /// With its edition, which each edit raises.
+    Policy(u64),
+    /// The site has a policy, of whose last edition this gateway has no copy.
+    Missing,
 }
 
 /// A rule whose hours have come.
@@ -104,7 +116,12 @@ impl Default for Policy {
 
 impl Default for Terms {
     fn default() -> Self {
-        Self { permits: vec![Permit::default()], evicted: BTreeSet::new(), on_demand: Vec::new() }
+        Self {
+            permits: vec![Permit::default()],
+            evicted: BTreeSet::new(),
+            on_demand: Vec::new(),
+            basis: Basis::Default,
+        }
     }
 }
 
@@ -197,6 +214,21 @@ impl Allocation {
 }
 
 impl Terms {
+    /// What they come to at a site whose policy is known to have reached this edition: without it,
+    /// nobody runs.
+    pub fn given_edition(self: Arc<Self>, edition: Option<u64>) -> Arc<Self> {
+        match self.edition() < edition {
+            true => {
+                Arc::new(Self { permits: Vec::new(), basis: Basis::Missing, ..Self::clone(&self) })
+            }
+            false => self,
+        }
+    }
+
+    pub fn edition(&self) -> Option<u64> {
+        if let Basis::Policy(edition) = self.basis { Some(edition) } else { None }
+    }
+
     fn permit_of(&self, user: User) -> Option<usize> {
         self.permits.iter().position(|permit| {
             let mut only = permit.only.iter();
@@ -237,6 +269,11 @@ impl Terms {
             }
             Some(place) => {
                 format!("the policy of {here} gives {user} {} now", self.permits[place].amounts())
+            }
+            None if self.basis == Basis::Missing => {
+                format!(
+                    "the gateway that leads {here} has no copy of the site's policy as it was last edited, and lets nobody run"
+                )
             }
             None => format!("the policy of {here} does not let {user} run there now"),
         }

@@ -3,11 +3,10 @@
 use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Chunk, FileId, JobId, PartialId, Peer, Priority, Role, Route, Site,
+    Chunk, Digest, FileId, JobId, PartialId, Peer, Priority, Role, Route, Site,
     blocks::Blocks,
     export::Access,
     job::{Blob, ChunkLocation, Keeping, Output, Split, Survey},
-    version::Requires,
 };
 use serde::{Deserialize, Serialize};
 
@@ -146,7 +145,7 @@ pub enum Call {
     Thumbnail(Subject, Grid),
     /// A node asks its parent for the blocks of an MPI job's folder, with the key that their site
     /// proxy gave it.
-    FolderBlocks(Requires<3>, ReaderKey),
+    FolderBlocks(ReaderKey),
     /// Has a host of the site look for its sick parts. Answered with an
     /// [`Examination`](crate::health::Examination). The caller may then send pings.
     Examine,
@@ -172,9 +171,15 @@ pub enum Call {
     DivideHeld { whole: Read, split: Split, hashes_chunks: bool },
     /// Hands the site's leader a chunk's output to keep. Its bytes follow, and are answered with a
     /// `Result<Receipt, SourceFault>`.
-    Keep { job: JobId, chunk: Chunk, output: Blob },
+    Keep { job: JobId, chunk: Chunk, input: Digest, output: Blob },
     /// The same for another site that holds a stage. Answered with a `Result<(), SourceFault>`.
     KeepCopy { user: gridspan_model::User, keeping: Box<Keeping>, output: Blob },
+    /// Tells a site's leader that the site should hold this stage, of which it may have lost every
+    /// trace. Answered with `()`.
+    Remind(crate::cache::Dataset),
+    /// Answered, after heartbeats, with whether all of a site's cache has been asked for this kept
+    /// output in vain.
+    Lacks { user: gridspan_model::User, dataset: u64, output: Blob },
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -307,7 +312,9 @@ impl Call {
             }
             (Self::KeepLog { .. }, Node, Gateway) => is_same_site,
             (Self::Keep { .. }, Node, Gateway) => is_same_site,
-            (Self::KeepCopy { .. }, Gateway, Gateway) => true,
+            (Self::KeepCopy { .. } | Self::Remind(_) | Self::Lacks { .. }, Gateway, Gateway) => {
+                true
+            }
             (Self::DivideHeld { .. }, Gateway | Replica, Gateway) => true,
             (Self::ChunkLogs { .. }, Gateway, Gateway) => true,
             (Self::Get(get), ..) => get.name.may_get(caller, callee),

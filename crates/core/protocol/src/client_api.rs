@@ -15,7 +15,6 @@ use gridspan_model::{
         Blob, Earlier, GatherKeys, Input, Listing, Run, Segment, SiteFile, Split, Survey, Tiling,
     },
     mpi::Printer,
-    version::Requires,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +84,7 @@ pub enum ApiRequest {
     /// packs follow, or without any those of its manifest.
     Changes { job: String, packs: Option<Vec<Blob>> },
     /// Answered in bulk with those bytes of the job's result, or of what has been saved of it so far.
-    Thumbnail { since: Requires<3>, job: String, grid: Grid },
+    Thumbnail { job: String, grid: Grid },
     /// What the user's kernel would find on each site's nodes now. Answered in bulk with
     /// [`PresentEverywhere`](crate::reads::PresentEverywhere).
     Present(gridspan_model::job::Kernel, Vec<crate::reads::Use>),
@@ -138,7 +137,7 @@ pub struct Inspected {
     pub lineage: gridspan_model::job::Lineage,
 }
 
-/// One file's chunks. It begins like an [`Input`], which is what older builds send and read.
+/// One file's chunks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Divided {
     file: SiteFile,
@@ -197,6 +196,8 @@ pub enum HostQuery {
     Base { reader: BaseReader, volume: Digest, query: Query },
     /// Answered in bulk with the host's `Exports`, as they are now.
     Exports,
+    /// Answered in bulk with a `SiteFile` for each slab of this array along this axis.
+    Slabs(PathBuf, String),
 }
 
 /// The files that match a pattern on one host.
@@ -213,7 +214,7 @@ pub struct HostListing {
     pub exports: Exports,
     /// What no other host need search again.
     pub searched: Searched,
-    /// The folders that links on the pattern's way lead to on this host.
+    /// What the pattern becomes behind each link on its way, on this host.
     #[serde(default)]
     pub linked: Vec<PathBuf>,
 }

@@ -32,6 +32,11 @@ pub const UNTRACEABLE: &str = "cannot be traced, so what it reads cannot be comp
     it is a 32-bit program, or a signal has interrupted its call. Give its handlers SA_RESTART, or \
     choose one site with --sites. If all sites have the same programs and data, give --site-builds";
 
+/// Follows the name of a host that traces nothing.
+pub const UNCONTAINED: &str = "is `uncontained`, so what programs read there cannot be compared \
+    between sites. With --sites, choose one site or leave this one out. If all sites have the same \
+    programs and data, give --site-builds";
+
 /// A site has about one version of its system for each kind of node.
 const MOST_STATES: usize = 8;
 

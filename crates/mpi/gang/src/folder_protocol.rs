@@ -46,6 +46,8 @@ pub enum Request {
     Entries {
         folder: InodeId,
         after: Option<RawPath>,
+        /// Whether a rank is to learn them.
+        is_browsing: bool,
     },
     /// Whether a change must be announced.
     Role(Intent),
@@ -271,4 +273,4 @@ pub async fn receive_block(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(folder, Free: Request, ToMount, FolderCall, Ticket, FromSequencer);
+gridspan_schema::keep!(folder, Sent: Request, ToMount, FolderCall, Ticket, FromSequencer);

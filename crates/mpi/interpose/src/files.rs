@@ -49,7 +49,7 @@ unsafe extern "C" fn PMPI_File_open(
     let bytes = unsafe { CStr::from_ptr(name) }.to_bytes();
     let bytes = PREFIXES.iter().find_map(|prefix| bytes.strip_prefix(*prefix)).unwrap_or(bytes);
     let path = Path::new(OsStr::from_bytes(bytes));
-    let only_reads = mode & if abi::own() == Some(Abi::STANDARD) { 16 } else { 2 } != 0;
+    let only_reads = mode & if abi::own() == Some(Abi::Standard) { 16 } else { 2 } != 0;
     let is_shared = is_in_job_folder(path);
     let is_everywhere = is_shared || (only_reads && path.exists());
     // SAFETY: MPI requires the communicator to be valid.
@@ -115,7 +115,7 @@ unsafe fn spans_sites(communicator: Word) -> bool {
 pub fn world_communicator() -> Word {
     match abi::own() {
         Some(Abi::Mpich) => MPICH_WORLD,
-        Some(Abi::Standard(_)) => STANDARD_WORLD,
+        Some(Abi::Standard) => STANDARD_WORLD,
         // SAFETY: the name is a C string.
         _ => unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"ompi_mpi_comm_world".as_ptr()) as Word },
     }

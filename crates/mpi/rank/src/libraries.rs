@@ -24,8 +24,8 @@ impl Build {
     pub fn new(abi: Abi, description: &str, ucx_version: Option<&str>) -> Self {
         let field = |name: &str| description.lines().find_map(|it| it.strip_prefix(name));
         let abi = match abi {
-            Abi::Standard(_) if description.starts_with("Open MPI") => Abi::OpenMpi,
-            Abi::Standard(_) => Abi::Mpich,
+            Abi::Standard if description.starts_with("Open MPI") => Abi::OpenMpi,
+            Abi::Standard => Abi::Mpich,
             own => own,
         };
         let version = field("Open MPI v").and_then(|rest| rest.split(',').next());
@@ -85,7 +85,7 @@ mod tests {
         assert_eq!(mpich("ch4:ucx", "gcc", "1.13.1"), mpich("ch4:ucx", "clang -O3", "1.13.1"));
         assert_ne!(mpich("ch4:ucx", "gcc", "1.13.1"), mpich("ch4:ofi", "gcc", "1.13.1"));
         assert_ne!(mpich("ch4:ucx", "gcc", "1.13.1"), mpich("ch4:ucx", "gcc", "1.20.0"));
-        let other = Build::new(Abi::STANDARD, "Acme MPI 7\n", None);
+        let other = Build::new(Abi::Standard, "Acme MPI 7\n", None);
         assert!(other.to_string().starts_with("Acme MPI 7 ("));
     }
 }

@@ -1,6 +1,11 @@
 //! One machine's answers about the input files that it can see.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use futures::TryFutureExt;
 use gridspan_model::{
@@ -9,6 +14,7 @@ use gridspan_model::{
     export::Rules,
     job::{Segment, SiteFile, Split, Tiling},
 };
+use gridspan_objects::Object;
 use gridspan_protocol::{
     client_api::{ApiError, Divided, HostListing, HostQuery, Searched},
     exports::{Exports, HostFolder},
@@ -17,7 +23,7 @@ use gridspan_protocol::{
 use gridspan_storage::{
     base::{Secrets, Server, Working},
     exports,
-    input::{FileSource, may_lead_into},
+    input::{self, FileSource, may_lead_into},
     volumes,
 };
 use gridspan_transport::{Fabric, Home, heartbeat};
@@ -25,6 +31,10 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
     health,
+    reading::{
+        assembled::{self, Assembled, is_assembled},
+        buckets::Buckets,
+    },
     tasks::{blocking, in_background},
 };
 
@@ -32,6 +42,7 @@ use crate::{
 #[derive(Clone)]
 pub struct FileLister {
     pub file_source: FileSource,
+    pub buckets: Buckets,
     server: Arc<Server>,
     /// As they were when a job first asked.
     volumes: Arc<tokio::sync::OnceCell<Exports>>,
@@ -59,7 +70,14 @@ impl FileLister {
             site: file_source.site,
             secrets: Secrets::with(hidden),
         });
-        Self { file_source, server, volumes: Arc::default(), host: health::host_name(), address }
+        Self {
+            file_source,
+            buckets: Buckets::of(home),
+            server,
+            volumes: Arc::default(),
+            host: health::host_name(),
+            address,
+        }
     }
 
     /// As they are just now.
@@ -86,6 +104,9 @@ impl FileLister {
             HostQuery::Sees(marks) => {
                 let looking = blocking(move || Ok::<_, ApiError>(gridspan_gang::are_here(&marks)));
                 heartbeat::answer_in_bulk(stream, looking).await
+            }
+            HostQuery::Slabs(array, axis) => {
+                heartbeat::answer_in_bulk(stream, self.slabs(array, axis)).await
             }
             HostQuery::Rules(folder) => heartbeat::answer_in_bulk(stream, self.rules(folder)).await,
             HostQuery::Divide(file, split) => {
@@ -174,17 +195,34 @@ impl FileLister {
     }
 
     pub async fn rules(&self, folder: PathBuf) -> Result<Option<Rules>, ApiError> {
+        if gridspan_objects::is_object(&folder) {
+            return Ok(self.buckets.config_for(&folder).map(|bucket| bucket.rules.clone()));
+        }
         let exports = self.file_source.exports.clone();
         let rules = blocking(move || exports::rules_at(&exports, &folder));
         rules.await.map_err(|error| ApiError::Unavailable(error.to_string()))
     }
 
     pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {
+        if is_assembled(&file.path) {
+            let hash = |bytes: &mut Assembled| {
+                blake3::Hasher::new()
+                    .update_reader(bytes)
+                    .map(|hasher| Digest(hasher.finalize().into()))
+            };
+            return self.read_assembled(file, hash).await;
+        }
         let file_source = self.file_source.clone();
         blocking(move || file_source.hash(&file)).await.map_err(ApiError::Invalid)
     }
 
     pub async fn hash_chunks(&self, segment: Segment) -> Result<Vec<Digest>, ApiError> {
+        if is_assembled(&segment.input.file.path) {
+            let file = segment.input.file.clone();
+            return self
+                .read_assembled(file, move |bytes| input::hash_bytes(&segment, bytes))
+                .await;
+        }
         let file_source = self.file_source.clone();
         blocking(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
     }
@@ -202,13 +240,67 @@ impl FileLister {
         &self,
         segment: Segment,
     ) -> Result<Vec<Digest>, ApiError> {
+        if is_assembled(&segment.input.file.path) {
+            return self.hash_chunks(segment).await;
+        }
         let file_source = self.file_source.clone();
         in_background(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
     }
 
     pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Divided, ApiError> {
+        if is_assembled(&file.path) {
+            let divided = self.read_assembled(file.clone(), move |bytes| {
+                input::divide_bytes(file, bytes, &split)
+            });
+            return divided.await.map(|(input, keys)| Divided::new(input, keys));
+        }
         let file_source = self.file_source.clone();
         let divided = blocking(move || file_source.divide(file, &split)).await;
         divided.map(|(input, keys)| Divided::new(input, keys)).map_err(ApiError::Invalid)
     }
+
+    /// The objects that a path or a glob names in one of this host's buckets.
+    pub async fn objects(&self, pattern: PathBuf) -> Result<Vec<SiteFile>, ApiError> {
+        let Self { file_source: FileSource { site, .. }, buckets, .. } = self.clone();
+        blocking(move || {
+            let found = buckets.open(&pattern).and_then(|bucket| bucket.find(&pattern));
+            let found = found.map_err(|error| refusal(&pattern, error))?.into_iter();
+            Ok(found
+                .map(|Object { path, bytes, stamp }| SiteFile { site, path, bytes, stamp })
+                .collect())
+        })
+        .await
+    }
+
+    pub async fn slabs(&self, array: PathBuf, axis: String) -> Result<Vec<SiteFile>, ApiError> {
+        let Self { file_source, buckets, .. } = self.clone();
+        blocking(move || {
+            let store = assembled::store_of(&array, &buckets, file_source.as_store());
+            let slabs =
+                store.and_then(|store| input::slabs(&*store, file_source.site, &array, &axis));
+            slabs.map_err(|error| refusal(&array, error))
+        })
+        .await
+    }
+
+    async fn read_assembled<T: Send + 'static, E: std::fmt::Display>(
+        &self,
+        file: SiteFile,
+        read: impl FnOnce(&mut Assembled) -> Result<T, E> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let Self { file_source, buckets, .. } = self.clone();
+        blocking(move || {
+            let opened = assembled::open(&file, &buckets, file_source.as_store());
+            let mut bytes = opened.map_err(|error| refusal(&file.path, error))?;
+            let found = read(&mut bytes)
+                .map_err(|why| ApiError::Invalid(format!("{}: {why}", file.path.display())));
+            bytes.trouble.map_or(found, |error| Err(refusal(&file.path, error)))
+        })
+        .await
+    }
+}
+
+fn refusal(path: &Path, error: io::Error) -> ApiError {
+    let why = format!("{}: {error}", path.display());
+    if assembled::is_lasting(&error) { ApiError::Invalid(why) } else { ApiError::Unavailable(why) }
 }

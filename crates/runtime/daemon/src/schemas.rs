@@ -1,4 +1,4 @@
-//! Keeps the public messages and answers compatible. Private ones have a test beside their types.
+//! Checks that the public messages and answers read what they write. Private ones have a test beside their types.
 
 use gridspan_collective::broadcast::{Message as BroadcastMessage, Piece};
 use gridspan_model::{
@@ -21,13 +21,13 @@ use gridspan_scheduler::{
     message::Message,
 };
 
-gridspan_schema::keep!(messages, Free: Message, ToNode, FromNode, Call, ApiRequest, BroadcastMessage, InputBlock, BlockCall);
+gridspan_schema::keep!(messages, Sent: Message, ToNode, FromNode, Call, ApiRequest, BroadcastMessage, InputBlock, BlockCall);
 
-gridspan_schema::keep!(answers, Free:
+gridspan_schema::keep!(answers, Sent:
     gridspan_protocol::reads::Present,
     Response, ApiError, Inspected, KeptWork, Preview, HostListing, Location, Arrival, Carriage, SourceFault, UploadFault,
     Health, Overview, Printed, Network, ChunkSet, Piece, Room, SiteUsage, DiskUsage, Offer, Staging,
     Staged, Assignment, Answer, Refusal,
 );
 
-gridspan_schema::keep!(cache_index, Versioned: CacheChange);
+gridspan_schema::keep!(cache_index, Free: CacheChange);

@@ -17,6 +17,14 @@ use crate::{
     tasks::{blocking, ticks},
 };
 
+/// This process's scratch folder, once it has one.
+static FOLDER: std::sync::OnceLock<PathBuf> = std::sync::OnceLock::new();
+
+/// A file there that has no name.
+pub fn unnamed_file() -> io::Result<fs::File> {
+    FOLDER.get().map_or_else(tempfile::tempfile, tempfile::tempfile_in)
+}
+
 /// Starts empty: a disk may have been rolled back or damaged since the process last ran.
 pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
     let scratch = data.join("scratch");
@@ -30,6 +38,7 @@ pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {
         .and_then(|()| fs::set_permissions(&scratch, fs::Permissions::from_mode(0o700)))
         .and_then(|()| scratch.canonicalize())
         .inspect(|_| private::keep_from_jobs(data))
+        .inspect(|scratch| _ = FOLDER.set(scratch.clone()))
         .with_context(|| format!("cannot prepare {}", scratch.display()))
 }
 

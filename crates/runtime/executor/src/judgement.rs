@@ -39,7 +39,7 @@ fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<Strin
             ExitStatus::from_raw(signal)
         ));
     }
-    if let Some(name) = mishaps.missing_program.as_ref().filter(|_| !*allowed.missing_programs) {
+    if let Some(name) = mishaps.missing_program.as_ref().filter(|_| !allowed.missing_programs) {
         let name = if name.is_empty() { "a program".into() } else { format!("`{name}`") };
         return Some(format!(
             "a process of the kernel could not find or start {name} (status 126 or 127). If the \
@@ -70,7 +70,7 @@ impl Runner {
     ) -> Result<String, Error> {
         let (stderr, written) = (ran?, output.metadata()?);
         // No allowance would help a whole array that is missing, so its shape is what is wrong.
-        let is_whole_array = shape.sections().is_some() && !shape.has_windows();
+        let is_whole_array = shape.arrays().is_some() && !shape.has_windows();
         let is_meant = self.setup.kernel.long_lived || gridspan_kernel::is_declared_empty(&written);
         let is_empty = written.len() == 0 && !is_meant && !is_whole_array;
         let stderr = self.judge(&Mishaps::default(), is_empty, stderr)?;
@@ -110,7 +110,6 @@ impl Runner {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::version::Since;
 
     use super::*;
 
@@ -123,7 +122,7 @@ mod tests {
                 missing_program: is_missing.then(String::new),
                 crash: crashed.then_some(libc::SIGSEGV),
             };
-            let allowed = Allowances { empty, missing_programs: Since(may_miss), site_builds };
+            let allowed = Allowances { empty, missing_programs: may_miss, site_builds };
             let expected = [
                 (crashed, "SIGSEGV"),
                 (is_missing && !may_miss, "--allow-missing-programs"),

@@ -126,6 +126,7 @@ impl Runner {
                 // The host's own programs would hide the root's.
                 (policy.root, policy.readable) = (Some(root.path.clone()), Vec::new());
                 policy.exports.clear();
+                policy.has_listed_folders = false;
             }
             other => policy.readable.extend(other.iter().map(|it| it.path.clone())),
         }

@@ -77,6 +77,9 @@ pub fn choose_root(credentials: &Credentials, charter: &str) -> Result<()> {
     // The order comes first, since the gateway follows it even if this is interrupted.
     amend_record(credentials, |record| {
         Revocation::take_over(&mut record.revocations, &missed);
+        // The new root cannot know whom this gateway has let in since it was made.
+        let strangers = successor.disown(record.root_admissions.iter());
+        Revocation::take_over(&mut record.revocations, &strangers);
         record.root = Some(Order { version: record.version, value: successor.root_pem().into() });
     })?;
     Ok(credentials.replace_root(&successor)?)

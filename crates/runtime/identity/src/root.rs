@@ -44,6 +44,7 @@ pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration
         pins: Vec::new(),
         retirements: Vec::new(),
         founder_joinings: Default::default(),
+        vouched: Default::default(),
     }
 }
 
@@ -90,12 +91,28 @@ impl Root {
     }
 
     /// Makes a new root for the consortium of a member's home. The old key is not needed.
-    pub fn replace(folder: &Path, member: &Credentials) -> Result<Self> {
+    /// Of the users whom that alone let in, only the `kept` stay: the others may be its thief's.
+    pub fn replace(folder: &Path, member: &Credentials, kept: &[Peer]) -> Result<Self> {
         ensure!(!Authority::is_in(folder), "move the old key out of {} first", folder.display());
         let known = member.membership().context(NO_MEMBERSHIP)?;
         let mut charter = draft(&known);
         // Only a thief of the old key can have made a gateway that was never listed.
         charter.pins.retain(|pin| known.has_listed(pin.gateway));
+        charter.vouched.clear();
+        for &user in kept {
+            let keys =
+                Vec::from_iter(known.users_on_roots_word().filter(|it| it.member.peer == user));
+            ensure!(
+                keys.len() < 2,
+                "the old root let {user} in with several keys, so it cannot be kept: invite it again"
+            );
+            let key = keys
+                .first()
+                .with_context(|| format!("{user} is no user on the old root's word"))?;
+            charter.vouched.insert(key.fingerprint.clone());
+        }
+        let strangers = charter.disown(known.users_on_roots_word());
+        Revocation::take_over(&mut charter.revocations, &strangers);
         Self::create(folder, charter, known.text())
     }
 

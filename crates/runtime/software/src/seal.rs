@@ -15,6 +15,7 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::Mutex,
+    thread,
 };
 
 use gridspan_model::codec;
@@ -25,6 +26,10 @@ use crate::{pages::Pages, shared_folder::is_in_memory, watch::Watch};
 /// The part of a file that is read again when one of its pages has been evicted.
 const BLOCK_BYTES: u64 = 8 << 20;
 const STEP_BYTES: usize = 256 << 10;
+
+/// A host's kernels wait for this check, so a large file has a thread for each so many blocks.
+const BLOCKS_PER_THREAD: u64 = 4;
+const MOST_THREADS: u64 = 8;
 
 /// A folder whose contents were right when this was made, and the means to tell if they still are.
 pub struct Seal {
@@ -228,7 +233,33 @@ impl Entry {
                 path.read_dir()?.flatten().map(|it| crc32fast::hash(it.file_name().as_bytes()));
             return Ok(vec![names.fold(0, u32::wrapping_add)]);
         }
-        let file = File::open(path)?;
+        let file = &File::open(path)?;
+        let share = (blocks.end - blocks.start).div_ceil(MOST_THREADS).max(BLOCKS_PER_THREAD);
+        let read_share =
+            |first: u64| self.read_file(file, first..blocks.end.min(first + share), pages);
+        thread::scope(|scope| {
+            let start = |first| {
+                (first, thread::Builder::new().spawn_scoped(scope, move || read_share(first)))
+            };
+            let others = Vec::from_iter(blocks.clone().step_by(share as usize).skip(1).map(start));
+            let mut checksums = read_share(blocks.start)?;
+            for (first, other) in others {
+                checksums.extend(match other {
+                    Ok(thread) => thread.join().expect("a panic ends the process")?,
+                    // A host that is out of threads has no damaged files for that.
+                    Err(_) => read_share(first)?,
+                });
+            }
+            Ok(checksums)
+        })
+    }
+
+    fn read_file(
+        &self,
+        file: &File,
+        blocks: Range<u64>,
+        pages: Option<(&Pages, usize)>,
+    ) -> io::Result<Vec<u32>> {
         let mut buffer = vec![0; STEP_BYTES.min(self.bytes as usize)];
         let checksum_of = |range: Range<u64>| {
             pages.inspect(|(pages, place)| pages.load(*place, range.clone()));
@@ -279,6 +310,19 @@ mod tests {
         }
         let seal = create(&bytes).unwrap();
         (folder, root.join("model"), seal)
+    }
+
+    #[test]
+    fn a_file_that_several_threads_read_has_the_checksum_of_its_bytes_in_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let root = folder.path().join("tree");
+        fs::create_dir(&root).unwrap();
+        let mut bytes = vec![0; (2 * BLOCKS_PER_THREAD * BLOCK_BYTES) as usize + 5];
+        for (block, mark) in bytes.chunks_mut(BLOCK_BYTES as usize).zip(1..) {
+            block[0] = mark;
+        }
+        fs::write(root.join("model"), &bytes).unwrap();
+        Seal::create(&root, &[], |_, checksum| checksum == crc32fast::hash(&bytes)).unwrap();
     }
 
     #[test]

@@ -752,3 +752,36 @@ fn damage_is_found_in_every_threads_share_of_a_large_partial() {
     }
     partials.check(id).unwrap();
 }
+
+#[test]
+fn a_concat_beside_a_sum_keeps_its_order_through_combines() {
+    for windows in [false, true] {
+        let sum = NamedResult {
+            name: "a".into(),
+            operator: Operator::Sum,
+            cell: Cell::F32,
+            shape: vec![],
+        };
+        let output = Output::NamedAndConcat { results: vec![sum], windows, concat: "b".into() };
+        let (_folder, partials) = store(4, output);
+        let header = |first: u64, count: usize| match windows {
+            true => [first, count as u64].map(u64::to_le_bytes).concat(),
+            false => Vec::new(),
+        };
+        let written = |rest: &[u8]| {
+            [&header(0, 1), &1f32.to_le_bytes()[..], &header(1, rest.len()), rest].concat()
+        };
+        // The first would be NaNs, if it were taken for cells.
+        let rests = [vec![255; 70_000], vec![], vec![2; 3], vec![3; 17]];
+        let leaves =
+            [0, 1, 2, 3].map(|at| leaf(&partials, at as u64, &written(&rests[at])).unwrap());
+        let half = PartialId { level: 1, index: 0 };
+        assert_eq!(partials.combine(half, &leaves[..2]).unwrap().first_nan, None);
+        let expected = [4f32.to_le_bytes().into(), rests.concat()].concat();
+        assert!(result(&partials, &leaves).unwrap() == expected);
+        assert!(result(&partials, &[half, leaves[2], leaves[3]]).unwrap() == expected);
+        let whole = written(&[7; 2]);
+        assert!(matches!(leaf(&partials, 0, &whole[..whole.len() - 3]), Err(Error::Malformed(_))));
+        assert_eq!(leaf(&partials, 0, &[whole, vec![7]].concat()).is_err(), windows);
+    }
+}

@@ -111,6 +111,7 @@ pub fn arrive_as(
         owner_revoked_before: <_>::default(),
         keep: None,
         is_lease: false,
+        step_of: None,
         submission: Default::default(),
         globs: Default::default(),
         programs: Default::default(),

@@ -94,7 +94,6 @@ impl World {
     }
 
     pub fn deliver(&mut self, to: Incarnation, from: Peer, message: Message) {
-        self.assert_readable(to.pid, &message);
         match self.processes[to.pid].peer.role {
             Role::Gateway => self.tell_gateway(to, Event::Message { from, message }),
             _ => {
@@ -266,6 +265,7 @@ impl World {
             to: replica,
             direct: false,
         };
+        let left_at = self.now;
         self.send_on_stream(stream, transfer, bytes, move |world, whole| {
             let undelivered =
                 move |world: &mut Self| world.uploaded(upload, Err(UploadFault::Undelivered));
@@ -274,6 +274,11 @@ impl World {
             }
             world.totals.uploads.add(bytes);
             world.totals.last_upload = world.now;
+            world.totals.timeline.uploads.push(crate::timeline::Delivery {
+                site: world.processes[gateway.pid].peer.site,
+                chunks: partial.first_chunk()..partial.first_chunk() + (1 << partial.level),
+                during: left_at..world.now,
+            });
             world.on_death_of(replica, stream, undelivered);
             world.use_part(replica, HostPart::Disk, bytes, move |world| {
                 world.within(replica, move |world| {

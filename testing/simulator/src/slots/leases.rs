@@ -4,7 +4,7 @@ use gridspan_model::{JobId, workload::Victim};
 
 use super::*;
 
-fn lease(world: &mut World, slots: u64) -> JobId {
+pub(super) fn lease(world: &mut World, slots: u64) -> JobId {
     let work = Work::Divisible(job("ada.lease", slots, 1.0).enter(world).work.clone());
     let spec = JobSpec { is_lease: true, ..world.spec("ada.lease", work) };
     let Response::Job(status) = world.answer(Request::Submit(spec.into())) else { panic!() };
@@ -12,7 +12,7 @@ fn lease(world: &mut World, slots: u64) -> JobId {
 }
 
 /// Renews it for ten seconds. Returns how many of Bob's kernels ran at once in the last five.
-fn hold(world: &mut World, lease: JobId) -> f64 {
+pub(super) fn hold(world: &mut World, lease: JobId) -> f64 {
     for _ in 0..10 {
         world.ask(0, Request::Renew(lease), |_, _| {});
         world.run_for(seconds(1.0));

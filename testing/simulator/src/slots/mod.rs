@@ -8,6 +8,7 @@ mod large_sites;
 mod leases;
 mod mishaps;
 mod node_sets;
+mod policies;
 mod preemption;
 mod queue;
 mod ranks;
@@ -205,6 +206,7 @@ impl World {
             uploaded_from: Vec::new(),
             keep: None,
             is_lease: false,
+            step_of: None,
             owner_revoked_before: <_>::default(),
             submission: Default::default(),
             globs: Default::default(),

@@ -108,6 +108,31 @@ fn a_lone_host_says_what_it_waits_for_and_goes_on_when_a_second_comes() {
 }
 
 #[test]
+fn a_job_that_can_have_only_one_host_fails_and_says_so() {
+    for others in [0, 4] {
+        let mut world = consortium(&[2, others, 0], 1);
+        let first = world.topology.sites[0].name;
+        let confine = |needs: &mut Needs| needs.sites.extend((others > 0).then_some(first));
+        verified(100.0, 4, 1.0).needing(confine).follow(&mut world);
+        let outcome = world.outcome_within("job", 40.0);
+        let says_so = matches!(&outcome, Outcome::Failed(why) if why.contains("needs two hosts"));
+        assert!(says_so, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_lone_sites_second_host_is_awaited_while_it_is_away_or_slow() {
+    for (away_s, chunk_s) in [(100.0, 1.0), (0.1, 60.0)] {
+        let mut world = consortium(&[4, 0, 0], 1);
+        let second_host = world.at(0, Role::Node)[2..].to_vec();
+        world.kill_all(second_host, Death::Killed, None, Some(seconds(away_s)));
+        world.run_for(seconds(5.0));
+        verified(100.0, 2, chunk_s).follow(&mut world);
+        assert_eq!(world.is_right_within(250.0), Ok(()));
+    }
+}
+
+#[test]
 fn no_two_mishaps_stop_a_sound_job() {
     for (percent, nodes) in [(100.0, [2, 2, 2]), (5.0, [2, 2, 2]), (50.0, [0, 4, 0])] {
         under_every_pair(|inflict| {

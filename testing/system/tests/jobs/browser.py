@@ -5,6 +5,7 @@
 The job has eight chunks. Chunk k paints the k-th band of an image of 40 x 60, and the last waits at the gate.
 """
 
+import json
 import re
 import subprocess
 import sys
@@ -59,9 +60,22 @@ def is_whole():
     return (width, height) == (60, 40) and greys == sorted(set(greys)) and greys[0] > 0
 
 
+def names_the_slow_chunk():
+    """Chunk 2 takes 3 s or more. Each site names three chunks, so only three as slow at its own site can crowd it out."""
+    if "chunk 2 took" in text(".slow"):
+        return True
+    listed = subprocess.run(["gridspan", "chunks", "watched", "--json"], check=False, stdout=subprocess.PIPE).stdout
+    sites = [chunk["site"] for chunk in json.loads(listed or "[]") if chunk["chunk"] == 2]
+    lanes = browser.execute_script("""
+        return [...document.querySelectorAll('.lane')].map((lane) => [...lane.querySelectorAll('.name, .slow title')].map((it) => it.textContent))
+    """)
+    titles = [title for site, *titles in lanes if site in sites for title in titles]
+    return sum(not re.search(r"took [0-2]\.\d s", title) for title in titles) == 3
+
+
 def shows_the_sites():
     assert count(".site") == count(".link") == count(".lane") == 3
-    says(".slow", r"chunk 2 took")
+    wait_for("the slow chunk in its lane", names_the_slow_chunk)
     says("#slowest", r"chunk \d\s+\d.* s\s+(north|east|west)\s+10\.\d\.0\.\d")
     says("#use", r"(?s)(\d+ of 2\s+[\d.]+ [MGT]B of [\d.]+ [MGT]B.*){3}")
     says("#caches", r"model \(2 MB\)")

@@ -3,10 +3,19 @@
 use std::fs;
 
 use gridspan_lab::testing::wait_until;
+use serde_json::Value;
 
-use crate::{EIGHT, Workstation, failure, traces::Kind};
+use crate::{EIGHT, Workstation, failure, reads::Sites, traces::Kind};
 
 const UPPER: &str = "--reduce concat -- tr a-z A-Z";
+
+fn empty_caches(workstation: &Workstation, sites: &[&str]) {
+    let members = workstation.lab.processes().unwrap().into_iter().map(|process| process.member);
+    for member in members.filter(|member| sites.contains(&&*member.host.site.to_string())) {
+        let objects = fs::read_dir(workstation.lab.folder().data(&member).join("cache/objects"));
+        objects.into_iter().flatten().flatten().for_each(|it| _ = fs::remove_file(it.path()));
+    }
+}
 
 fn result_at(workstation: &Workstation, site: &str, id: &str) -> String {
     let script = format!("timeout 200 gridspan wait {id} && gridspan fetch {id} -o /dev/stdout");
@@ -38,6 +47,7 @@ fn a_saved_result_is_another_jobs_input() {
         ("-i stage:none", "no such stage"),
         ("--id me -i job:me --split file", "cycle"),
         ("-i job:a job:a --split file", "named twice"),
+        ("--local -i job:a job:a --split file", "named twice"),
         ("-i job:a eight --split file", "either files"),
         ("-i job:a --split file --incremental nights", "compares files"),
         ("-i job:n --split file", "job:n/x"),
@@ -123,6 +133,46 @@ fn a_job_on_a_stage_outlasts_the_exporting_site() {
 }
 
 #[test]
+fn a_holder_that_loses_its_disks_gets_a_stage_back_from_another_if_there_is_one() {
+    let workstation = Workstation::new();
+    let stage = "gridspan stage -i eight --split bytes:1";
+    workstation.run(&format!("{stage} --name twice --sites east,west"));
+    workstation.run(&format!("{stage} --name once --sites east --copies 1"));
+    workstation
+        .lab
+        .event(r#"{ do = "kill", what = "site", site = "east", for_s = 1, disk = "empty" }"#);
+    let local = format!("gridspan run --local -i stage:twice -o /dev/stdout {UPPER}");
+    wait_until("east is back", || {
+        let probe = "gridspan run --sites east --tasks 1 --reduce concat -- echo";
+        workstation.lab.attempt("north", probe).status.success()
+    });
+    assert_eq!(workstation.run(&local), "ABCDEFGH");
+    workstation.run(&format!("gridspan submit --id once --sites north -i stage:once {UPPER}"));
+    wait_until("the job says that its stage is lost", || {
+        let status = workstation.lab.attempt("north", "gridspan status once --json");
+        String::from_utf8_lossy(&status.stdout).contains("The job fails after 5 minutes")
+    });
+    wait_until("east has its copy again", || {
+        let caches = workstation.lab.attempt("north", "gridspan cache --json");
+        let caches: Value = serde_json::from_slice(&caches.stdout).unwrap_or_default();
+        let sites = caches["sites"].as_array().into_iter().flatten();
+        let east = sites.filter(|site| site["site"] == "east");
+        let mut datasets = east.flat_map(|site| site["datasets"].as_array()).flatten();
+        datasets.any(|it| it["name"] == "stage:twice" && it["entries"].as_u64() >= Some(8))
+    });
+    // A holder reads its own copy first, and would count any other as imported.
+    let imported = || workstation.lab.metric("east", "gridspan_imported_bytes");
+    let before = imported();
+    assert!(before >= 8);
+    workstation.expect(&format!("--sites east -i stage:twice {UPPER}"), b"ABCDEFGH");
+    assert_eq!(imported(), before);
+    workstation.run("gridspan remove stage:twice");
+    wait_until("the stage is cleared", || {
+        !workstation.run("gridspan cache --json").contains("stage:twice")
+    });
+}
+
+#[test]
 fn intermediate_outputs_stay_at_their_site_and_are_computed_again_if_lost() {
     let workstation = Workstation::new();
     workstation.write("shots.su", Kind::Su.survey());
@@ -155,15 +205,7 @@ fn intermediate_outputs_stay_at_their_site_and_are_computed_again_if_lost() {
     workstation.run("gridspan run --id copy -i job:dated --split file --reduce concat -- cat");
     workstation.write("gone", "changed");
 
-    let members = workstation.lab.processes().unwrap().into_iter().map(|process| process.member);
-    for member in members {
-        let objects = fs::read_dir(workstation.lab.folder().data(&member).join("cache/objects"));
-        objects
-            .into_iter()
-            .flatten()
-            .flatten()
-            .for_each(|object| _ = fs::remove_file(object.path()));
-    }
+    empty_caches(&workstation, &["north", "east", "west"]);
     workstation.run(&format!(
         "set -e
          gridspan submit --id of-same -i job:same --split file {UPPER}
@@ -250,4 +292,42 @@ fn a_job_whose_chunks_are_cached_ends_without_the_exporting_site() {
     workstation.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
     workstation.open_gate();
     assert_eq!(result_at(&workstation, "east", "j").into_bytes(), Vec::from_iter(0..100u8));
+}
+
+#[test]
+fn kept_outputs_never_mix_two_versions_of_their_program() {
+    let sites = Sites::new();
+    let workstation = &sites.workstation;
+    let gate = workstation.gate().display().to_string();
+    sites.install("filter", "#!/bin/sh\necho old");
+    sites.kernel(&format!(
+        "touch $shared/$GRIDSPAN_SITE; until [ -e {gate} ]; do sleep .05; done; $apps/filter"
+    ));
+    workstation.run(
+        "gridspan submit --id a --intermediate --sites east,west --tasks 8 --reduce concat -- ./kernel",
+    );
+    wait_until("both sites run chunks", || {
+        ["east", "west"].iter().all(|site| workstation.outside(site).exists())
+    });
+    workstation.open_gate();
+    workstation.run("gridspan wait a");
+    sites.install("filter", "#!/bin/sh\necho new");
+    empty_caches(workstation, &["east"]);
+    workstation.run("gridspan submit --id b -i job:a --split file --reduce concat -- cat");
+    // They stay as they were if west has overtaken east, and made them all.
+    let after = result(workstation, "b");
+    assert!(["old\n", "new\n"].map(|line| line.repeat(8)).contains(&after), "{after}");
+}
+
+#[test]
+fn a_lost_output_is_not_replaced_by_that_of_other_bytes_with_the_same_stamp() {
+    let workstation = Workstation::in_memory();
+    workstation.write("eight", "abcdefgh");
+    let mut bytes = workstation.map("eight");
+    bytes[0] = b'1';
+    workstation.run(&format!("gridspan run --id a --intermediate --sites east {EIGHT} -- cat"));
+    bytes[0] = b'2';
+    empty_caches(&workstation, &["east"]);
+    let reader = format!("gridspan run -i job:a --split file {UPPER}");
+    workstation.fails(&reader, 1, &["job:a", "chunk 0", "its input has changed"]);
 }

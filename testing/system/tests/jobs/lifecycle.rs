@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
+use gridspan_lab::testing::{site, wait_until};
 use gridspan_transport::{Authority, Home};
 
 use crate::{BINARY, EIGHT, Workstation, failure};
@@ -160,17 +160,11 @@ fn a_different_job_under_a_used_id_is_refused() {
 
 #[test]
 fn a_used_id_is_refused_after_a_write_that_left_the_file_s_stamp_as_it_was() {
-    // On a disk, listing a file makes the next such write change its stamp.
-    let workstation =
-        Workstation { lab: TestLab::up_with(BINARY, THREE_SITES, |it| it.in_memory = true) };
+    let workstation = Workstation::in_memory();
     workstation.write("eight", "abcdefgh");
     workstation.write("model", [0; 5000]);
     for name in ["eight", "model"] {
-        let file =
-            std::fs::File::options().read(true).write(true).open(workstation.path(name)).unwrap();
-        // SAFETY: nothing else changes the file's length while it is mapped.
-        let mut bytes = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
-        // Only the first write to a page of a mapping changes the file's times.
+        let mut bytes = workstation.map(name);
         bytes[0] = b'1';
         let job = format!("gridspan run --id {name} {EIGHT} -b m=model -- cat");
         workstation.run(&format!("{job} && {job}"));

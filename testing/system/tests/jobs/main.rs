@@ -1,5 +1,6 @@
 //! Divisible jobs as their users see them: through the command line, on a lab and with `--local`.
 
+mod arrays;
 mod bad_input;
 mod c_library;
 mod chains;
@@ -13,6 +14,7 @@ mod many_files;
 mod named_results;
 mod needs;
 mod node_sets;
+mod objects;
 mod odd_sites;
 mod one_chunk;
 mod own_files;
@@ -40,6 +42,11 @@ struct Workstation {
 }
 
 impl Workstation {
+    /// Its stamps miss writes through a mapping. On a disk, listing a file makes the next one show.
+    fn in_memory() -> Self {
+        Self { lab: TestLab::up_with(BINARY, THREE_SITES, |options| options.in_memory = true) }
+    }
+
     fn new() -> Self {
         Self::on(THREE_SITES)
     }
@@ -99,6 +106,13 @@ impl Workstation {
     fn gated(&self) -> String {
         let gate = self.gate().display().to_string();
         format!("-- sh -c 'while [ $GRIDSPAN_CHUNK = 7 -a ! -e {gate} ]; do sleep .05; done; cat'")
+    }
+
+    /// Only the first write to a page of a mapping changes the file's times.
+    fn map(&self, name: &str) -> memmap2::MmapMut {
+        let file = fs::File::options().read(true).write(true).open(self.path(name)).unwrap();
+        // SAFETY: no test changes a file's length while it is mapped.
+        unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap()
     }
 
     /// Outside every export, where all the sites can see it.

@@ -185,3 +185,48 @@ fn complex_cells_are_summed() {
         &["no order"],
     );
 }
+
+#[test]
+fn one_job_makes_sums_and_a_concat() {
+    let workstation = Workstation::new();
+    let picks = r#"picks = str(n).encode() * (n % 3)
+if picks and sys.argv[1] != "whole": out.write(struct.pack("<2Q", 6, len(picks)))
+out.write(picks)
+"#;
+    workstation.write("kernel", format!("{KERNEL}{picks}"));
+    workstation.run("chmod +x kernel");
+    let job = format!("-i eight --split bytes:1 {RESULTS} --result picks=concat");
+    for (id, windows) in [("whole", ""), ("windows", "--windows")] {
+        for place in ["--local".into(), format!("--id {id}")] {
+            workstation
+                .run(&format!("gridspan run {place} {job} {windows} -o out -- ./kernel {id} none"));
+            assert_eq!(workstation.read("out/picks"), b"1224557");
+            assert_eq!(
+                written(&workstation, "out"),
+                reference(&Vec::from_iter(0..8), id != "whole")
+            );
+        }
+    }
+    assert_eq!(
+        workstation.run("gridspan fetch whole --result picks --range 3: -o /dev/stdout"),
+        "4557"
+    );
+    assert_eq!(workstation.json("gridspan status whole --json")["results"][3]["bytes"]["end"], 43);
+    workstation.expect(
+        "-i job:whole/picks -b m=job:windows/picks --split file --reduce concat -- cat - {m}",
+        b"12245571224557",
+    );
+    for (results, words) in [
+        ("a=concat", "only the last of several"),
+        ("a=concat --result b=sum:f32", "only the last of several"),
+        ("a=sum:f32 --result b=concat:su", "takes no type"),
+        ("a=sum:f32 --result a=concat", "a name of its own"),
+        ("a=sum:f32 --result ../b=concat", "1 to 64 letters"),
+    ] {
+        workstation.fails(
+            &format!("gridspan run --tasks 1 --result {results} -- true"),
+            2,
+            &[words],
+        );
+    }
+}

@@ -82,18 +82,45 @@ fn jobs_of_different_shapes_fill_one_node_together() {
     }
 }
 
+/// A `gridspan` in `folder` that first runs this line of shell, if it is to be a node.
+fn with_nodes_after(line: &str, folder: &std::path::Path) -> String {
+    let wrapper = folder.join("gridspan");
+    fs::write(&wrapper, format!("#!/bin/sh\n[ $1 != node ] || {line}; exec {BINARY} \"$@\""))
+        .unwrap();
+    fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
+    wrapper.display().to_string()
+}
+
+#[test]
+fn hosts_that_trace_nothing_run_only_jobs_that_need_no_comparison_of_sites() {
+    let folder = tempfile::tempdir().unwrap();
+    let old_linux = format!("exec setarch --uname-2.6 {BINARY} \"$@\"");
+    let lab =
+        TestLab::up_with(&with_nodes_after(&old_linux, folder.path()), THREE_SITES, |options| {
+            for name in ["north", "east", "west"] {
+                options.node_configs.entry(site(name)).or_default().uncontained = Some(true);
+            }
+        });
+    let workstation = Workstation { lab };
+    for job in ["run --tasks 2 --reduce concat -o /dev/stdout", "mpirun -n 2"] {
+        let apart = if job.starts_with("run") { "" } else { "--map-by round-robin" };
+        let refused = format!("gridspan {job} {apart} -- echo ran");
+        workstation.fails(&refused, 1, &["`uncontained`", "--site-builds"]);
+        for word in ["--sites east".into(), format!("{apart} --site-builds")] {
+            assert_eq!(
+                workstation.run(&format!("gridspan {job} {word} -- echo ran")),
+                "ran\nran\n"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_node_of_many_cores_is_not_held_to_the_usual_limit_on_open_files() {
     let folder = tempfile::tempdir().unwrap();
-    let wrapper = folder.path().join("gridspan");
-    fs::write(
-        &wrapper,
-        format!("#!/bin/sh\n[ $1 != node ] || ulimit -Sn 64; exec {BINARY} \"$@\""),
-    )
-    .unwrap();
-    fs::set_permissions(&wrapper, fs::Permissions::from_mode(0o755)).unwrap();
+    let program = with_nodes_after("ulimit -Sn 64", folder.path());
     let topology = THREE_SITES.replacen("nodes = 2", "nodes = 1, slots = 24", 1);
-    let workstation = Workstation { lab: TestLab::up(wrapper.to_str().unwrap(), &topology) };
+    let workstation = Workstation { lab: TestLab::up(&program, &topology) };
     workstation.write("many", [7; 24]);
     let shared = workstation.lab.shared().display().to_string();
     let kernel = format!(

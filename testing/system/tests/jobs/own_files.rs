@@ -207,6 +207,62 @@ fn a_local_kernel_that_empties_its_temporary_folders_spares_a_folder_that_it_may
 }
 
 #[test]
+fn a_local_job_is_refused_if_its_kernel_could_not_help_finding_the_project_in_tmp() {
+    // No overlay can have its upper layer on another.
+    let printed = alone(
+        "cd /mnt; mkdir lower upper work merged
+         mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work,userxattr overlay merged
+         export TMPDIR=/mnt/merged
+         for folder in /tmp/project /mnt; do
+             cd $folder; mkdir results; echo old >results/monday
+             run --tasks 1 -o out -- sh -c 'rm -rf /tmp/*; echo ran' $PWD/results 2>&1 |
+                 grep -o 'Move your folder' || cat out
+             cat results/monday
+         done",
+    );
+    assert_eq!(printed, "Move your folder\nold\nran\nold\n");
+}
+
+/// For [`alone`]. These limits belong to its user namespace, and the machine's stay as they are.
+const NO_NAMESPACES: &str =
+    "for kind in user mnt; do echo 0 >/proc/sys/user/max_${kind}_namespaces; done";
+
+#[test]
+fn without_namespaces_a_local_kernel_deletes_in_tmp_what_it_deletes_by_hand() {
+    let printed = alone(&format!(
+        "{NO_NAMESPACES}; cd /mnt; mkdir scratch; echo monday >out
+         try() {{
+             mkdir -p /tmp/project; touch /tmp/project/notes /tmp/other /tmp/.hidden
+             \"$@\" sh -c 'echo ran; rm -rf /tmp/*' && echo passed || echo failed
+             ls -A /tmp; cat out
+         }}
+         try env; try run -j 1 --tasks 2 -o out --
+         export TMPDIR=/mnt/scratch; try run -j 1 --tasks 2 -o out --"
+    ));
+    let by_hand = "ran\npassed\n.hidden\nmonday\n";
+    // The job's own scratch space goes too, which must not pass for a result.
+    let (with_scratch, beside_scratch) =
+        ("failed\n.hidden\nmonday\n", "passed\n.hidden\nran\nran\n");
+    assert_eq!(printed, [by_hand, with_scratch, beside_scratch].concat());
+}
+
+#[test]
+fn without_namespaces_local_kernels_share_a_name_in_tmp_as_by_hand_but_none_in_tmpdir() {
+    let printed = alone(&format!(
+        r#"{NO_NAMESPACES}
+           kernel='[ $GRIDSPAN_CHUNK = 0 ] || until [ -e /mnt/met0 ]; do sleep .05; done
+                   eval part=$0/part; echo $GRIDSPAN_CHUNK >$part; : >/mnt/met$GRIDSPAN_CHUNK
+                   until [ -e /mnt/met1 ]; do sleep .05; done; cat $part'
+           for chunk in 0 1; do GRIDSPAN_CHUNK=$chunk sh -c "$kernel" /tmp & done; wait
+           for folder in /tmp '$TMPDIR'; do
+               rm /mnt/met?; run -j 2 --tasks 2 -o /dev/stdout -- sh -c "$kernel" $folder
+           done
+           for n in 1 2; do run -j $n --tasks 2 -o out -- echo 2>&1 | grep -c 'share its /tmp' || :; done"#
+    ));
+    assert_eq!(printed, ["1\n1\n", "1\n1\n", "0\n1\n", "0\n1\n"].concat());
+}
+
+#[test]
 fn a_local_kernel_cannot_change_an_input_or_a_broadcast_folder_by_its_path() {
     let printed = alone(
         "for folder in /mnt /tmp/project; do

@@ -170,6 +170,25 @@ fn whatever_changes_under_a_job_fails_it() {
 }
 
 #[test]
+fn a_store_through_a_mapping_under_a_job_fails_it() {
+    let (it, memory) = (Sites::new(), TempDir::new_in("/dev/shm").unwrap());
+    let files = [("disk", it.path("disk")), ("memory", memory.path().join("table"))];
+    fs::write(&files[1].1, "---").unwrap();
+    files.iter().for_each(|(name, _)| it.install(name, "---"));
+    it.workstation.lab.mount_on_nodes("west", &files[1].1, &it.path("memory"));
+    for (name, path) in files {
+        let file = fs::File::options().read(true).write(true).open(path).unwrap();
+        // SAFETY: nothing else writes to the file, or shortens it.
+        let mut cells = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+        cells.copy_from_slice(b"old");
+        it.kernel(&format!("hold; cat $apps/{name}"));
+        it.meanwhile(name, "", || cells.copy_from_slice(b"new"));
+        let why = format!("/{name}, which the kernel uses, has changed");
+        it.workstation.fails(&format!("gridspan wait {name}"), 1, &[&why]);
+    }
+}
+
+#[test]
 fn an_attempt_does_not_count_if_its_file_is_written_meanwhile_even_with_the_same_bytes() {
     let it = Sites::new();
     it.install("model", "0123456789");
@@ -223,7 +242,8 @@ while True:
 fn a_warm_kernel_is_replaced_after_a_store_through_a_mapping() {
     const STORE: &str = "import mmap, subprocess, sys
 with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as cells:
-    for cells[:3] in b'old', b'new', b'new':
+    for text in b'old', b'new', b'new':
+        if cells[:3] != text: cells[:3] = text
         print(*subprocess.check_output(sys.argv[2:], text=True).split())
 ";
     let it = Sites::new();

@@ -176,10 +176,24 @@ fn scratch_bytes(workstation: &Workstation) -> u64 {
 
 fn bytes_under(path: &Path) -> u64 {
     match fs::read_dir(path) {
-        Ok(_) if path.ends_with("cache") || path.ends_with("accounts") => 0,
+        Ok(_) if path.ends_with("cache") => 0,
         Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+        Err(_) => match fs::metadata(path).map_or(0, |file| file.len()) {
+            bytes if bytes <= ACCOUNT_BYTES && is_account(path) => 0,
+            bytes => bytes,
+        },
     }
+}
+
+/// Room for some eight attempts at each of a job's 48 chunks.
+const ACCOUNT_BYTES: u64 = 32 << 10;
+
+/// A gateway keeps one file for each day and each job. A kill can leave the day's draft.
+fn is_account(path: &Path) -> bool {
+    let name = path.to_string_lossy();
+    let day = name.trim_end_matches(".draft").rsplit_once("/accounts/day-");
+    let numbered = day.or(name.rsplit_once("/accounts/job-"));
+    numbered.is_some_and(|(_, number)| number.parse::<u64>().is_ok())
 }
 
 #[test]

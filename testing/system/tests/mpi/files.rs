@@ -147,6 +147,70 @@ fn an_id_does_not_attach_once_a_file_has_come_that_its_ranks_missed() {
     user.fails(job, 2, "settings, which its ranks looked for");
 }
 
+#[test]
+fn an_id_does_not_attach_once_a_folder_that_its_ranks_listed_has_other_names() {
+    let user = User::at("north");
+    user.run(
+        r#"mkdir shots; touch shots/1; echo 'import os; print(os.listdir("shots"))' >count.py
+           echo 'import json' >>count.py; echo 'import json, glob; glob.glob("*")' >top.py"#,
+    );
+    let job = |script| format!("--id {script} -n 2 --sites east /usr/bin/python3 {script}.py");
+    let (count, top) = (job("count"), job("top"));
+    let copied = "--id copied -n 1 --no-shared-folder sh -c 'ls >listing'";
+    // Neither a job's own files nor its logs make it another.
+    for job in [&*count, &*top, copied] {
+        user.run(&format!("gridspan mpirun {job} && gridspan mpirun {job} >log && rm log"));
+        user.run("touch notes");
+        // Even for `count`, whose only listing of the working folder is Python's search for modules.
+        user.fails(job, 2, "notes has come or gone");
+        user.run(&format!("rm notes; gridspan mpirun {job}"));
+    }
+    user.run(&format!("gridspan wait count && rm listing && gridspan mpirun {count}"));
+    for (change, named) in [
+        ("touch json.py", "json.py has"),
+        ("mv json.py shots/2", "shots/2 has"),
+        ("rm shots/*", "shots/1 has"),
+    ] {
+        user.run(change);
+        user.fails(&count, 2, named);
+    }
+}
+
+#[test]
+fn an_id_does_not_attach_once_a_file_that_its_job_wrote_has_changed_again() {
+    let user = User::at("north");
+    user.run("echo 1 >state; echo 1 >inbox; echo 1 >rows; echo 1 >dated");
+    for (id, script, change) in [
+        ("state", "n=$(cat $0); echo 1$n >$0", "echo 22 >state"),
+        ("inbox", "cat $0; rm $0", "echo 22 >inbox"),
+        ("restart", "cat $0 || echo 1 >$0; ln $0 twin; ln -s $0 soft", "echo 22 >restart"),
+        ("rows", "echo 2 >>$0; mkdir made; cat $0", "rm rows"),
+        ("dated", "cat $0; touch $0", "echo 22 >dated"),
+    ] {
+        // No word of the command names the file.
+        let (start, end) = id.split_at(2);
+        let script = script.replace("$0", &format!("{start}$(echo {end})"));
+        let job = format!("--id {id} -n 1 --sites east sh -c '{script}'");
+        assert_eq!(user.mpirun(&job), user.mpirun(&job));
+        user.run(change);
+        user.fails(&job, 2, &format!("{id} has changed since the job"));
+    }
+    assert_eq!(user.run("gridspan wait state >&2; cat state inbox restart"), "22\n22\n22\n");
+}
+
+#[test]
+fn an_id_does_not_attach_once_a_module_has_changed_whose_bytecode_its_ranks_read() {
+    let user = User::at("north");
+    user.run(
+        "mkdir own; echo 'print(1)' >own/part.py; echo 'import own.part' >main.py
+         /usr/bin/python3 -m compileall own",
+    );
+    let job = "--id one -n 1 --sites east /usr/bin/python3 main.py";
+    assert_eq!([user.mpirun(job), user.mpirun(job)], [["1"], ["1"]]);
+    user.run("echo 'print(22)' >own/part.py");
+    user.fails(job, 2, "part.py");
+}
+
 /// Has one rank do `save` in its checkpoint's folder, and after a restart `load`, which prints.
 fn across_a_restart(save: &str, load: &str) -> String {
     let user = User::at("north");

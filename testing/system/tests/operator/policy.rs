@@ -138,3 +138,35 @@ fn evicted_chunks_and_ranks_go_on_elsewhere_and_ranks_wait_for_a_cap() {
     assert!(mpirun.wait().unwrap().success());
     assert_eq!(world.run(USER, "cat printed"), "c\n".repeat(3));
 }
+
+#[test]
+fn barred_jobs_hold_up_no_others_and_a_gateway_without_the_policy_lets_nobody_run() {
+    let mut world = World::whole("");
+    write_policy(&world, "[[allow]]\nusers = ['ada@a']\n");
+    world.run(OPERATOR, "gridspan site policy");
+    let at_b = "--sites b --tasks 6 --reduce concat";
+    // Two jobs of this size fill their user's queue.
+    for id in ["one", "two"] {
+        world.run(USER, &format!("OPEN=$PWD/open; gridspan submit --id {id} {at_b} -- {HELD}"));
+        wait_for_kernels(&world, "b", 1);
+        world.run(OPERATOR, &format!("gridspan site evict ada {id}"));
+        wait_for_kernels(&world, "b", 0);
+    }
+    world.run(USER, &format!("timeout 120 gridspan run --id three {at_b} -o out -- echo"));
+    assert_eq!(world.status("three")["saved"], 6);
+    wait_for_reason(&world, "one", "the operator of b has evicted the job");
+    world.run(USER, "gridspan cancel one; gridspan cancel two");
+
+    world.kill(OPERATOR);
+    world.run(OPERATOR, "rm open/b.* $GRIDSPAN_HOME/policy*");
+    world.run(USER, &format!("OPEN=$PWD/open; gridspan submit --id four {at_b} -- {HELD}"));
+    world.start(OPERATOR);
+    let missing = "no copy of the site's policy";
+    wait_for_reason(&world, "four", missing);
+    wait_until("the operator is told", || {
+        world.run(OPERATOR, "gridspan site policy 2>&1 || true").contains(missing)
+    });
+    assert_eq!(world.run("", "find open -name 'b.*'"), "", "a kernel has run");
+    write_policy(&world, "[[allow]]\n");
+    world.run(USER, "touch open/gate; timeout 120 gridspan wait four");
+}

@@ -28,7 +28,11 @@ pub fn job(status: &JobStatus) -> Value {
         let reduce = format!("{:?}:{:?}", it.operator, it.cell).to_lowercase();
         json!({ "name": it.name, "reduce": reduce, "shape": it.shape, "bytes": bytes })
     });
-    job["results"] = results.collect();
+    let concat = gridspan_client::output_kind(status).concat().map(|name| {
+        let bytes = gridspan_client::find_result(status, name).ok();
+        json!({ "name": name, "reduce": "concat", "shape": null, "bytes": bytes })
+    });
+    job["results"] = results.chain(concat).collect();
     let left_out = status.exclusions.iter().map(|exclusion| {
         let path = exclusion.path.to_string_lossy();
         json!({ "site": exclusion.site, "hosts": exclusion.hosts, "file": path, "why": exclusion.why })

@@ -142,6 +142,7 @@ pub async fn locally(
     let mut output = open_output(&job)?;
     let _results = local::fetch_results(&mut job, || common.client()).await?;
     let local = LocalJob::new(&job)?;
+    local.warning(at_once).inspect(|warning| eprintln!("warning: {warning}"));
     let progress = || {
         let (chunks, computed) = (local.chunks(), local.computed());
         let elapsed_s = started.elapsed().as_secs_f64();

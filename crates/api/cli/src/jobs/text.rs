@@ -42,7 +42,8 @@ pub fn job(status: &JobStatus) -> String {
 /// The hosts that have another version of a file than the job.
 pub fn left_out(status: &JobStatus) -> String {
     let again = (status.began_as != status.job).then(|| {
-        "the job has started again, since work had used the wrong version of a file".into()
+        "the job has started again, since work had used another version of a file or an input"
+            .into()
     });
     let lines = status.exclusions.iter().map(ToString::to_string).chain(again);
     lines.map(|line: String| line + "\n").collect()
@@ -96,7 +97,7 @@ pub fn where_files_are(status: &JobStatus) -> String {
         return String::new();
     };
     let fetch = format!("`gridspan fetch {id} --output FOLDER` writes them");
-    match &*work.folder {
+    match &work.folder {
         Some(folder) => format!(
             "The job's files have not been brought here. Its folder is {}:{}, and {fetch} to any other.\n",
             folder.site,

@@ -63,15 +63,12 @@ pub struct Diagnosis {
 
 /// Each key that is still valid, with the time when a gateway first certified it.
 pub fn users_admitted_by_root(known: &SignedMembership) -> Vec<String> {
-    let admissions = known.root_admissions().filter(|admission| {
-        admission.member.peer.role == Role::User && !known.revokes(admission.member)
-    });
     let describe = |admission: &RootAdmission| {
         let at =
             SystemTime::UNIX_EPOCH + Duration::from_millis(admission.at.min(known.latest(None)).0);
         format!("{} ({})", admission.member.peer, humantime::format_rfc3339_seconds(at))
     };
-    admissions.map(describe).collect()
+    known.users_on_roots_word().map(describe).collect()
 }
 
 impl Diagnosis {
@@ -120,7 +117,7 @@ impl Diagnosis {
                 "these users were let in on the root key's word alone: {}",
                 users.join(", ")
             );
-            let remedy = "none, unless that key has been stolen: then `gridspan revoke` any that its holder does not know";
+            let remedy = "none, unless that key has been stolen: then replace it, with `gridspan init --new-root`";
             self.note(Severity::Note, trouble, remedy.into());
         }
     }
@@ -262,7 +259,10 @@ impl Diagnosis {
 
     fn policy(&mut self, member: &Health, standing: &Standing) {
         if let Some(mistake) = &standing.mistake {
-            let trouble = format!("{{who}} keeps its site's earlier policy: {mistake}");
+            let trouble = match standing.terms.basis {
+                gridspan_model::policy::Basis::Missing => format!("{{who}}: {mistake}"),
+                _ => format!("{{who}} keeps its site's earlier policy: {mistake}"),
+            };
             self.about(
                 member,
                 Severity::Problem,
@@ -382,8 +382,7 @@ pub fn unrecovered(members: &[Health], overview: &Overview) -> BTreeMap<Peer, St
     owing.chain(waiting).collect()
 }
 
-const SAME_VERSION: &str =
-    "upgrade the older of the two: see `gridspan upgrade status` and docs/guide/upgrading.md";
+const SAME_VERSION: &str = "upgrade the older of the two: see docs/guide/upgrading.md";
 
 fn rejoin(peer: Peer) -> String {
     let invitee = match peer.role {
@@ -418,8 +417,6 @@ mod tests {
             peer: "oslo/node/shared".parse::<MemberPattern>().unwrap().peer().unwrap(),
             host: format!("n{number}"),
             version: env!("CARGO_PKG_VERSION").into(),
-            newest_protocol: gridspan_model::version::ProtocolVersion::NEWEST,
-            older_peers: Vec::new(),
             waiting: None,
             certificate_validity: year,
             certificate_left: year / 2,

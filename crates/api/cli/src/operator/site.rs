@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, io, path::PathBuf, time::Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_model::{
     Peer, UserName,
-    policy::{Permit, Policy},
+    policy::{Basis, Permit, Policy},
 };
 use gridspan_protocol::{
     call::Call,
@@ -77,7 +77,8 @@ impl Site {
         match self {
             Self::Jobs { at, format } => {
                 let tenants = tenants(&at.load_gateway()?).await?;
-                let running = tenants.into_iter().filter(|job| job.holds.cores > 0);
+                let running =
+                    tenants.into_iter().filter(|job| job.holds.cores + job.leased_cores > 0);
                 format.print(&FIELDS, &Vec::from_iter(running.map(line)), table);
             }
             Self::Evict { at, user, id, .. } => evict(&at.load_gateway()?, user, id).await?,
@@ -95,9 +96,12 @@ impl Site {
     }
 }
 
-fn line(Tenant { user, name, command, is_mpi, holds, .. }: Tenant) -> Line {
-    let kind = if is_mpi { "ranks" } else { "chunks" };
-    Line { user: user.to_string(), id: name, kind, cores: holds.cores, gpus: holds.gpus(), command }
+fn line(Tenant { user, name, command, is_mpi, holds, leased_cores, .. }: Tenant) -> Line {
+    let (kind, cores) = match leased_cores {
+        0 => (if is_mpi { "ranks" } else { "chunks" }, holds.cores),
+        kept => ("lease", kept),
+    };
+    Line { user: user.to_string(), id: name, kind, cores, gpus: holds.gpus(), command }
 }
 
 fn table(lines: &[Line]) -> String {
@@ -158,9 +162,11 @@ async fn show_policy(home: &Home) -> Result<()> {
         ["allocation", "queued or running", "nodes", "failure"],
         rows,
     ));
-    let mut mistakes = standings.iter().filter_map(|(at, now)| Some((at, now.mistake.as_ref()?)));
+    let mut mistakes =
+        standings.iter().filter_map(|(at, now)| Some((at, now.mistake.as_ref()?, now.terms.basis)));
     match mistakes.next() {
-        Some((gateway, why)) => bail!("{gateway} keeps the earlier policy: {why}"),
+        Some((gateway, why, Basis::Missing)) => bail!("{gateway}: {why}"),
+        Some((gateway, why, _)) => bail!("{gateway} keeps the earlier policy: {why}"),
         None => Ok(()),
     }
 }

@@ -26,7 +26,7 @@ use futures::future::try_join_all;
 use gridspan_executor::{
     Setup, Slots, Task,
     host::Hardware,
-    sandbox::{Limits, Policy},
+    sandbox::{Isolation, Limits, Policy},
 };
 use gridspan_launcher::node_set::Member;
 use gridspan_model::{
@@ -34,7 +34,7 @@ use gridspan_model::{
     config::NodeConfig,
     job::{
         Blob, Boxes, ChunkLocation, Divisible, Listing, ListingWriter, NamedFile, Origin, Output,
-        Page, PageTable, Program, SiteFile,
+        Page, PageTable, Program, SiteFile, Split,
     },
     status::too_many_failures,
 };
@@ -105,7 +105,12 @@ pub async fn fetch_results<C: Borrow<Client>>(
     if files.chain(&job.inputs).any(|location| location.job().is_some()) {
         connect()?.borrow().bring_earlier(job, folder.path()).await?;
     }
+    crate::objects::download_inputs(job, local_site(), folder.path())?;
     Ok(folder)
+}
+
+fn local_site() -> gridspan_model::Site {
+    "local".parse().expect("it is a name")
 }
 
 impl LocalJob {
@@ -124,7 +129,7 @@ impl LocalJob {
                 )));
             }
         }
-        let file_source = FileSource::unrestricted("local".parse().expect("it is a name"));
+        let file_source = FileSource::unrestricted(local_site());
         job.spare_own_files(file_source.site)?;
         let mut originals = Vec::from_iter(job.own_files().into_iter().map(|(_, path)| path));
         let (job, _archives, _) = &job.clone().packed()?;
@@ -135,6 +140,17 @@ impl LocalJob {
         };
         let mut keys = Vec::new();
         for location in &job.inputs {
+            if let Split::Zarr(axis) = &job.split {
+                let slabs =
+                    input::slabs(&file_source.as_store(), file_source.site, &location.path, axis);
+                for slab in slabs.map_err(|error| Error::in_file(&location.path, error))? {
+                    listing.push(
+                        &input::divide_by_size(&slab, &job.split).expect("a slab is one chunk"),
+                    );
+                }
+                originals.push(location.path.clone());
+                continue;
+            }
             for file in find(&file_source, &location.path)? {
                 pin(&file)?;
                 originals.push(file.path.clone());
@@ -250,6 +266,18 @@ impl LocalJob {
             }
             _ => Ok(()),
         }
+    }
+
+    /// What to tell the user before so many kernels run at once, if they cannot each have a `/tmp`.
+    pub fn warning(&self, at_once: Option<NonZeroU32>) -> Option<String> {
+        let is_shared = !self.policy.is_shielded && self.policy.isolation == Isolation::None;
+        let (.., at_once) = is_shared.then(|| self.slots(at_once).ok()).flatten()?;
+        (at_once > 1).then(|| {
+            format!(
+                "this machine gives you no user namespaces, so {at_once} kernels at once share its \
+                 /tmp. Keep their scratch files in $TMPDIR, or run one at a time, with -j 1"
+            )
+        })
     }
 
     /// Runs `at_once` kernels at a time, or as many as fit. Unless this succeeds, discard what was
@@ -482,11 +510,21 @@ impl LocalJob {
     /// The kernel's standard input and output.
     fn load(&self, chunk: Chunk) -> Result<(File, KernelOutput), Error> {
         let output = || self.outputs.create(&self.partials, &self.memory);
-        if *self.work.survey.has_no_input {
+        if self.work.survey.has_no_input {
             let empty = tempfile::tempfile_in(self.scratch.path());
             return empty.and_then(|empty| Ok((empty, output()?))).map_err(scratch_failed);
         }
         let input = self.locate(chunk);
+        if let Some(slab) = gridspan_zarr::Slab::at(&input.file.path) {
+            let cells = slab.decode(&self.file_source.as_store(), input.file.stamp);
+            let cells =
+                cells.map_err(|why| Error::Failed(format!("{}: {why}", slab.array.display())))?;
+            let copy = tempfile::tempfile_in(self.scratch.path()).map_err(scratch_failed)?;
+            return copy
+                .write_all_at(&cells, 0)
+                .and_then(|()| Ok((copy, output()?)))
+                .map_err(scratch_failed);
+        }
         let range = &input.range;
         let mut source = self.file_source.open(&input.file).map_err(Error::Failed)?;
         let mut copy = || {

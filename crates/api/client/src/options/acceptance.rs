@@ -1,10 +1,7 @@
 //! The options that say which attempts count, and those that `resume` may change.
 
 use clap::Args;
-use gridspan_model::{
-    job::{Acceptance, Allowances, Percentage},
-    version::Since,
-};
+use gridspan_model::job::{Acceptance, Allowances, Percentage};
 
 use super::{
     JobOptions, Location,
@@ -40,7 +37,7 @@ impl AllowanceOptions {
     pub(crate) fn allowances(self) -> Allowances {
         Allowances {
             empty: self.allow_empty,
-            missing_programs: Since(self.allow_missing_programs),
+            missing_programs: self.allow_missing_programs,
             site_builds: self.site_builds,
         }
     }
@@ -49,7 +46,7 @@ impl AllowanceOptions {
         let both = self.allowances().with(other.allowances());
         Self {
             allow_empty: both.empty,
-            allow_missing_programs: *both.missing_programs,
+            allow_missing_programs: both.missing_programs,
             site_builds: both.site_builds,
         }
     }

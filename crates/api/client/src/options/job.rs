@@ -14,7 +14,6 @@ use gridspan_model::{
         Acceptance, Chain, Divisible, Earlier, Kernel, NamedFile, NamedResult, Output, Program,
         Selection, Split, Survey,
     },
-    version::{Requires, Since},
 };
 use rand::{TryRngCore, rngs::OsRng};
 
@@ -167,7 +166,7 @@ impl ValidJob {
         }
     }
 
-    fn replaced(&self, site: Site) -> Replaced {
+    pub(crate) fn replaced(&self, site: Site) -> Replaced {
         self.output_path
             .as_ref()
             .map(|path| Replaced::by(path, &self.output, site))
@@ -214,7 +213,7 @@ impl ValidJob {
             output: self.output.clone(),
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
-            software_essence: Since(self.software_essence),
+            software_essence: self.software_essence,
             acceptance: self.acceptance.clone(),
         };
         self.check_program()?;
@@ -251,7 +250,18 @@ pub(super) fn inputs(options: &JobOptions) -> Result<(Vec<Location>, Split), Err
     let is_staged = |input: &Location| input.site.is_some_and(|site| site.0.as_str() == "stage");
     let stand_in = inputs.iter().all(is_staged).then_some("file");
     let split = options.split.as_deref().or(stand_in).ok_or_else(|| missing("--split"))?;
-    Ok((inputs, one("--split", split, values::split)?))
+    let split = one("--split", split, values::split)?;
+    let is_no_array = |input: &&Location| {
+        input.job().is_some() && !is_staged(input) || gridspan_storage::input::is_glob(&input.path)
+    };
+    if let Some(input) = inputs.iter().find(is_no_array).filter(|_| matches!(split, Split::Zarr(_)))
+    {
+        return Err(Error::in_file(
+            &input.path,
+            "with --split zarr, name each array by its own path. A stage needs no --split",
+        ));
+    }
+    Ok((inputs, split))
 }
 
 pub(crate) fn selection(inputs: &[Location], split: &Split, own: Site) -> Selection {
@@ -276,14 +286,21 @@ fn output(options: &JobOptions) -> Result<Output, Error> {
         let reduce = reduce.as_deref().ok_or_else(|| missing("--reduce"))?;
         return one("--reduce", reduce, |it| values::output(it, cells, windows));
     }
-    let results = each("--result", result, values::named_result)?;
-    let is_sound = NamedResult::are_sound(&results);
-    let output = Output::Named { since: Requires, results, windows };
+    let (last, before) = result.split_last().expect("there is one");
+    let concat = last.strip_suffix("=concat").filter(|_| !before.is_empty());
+    let concat = concat.map(|name| one("--result", name, values::result_name)).transpose()?;
+    let arrays = if concat.is_some() { before } else { result };
+    let results = each("--result", arrays, values::named_result)?;
+    let is_sound = NamedResult::are_sound(&results, concat.as_ref());
+    let output = match concat {
+        Some(concat) => Output::NamedAndConcat { results, windows, concat },
+        None => Output::Named { since: (), results, windows },
+    };
     let why = if reduce.is_some() || cells.is_some() {
         "each has its own operator and shape, so leave out --reduce and --cells".into()
     } else if !is_sound {
         format!("give each a name of its own, and give at most {}", NamedResult::MOST)
-    } else if output.sections().is_some_and(|it| it.bytes() > i64::MAX as u64) {
+    } else if output.arrays().is_some_and(|it| it.bytes() > i64::MAX as u64) {
         "no file holds so many cells: use smaller shapes".into()
     } else {
         return Ok(output);
@@ -333,7 +350,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         environment: each("--env", &options.env, values::variable)?,
         timeout: timeout.map(|time| one("--chunk-timeout", time, values::duration)).transpose()?,
         long_lived: options.long_lived || options.warm,
-        warm: Since(options.warm),
+        warm: options.warm,
         software: None,
         folders: Vec::new(),
         expected: Vec::new(),

@@ -34,7 +34,8 @@ pub struct JobOptions {
     /// Or job:ID, job:ID/RESULT or stage:NAME, which is waited for and read where it lies
     #[arg(short, long, value_name = "[SITE:]PATH", num_args = 1..)]
     pub input: Vec<String>,
-    /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather; KEY,KEY for several), traces:N, or file
+    /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather; KEY,KEY for several), traces:N,
+    /// zarr:AXIS (one a stored block along that axis of a Zarr or MDIO array), or file
     #[arg(long, value_name = "HOW")]
     pub split: Option<String>,
     /// In place of --input and --split: run N chunks that are empty, and differ only in number
@@ -72,7 +73,7 @@ pub struct JobOptions {
     #[arg(long, value_name = "N")]
     pub cells: Option<u64>,
     /// In place of --reduce and --cells: one of several results, such as image=sum:f32:401x101 or
-    /// misfit=sum:f64. The kernel writes them end to end, in this order
+    /// misfit=sum:f64. The kernel writes them end to end, in this order. The last may be NAME=concat
     #[arg(long, value_name = "NAME=OP:TYPE[:SHAPE]")]
     pub result: Vec<String>,
     /// The kernel writes windows (u64 first cell, u64 count, the cells) instead of a whole array

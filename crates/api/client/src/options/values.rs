@@ -31,6 +31,9 @@ impl Location {
 
     /// From `[SITE:]PATH`. A file here whose name has a colon in it is still a file.
     pub fn parse(text: &str) -> Result<Self, String> {
+        if gridspan_objects::is_object(text.as_ref()) {
+            return Ok(Self { site: None, path: text.into() });
+        }
         match site_prefix(text).filter(|_| !std::path::Path::new(text).exists()) {
             Some((site, path)) => Ok(Self { site: Some(site), path: path.into() }),
             None => {
@@ -60,7 +63,8 @@ pub fn split(text: &str) -> Result<Split, String> {
         }
         ("segy", key) => gathers(TraceFormat::Segy, key),
         ("su", key) => gathers(TraceFormat::Su, key),
-        _ => Err("use bytes:N, segy:KEY, su:KEY, traces:N or file".into()),
+        ("zarr", axis) if !axis.is_empty() => Ok(Split::Zarr(axis.into())),
+        _ => Err("use bytes:N, segy:KEY, su:KEY, traces:N, zarr:AXIS or file".into()),
     }
 }
 
@@ -117,13 +121,21 @@ pub fn regrouped(output: &Output, key: &str) -> Result<Output, String> {
     Ok(Output::SortedTraces(format, key.into()))
 }
 
+pub fn result_name(text: &str) -> Result<String, String> {
+    let name = NamedResult::is_name(text).then(|| text.into());
+    name.ok_or_else(|| "name it with 1 to 64 letters, digits or _".into())
+}
+
 /// From `NAME=OP:TYPE[:SHAPE]`.
 pub fn named_result(text: &str) -> Result<NamedResult, String> {
     const ADVICE: &str = "use NAME=OP:TYPE[:SHAPE] with sum, min or max of f32, f64, i32, i64, u32 \
                           or u64, or sum of c64 or c128, such as image=sum:f32:401x101";
     let (name, kind) = text.split_once('=').ok_or(ADVICE)?;
-    if !NamedResult::is_name(name) {
-        return Err("name it with 1 to 64 letters, digits or _".into());
+    let name = result_name(name)?;
+    if kind.starts_with("concat") {
+        return Err("only the last of several results may be NAME=concat, which takes no type. \
+                    Put a NAME=OP:TYPE[:SHAPE] before it, or use --reduce concat"
+            .into());
     }
     let (reduce, shape) = match kind.match_indices(':').nth(1) {
         Some((at, _)) => (&kind[..at], kind[at + 1..].split('x').map(str::parse).collect()),
@@ -134,7 +146,7 @@ pub fn named_result(text: &str) -> Result<NamedResult, String> {
         return Err(ADVICE.into());
     };
     let shape = shape.into_iter().map(NonZeroU64::get).collect();
-    Ok(NamedResult { name: name.into(), operator, cell, shape })
+    Ok(NamedResult { name, operator, cell, shape })
 }
 
 /// From a list such as `0-9,40`. A chunk counts once, so one that is named twice is a mistake.

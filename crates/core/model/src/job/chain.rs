@@ -108,6 +108,8 @@ pub struct Stage {
 pub struct Receipt {
     /// The number by which kernels know the chunk.
     pub number: u64,
+    /// Of the chunk, as its kernel read it.
+    pub input: Digest,
     pub output: Blob,
     /// Where it was made.
     pub site: Site,
@@ -136,7 +138,7 @@ impl Earlier {
         spec: &JobSpec,
         outcome: Option<&Outcome>,
     ) -> Result<Option<Made>, String> {
-        if *spec.submission != self.submission {
+        if spec.submission != self.submission {
             return Err(self.removed());
         }
         let Some(work) = spec.work.divisible() else {
@@ -146,7 +148,7 @@ impl Earlier {
         let why = match outcome {
             None => return Ok(None),
             Some(&Outcome::Saved(blob)) => {
-                let range = range.unwrap_or(0..blob.bytes);
+                let range = range.map_or(0..blob.bytes, |it| it.start..it.end.min(blob.bytes));
                 return Ok(Some(Made {
                     number,
                     blob,
@@ -176,11 +178,11 @@ impl Earlier {
 
     /// `None` for all of the result.
     fn range_in(&self, work: &Divisible) -> Result<Option<Range<u64>>, String> {
-        let named = work.output.named();
+        let named = work.output.places();
         match (&self.result, named.first()) {
             (None, None) => Ok(None),
             (None, Some((first, _))) => {
-                Err(format!("its results have names: choose one, as in {self}/{}", first.name))
+                Err(format!("its results have names: choose one, as in {self}/{first}"))
             }
             (Some(name), _) => work.output.find(&self.job, name).map(Some),
         }

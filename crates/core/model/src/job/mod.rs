@@ -24,12 +24,8 @@ use serde::{Deserialize, Serialize};
 pub use survey::*;
 
 use crate::{
-    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree,
-    cost::Costs,
-    folder::RawPath,
-    mpi::Mpi,
-    software::Software,
-    version::{Ignorable, Requires, Since},
+    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree, cost::Costs,
+    folder::RawPath, mpi::Mpi, software::Software,
 };
 
 /// A job as it was submitted: who owns it, and what it is to do.
@@ -48,12 +44,12 @@ pub struct JobSpec {
     /// Where on the user's machine each uploaded file came from, by its name in the job. A change
     /// there keeps the job from being resumed. It is no part of what makes two jobs the same.
     pub uploaded_from: Vec<(String, PathBuf)>,
-    /// `None` if an older build has made the description, or passed it on.
+    /// `None` in a job of release 0.3.
     #[serde(default)]
-    pub submission: Ignorable<Option<SubmissionId>>,
+    pub submission: Option<SubmissionId>,
     /// What its globs have matched. The catalog takes this out as it admits the job.
     #[serde(default)]
-    pub globs: Ignorable<Globs>,
+    pub globs: Globs,
     /// The digests that the installed programs in its command and scripts have on the user's
     /// machine, by name or by absolute path. A node that runs one must have the same.
     #[serde(default)]
@@ -68,6 +64,9 @@ pub struct JobSpec {
     /// be of the key that submitted it, and ends it. It is no part of what makes two jobs the same.
     #[serde(default)]
     pub owner_revoked_before: crate::membership::Version,
+    /// The lease of which it was to be an unsaved step. A site that evicts that evicts it too.
+    #[serde(default)]
+    pub step_of: Option<JobId>,
 }
 
 /// The two kinds of job.
@@ -98,7 +97,7 @@ pub struct Divisible {
     pub series: Option<String>,
     /// Stands for what its software computes. A retry may bring another archive of the same essence.
     #[serde(default)]
-    pub software_essence: Ignorable<Option<Digest>>,
+    pub software_essence: Option<Digest>,
     #[serde(default)]
     pub acceptance: Acceptance,
     #[serde(default)]
@@ -163,6 +162,8 @@ pub enum Split {
     Gathers(TraceFormat, String),
     /// So many SEG-Y or SU traces.
     Traces(NonZeroU64),
+    /// One chunk for each stored block of a Zarr array, along the axis of this number or name.
+    Zarr(String),
 }
 
 /// Consecutive chunks of one size.
@@ -187,7 +188,7 @@ pub struct Kernel {
     pub folders: Vec<String>,
     /// Whether a long-lived one may stay alive for its user's next job.
     #[serde(default)]
-    pub warm: Since<4, bool>,
+    pub warm: bool,
     /// Programs of the user's own that their shell would run for this command, and that are not
     /// sent. A node must have each on its `PATH`, or it would run another of the same name.
     #[serde(default)]
@@ -220,7 +221,8 @@ pub enum Output {
     Concat,
     /// Several arrays, end to end. A window lies within one, and its first cell counts through all.
     Named {
-        since: Requires<3>,
+        /// Holds its place in the logs of releases 0.3 and 0.4.
+        since: (),
         results: Vec<NamedResult>,
         windows: bool,
     },
@@ -228,6 +230,13 @@ pub enum Output {
     ConcatTraces(TraceFormat),
     /// The same, sorted by these header words. Traces that agree in all of them keep their order.
     SortedTraces(TraceFormat, String),
+    /// As `Named`, and then one more result: all that the chunks write after their arrays, in order.
+    /// With windows that is one last window, of bytes, which begins where the arrays' cells end.
+    NamedAndConcat {
+        results: Vec<NamedResult>,
+        windows: bool,
+        concat: String,
+    },
 }
 
 /// The operation that combines two cells.
@@ -327,7 +336,7 @@ impl Kernel {
             long_lived: false,
             software: None,
             folders: Vec::new(),
-            warm: Since(false),
+            warm: false,
             expected: Vec::new(),
         }
     }
@@ -346,7 +355,7 @@ impl Divisible {
 
     /// Two jobs that agree in this take about as long over a chunk.
     pub fn program_digest(&self) -> Digest {
-        let bytes = match *self.survey.has_no_input {
+        let bytes = match self.survey.has_no_input {
             // The files are all that tasks read, and may hold the program itself.
             true => postcard::to_stdvec(&(&self.kernel, &self.needs, &self.files)),
             false => postcard::to_stdvec(&(&self.kernel, &self.needs)),

@@ -41,10 +41,11 @@ impl NamedResult {
         self.shape.iter().copied().fold(1, u64::saturating_mul)
     }
 
-    /// Whether a job can have these results.
-    pub fn are_sound(results: &[Self]) -> bool {
-        let mut names = BTreeSet::new();
+    /// Whether a job can have these results, and a `concat` of this name.
+    pub fn are_sound(results: &[Self], concat: Option<&String>) -> bool {
+        let mut names = BTreeSet::from_iter(concat);
         (1..=Self::MOST).contains(&results.len())
+            && concat.is_none_or(|name| Self::is_name(name))
             && results
                 .iter()
                 .all(|it| Self::is_name(&it.name) && names.insert(&it.name) && it.cells() > 0)
@@ -58,13 +59,23 @@ impl NamedResult {
 }
 
 impl Output {
-    /// `None` unless the job's result is cells.
+    /// `None` unless the job's result is cells and nothing else.
     pub fn sections(&self) -> Option<Sections> {
+        self.arrays().filter(|_| self.concat().is_none())
+    }
+
+    /// The name of the `concat` that follows the job's arrays.
+    pub fn concat(&self) -> Option<&String> {
+        if let Self::NamedAndConcat { concat, .. } = self { Some(concat) } else { None }
+    }
+
+    /// The cells with which the job's result begins.
+    pub fn arrays(&self) -> Option<Sections> {
         match self {
             &Self::Cells { operator, cell, cells, .. } => {
                 Some(Sections::one(operator, cell, cells))
             }
-            Self::Named { results, .. } => {
+            Self::Named { results, .. } | Self::NamedAndConcat { results, .. } => {
                 Sections::of(results.iter().map(|it| (it.operator, it.cell, it.cells())))
             }
             Self::Traces { .. } | Self::Concat | Self::ConcatTraces(_) | Self::SortedTraces(..) => {
@@ -76,34 +87,54 @@ impl Output {
     /// What each of a job's `chunks` adds to the bytes that its site must send back, given the size
     /// of one output. The part that overlaps its neighbours' is combined before it leaves.
     pub fn returned_bytes(&self, output_bytes: u64, chunks: u64) -> u64 {
-        match (self, self.sections()) {
+        match (self, self.arrays()) {
             (Self::Traces { .. }, _) => 0,
+            (Self::NamedAndConcat { windows: true, .. }, _) => output_bytes,
+            (Self::NamedAndConcat { .. }, Some(arrays)) => {
+                output_bytes.saturating_sub(arrays.bytes()) + arrays.bytes() / chunks.max(1)
+            }
             (_, Some(sections)) => output_bytes.min(sections.bytes() / chunks.max(1)),
             (_, None) => output_bytes,
         }
     }
 
     pub fn has_windows(&self) -> bool {
-        matches!(self, Self::Cells { windows: true, .. } | Self::Named { windows: true, .. })
+        matches!(
+            self,
+            Self::Cells { windows: true, .. }
+                | Self::Named { windows: true, .. }
+                | Self::NamedAndConcat { windows: true, .. }
+        )
     }
 
     /// Where the result of this name is in what the job `id` saves.
     pub fn find(&self, id: &str, name: &str) -> Result<Range<u64>, String> {
-        let named = self.named();
-        if let Some((_, bytes)) = named.iter().find(|(result, _)| result.name == name) {
+        let named = self.places();
+        if let Some((_, bytes)) = named.iter().find(|(own, _)| *own == name) {
             return Ok(bytes.clone());
         }
-        let names = Vec::from_iter(named.iter().map(|(result, _)| result.name.as_str())).join(", ");
+        let names = Vec::from_iter(named.iter().map(|(name, _)| *name)).join(", ");
         Err(match names.as_str() {
             "" => format!("job {id} has a single result, with no name: leave out `{name}`"),
             _ => format!("job {id} has no result `{name}`: name one of {names}"),
         })
     }
 
-    /// Each named result, and where its bytes are in what the job saves. Other jobs have none.
+    /// The name of each result that has one, and where its bytes are in what the job saves. A
+    /// `concat` has all the rest, up to `u64::MAX`.
+    pub fn places(&self) -> Vec<(&str, Range<u64>)> {
+        let mut all = Vec::from_iter(self.named().into_iter().map(|(it, at)| (&*it.name, at)));
+        let end = all.last().map_or(0, |(_, bytes)| bytes.end);
+        all.extend(self.concat().map(|name| (&**name, end..u64::MAX)));
+        all
+    }
+
+    /// The same for the named arrays alone.
     pub fn named(&self) -> Vec<(&NamedResult, Range<u64>)> {
-        let Self::Named { results, .. } = self else { return Vec::new() };
-        let sections = self.sections().into_iter().flat_map(|it| it.0);
+        let (Self::Named { results, .. } | Self::NamedAndConcat { results, .. }) = self else {
+            return Vec::new();
+        };
+        let sections = self.arrays().into_iter().flat_map(|it| it.0);
         results.iter().zip(sections.map(|it| it.offset..it.offset_of(it.cells.end))).collect()
     }
 }

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use gridspan_model::{
-    Chunk, ChunkSet, Epoch, JobId, Peer, Site, job::JobSpec, version::ProtocolVersion,
-};
+use gridspan_model::{Chunk, ChunkSet, Epoch, JobId, Peer, Site, job::JobSpec};
 use serde::{Deserialize, Serialize};
 
 use super::{Comparisons, Reducers};
@@ -24,11 +22,11 @@ pub struct Directive {
     pub open: Vec<JobId>,
     pub jobs: Vec<JobDirective>,
     pub gangs: Vec<gang::GangDirective>,
-    /// The consortium's version of the protocol.
-    pub version: ProtocolVersion,
-    /// The replicas on which a file must be saved. Older builds name none.
+    /// The replicas on which a file must be saved.
     #[serde(default)]
     pub voters: Vec<Peer>,
+    /// The last edition of its site's policy, whether or not the gateway has a copy.
+    pub policy_edition: Option<u64>,
 }
 
 /// A directive's sequence number: the scheduler's Raft term, then a count within that term.

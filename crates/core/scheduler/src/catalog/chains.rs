@@ -155,7 +155,7 @@ impl Catalog {
     }
 }
 
-fn work_of(spec: &mut Arc<JobSpec>) -> &mut Divisible {
+pub(super) fn work_of(spec: &mut Arc<JobSpec>) -> &mut Divisible {
     match &mut Arc::make_mut(spec).work {
         Work::Divisible(work) => Arc::make_mut(work),
         _ => unreachable!("only divisible jobs are in chains"),

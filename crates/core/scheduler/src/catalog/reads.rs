@@ -16,7 +16,7 @@ use gridspan_protocol::{
     recovery::Record,
 };
 
-use super::{Catalog, Entry};
+use super::{Catalog, Entry, chains::work_of};
 
 impl Catalog {
     /// `None` if the report must first be entered in the log.
@@ -55,9 +55,11 @@ impl Catalog {
     }
 
     /// Gives the job a new number, so that nothing counts that was computed under the old one. A
-    /// partial does not say which sites have gone into it, so none is kept.
+    /// partial does not say which sites have gone into it, so none is kept. If the job was computing
+    /// only its lost outputs, the others are dropped too.
     fn start_again(&mut self, job: JobId, winners: Vec<(Use, (Digest, Source))>) {
-        let Entry { spec, kept, .. } = self.jobs.remove(&job).expect("it is open");
+        let Entry { mut spec, kept, .. } = self.jobs.remove(&job).expect("it is open");
+        work_of(&mut spec).abandon_repair();
         let Reads { mut settled, mut exclusions, .. } = kept.reads;
         exclusions.retain(|exclusion| winners.iter().all(|(used, _)| used.path != exclusion.path));
         settled.extend(winners);
@@ -82,8 +84,9 @@ impl Catalog {
         let Some(Entry { spec, kept, ending, .. }) = self.jobs.get_mut(&job) else { return };
         let is_whole =
             matches!(ending, Some(ending) if matches!(ending.outcome, Outcome::Saved(_)));
-        // No later job can take over its work.
-        if is_whole && kept.keys.is_none() {
+        // No later job can take over its work, and no output of it will be computed again.
+        let keeps_outputs = spec.work.divisible().is_some_and(|work| work.chain.keeping.is_some());
+        if is_whole && kept.keys.is_none() && !keeps_outputs {
             kept.reads.listings.clear();
         }
         if let Some(work) = spec.work.divisible() {

@@ -2,11 +2,7 @@
 
 use std::sync::Arc;
 
-use gridspan_model::{
-    User,
-    status::Outcome,
-    version::{InForce, ProtocolVersion},
-};
+use gridspan_model::{User, status::Outcome, version::ProtocolVersion};
 
 use super::{Catalog, Ending};
 
@@ -16,7 +12,7 @@ const NAMES_HAVE_SITES: ProtocolVersion = ProtocolVersion(4);
 impl Catalog {
     /// False in the log of an earlier release, until [`super::Command::TakeOverAt`].
     pub(crate) fn is_taken_over(&self) -> bool {
-        self.is_past(ProtocolVersion::OLDEST_PEER)
+        self.is_past(ProtocolVersion::NEWEST)
     }
 
     fn is_past(&self, version: ProtocolVersion) -> bool {
@@ -38,7 +34,6 @@ impl Catalog {
         if !self.is_past(NAMES_HAVE_SITES) {
             self.give_names_sites(users);
         }
-        self.version = InForce(version);
         self.is_taken_over = true;
         self.last_break = Some(version);
     }

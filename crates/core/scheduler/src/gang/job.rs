@@ -151,7 +151,7 @@ impl GangJob {
             })
         });
         let gang = GangId { job: self.id, incarnation: *incarnation };
-        let (command, is_cancelled) = (run.command_for(gateway), *record.is_cancelled);
+        let (command, is_cancelled) = (run.command_for(gateway), record.is_cancelled);
         Some(GangDirective { gang, launch, command, is_cancelled })
     }
 
@@ -170,7 +170,7 @@ impl GangJob {
         let new = halts.skip(self.job_record.notes.len()).map(|why| note(format!("halted: {why}")));
         self.job_record.notes.extend(new);
         if self.cancellation_note.is_none() {
-            self.cancellation_note = record.cancellation_note.0.clone().map(note);
+            self.cancellation_note = record.cancellation_note.clone().map(note);
         }
         self.job_record.progress.elapsed_s = at_s;
         self.job_record.progress.mpi = Some(MpiProgress {
@@ -280,7 +280,7 @@ impl GangJob {
         self.job_record.progress.is_queued = false;
         self.job_record.progress.waiting_for = match silent.first() {
             Some(gateway) => Some(format!("{} is out of reach", gateway.site)),
-            None if *record.is_cancelled => Some("it is cancelled, and saves its files".into()),
+            None if record.is_cancelled => Some("it is cancelled, and saves its files".into()),
             None => (!run.has_started()).then(|| "its nodes are getting ready".into()),
         };
         let dead =
@@ -288,7 +288,7 @@ impl GangJob {
         let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
         Some(match halt.or_else(|| run.next_verdict(now, record))? {
             Verdict::Commit(step) => Command::Gang(gang, step),
-            Verdict::Fail(_) if *record.is_cancelled => self.end(Outcome::Cancelled, 1),
+            Verdict::Fail(_) if record.is_cancelled => self.end(Outcome::Cancelled, 1),
             // `MPI_Abort` may be given 0, or 256.
             Verdict::Fail(it) => self.end(Outcome::Failed(it.message), it.exit_code.max(1)),
         })
@@ -387,7 +387,7 @@ impl GangJob {
     /// those since the last new checkpoint: a long job on many nodes meets any number of faults.
     fn counted_halts(&self, record: &Record) -> usize {
         let halts = record.incarnations.len();
-        if !*self.work.counts_restarts_anew || halts > MOST_RESTARTS {
+        if !self.work.counts_restarts_anew || halts > MOST_RESTARTS {
             return halts;
         }
         let newest_first = record.incarnations.iter().rev();

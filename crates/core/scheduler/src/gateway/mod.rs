@@ -30,7 +30,6 @@ use std::{
 use context::SiteContext;
 use gridspan_model::{
     Chunk, ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, job::JobSpec,
-    version::ProtocolVersion,
 };
 pub use interface::*;
 use leader::Leader;
@@ -59,12 +58,14 @@ pub struct Gateway {
     applied: Serial,
     /// The descriptions in directives that were overtaken, as a large one is by the next small one.
     overtaken: BTreeMap<JobId, Arc<JobSpec>>,
-    version: Option<ProtocolVersion>,
     next_report: Time,
     leader: Option<Leader>,
     site_agent: SiteAgent,
     /// The gangs whose ranks run behind this gateway, the oldest first.
     ranks: Vec<(gang::GangId, gridspan_protocol::site::Tenant)>,
+    /// By this gateway's own copy of the policy. Those in force are in `site`.
+    own_terms: Arc<gridspan_model::policy::Terms>,
+    policy_edition: Option<u64>,
     warmer: Warmer,
     compression: BTreeMap<JobId, f64>,
 }
@@ -80,11 +81,12 @@ impl Gateway {
             voters: Vec::new(),
             applied: Serial::default(),
             overtaken: BTreeMap::new(),
-            version: None,
             next_report: Time::default(),
             leader: None,
             site_agent: SiteAgent::default(),
             ranks: Vec::new(),
+            own_terms: Arc::default(),
+            policy_edition: None,
             warmer: Warmer::default(),
             compression: BTreeMap::new(),
         }
@@ -97,11 +99,6 @@ impl Gateway {
     /// The replicas that vote, or none until a scheduler has named them.
     pub fn voters(&self) -> &[Peer] {
         &self.voters
-    }
-
-    /// The consortium's version, once a scheduler has given it.
-    pub fn version(&self) -> Option<ProtocolVersion> {
-        self.version
     }
 
     pub fn leader_of(&self, site: Site) -> Option<Peer> {
@@ -173,6 +170,7 @@ impl Gateway {
                 if from.role != Role::Replica {
                     return;
                 }
+                self.expect_policy(directive.policy_edition);
                 if directive.serial <= self.applied {
                     let jobs = directive.jobs.iter_mut();
                     return self
@@ -247,7 +245,6 @@ impl Gateway {
         }
         self.applied = directive.serial;
         self.voters.clone_from(&directive.voters);
-        self.version = Some(directive.version);
         self.site.leaders.clone_from(&directive.leaders);
         self.site.reducers.clone_from(&directive.reducers);
         let epoch = directive.leadership.filter(|r| r.gateway == self.site.me).map(|r| r.epoch);

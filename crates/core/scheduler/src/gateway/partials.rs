@@ -316,9 +316,9 @@ impl Partials {
             }
             let is_leaving = held.nodes().all(|node| self.is_leaving(cx, node));
             let age = cx.site.now - held.since;
-            let sibling =
-                self.tree.sibling_and_parent(id).map(|(sibling, _)| self.tree.span(sibling));
-            let wait_s = policy.work_s(self.covered.gaps(sibling.unwrap_or(span.clone())));
+            let sibling = self.tree.sibling_and_parent(id).map_or(id, |(sibling, _)| sibling);
+            let sibling = self.tree.span(sibling);
+            let wait_s = policy.work_s(self.covered.gaps(sibling.clone()));
             let needs_mirror = held.mirror.is_none()
                 && span.end - span.start >= policy.least_mirrored
                 && (is_leaving
@@ -328,10 +328,9 @@ impl Partials {
                         wait_s + age.as_secs_f64(),
                     ));
             let is_due = held.uploads > 0
-                || policy.shortens_end(held.bytes, self.least_bytes, wait_s)
+                || policy.shortens_end(held.bytes, self.least_bytes, &sibling, wait_s)
                 || policy.is_due(span, held.bytes, age, wait_s);
-            let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {
-                let sibling = self.tree.span(sibling);
+            let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(_, parent)| {
                 self.growth.allows(parent, held.bytes)
                     && coming.covers(&sibling)
                     && !self.leaving.touches(&sibling)

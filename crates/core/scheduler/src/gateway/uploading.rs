@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use gridspan_model::{Chunk, Peer, Rate};
+use gridspan_model::{Chunk, ChunkSet, Peer, Rate};
 use gridspan_protocol::{estimate::Estimate, message::LARGE_BYTES};
 
 use super::context::SiteContext;
@@ -22,6 +22,8 @@ pub struct UploadPolicy<'a> {
     pub least_chunks: u64,
     /// How long the plan gives the whole job.
     pub finish_in: Duration,
+    /// The chunks that the site runs last.
+    pub finale: &'a ChunkSet,
     /// The slot's time that is expected to be lost with an ordinary chunk's output, for each second
     /// that only one node has it.
     pub loss_rate: f64,
@@ -47,10 +49,18 @@ impl UploadPolicy<'_> {
     }
 
     /// Whether a partial should leave so that the job's end has less to send. That is so if its
-    /// sibling will take half of the time that is left, and if most of it lies beyond what one
-    /// chunk writes, which is all that the sibling may overlap.
-    pub fn shortens_end(&self, bytes: u64, output_bytes: u64, wait_s: f64) -> bool {
-        bytes / 2 > output_bytes.max(LARGE_BYTES / 8) && 2.0 * wait_s > self.finish_in.as_secs_f64()
+    /// sibling runs last or will take half of the time that is left, and if most of it lies beyond
+    /// what one chunk writes, which is all that the sibling may overlap.
+    pub fn shortens_end(
+        &self,
+        bytes: u64,
+        output_bytes: u64,
+        sibling: &Range<Chunk>,
+        wait_s: f64,
+    ) -> bool {
+        let is_distant =
+            self.finale.touches(sibling) || 2.0 * wait_s > self.finish_in.as_secs_f64();
+        bytes / 2 > output_bytes.max(LARGE_BYTES / 8) && wait_s > 0.0 && is_distant
     }
 
     /// Whether a second node should have a partial that waits for its sibling.
@@ -84,4 +94,29 @@ pub fn upload_targets(site: &SiteContext, is_tiled: bool) -> Vec<Peer> {
     }
     reducers.retain(|reducer| site.network.reachable.contains(reducer));
     reducers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wide_partial_does_not_wait_for_the_finale() {
+        let policy = UploadPolicy {
+            chunk_s: Some(1.0),
+            estimate: &Estimate::default(),
+            saving_interval: Duration::MAX,
+            least_chunks: 0,
+            finish_in: Duration::from_secs(1000),
+            finale: &(120..128).into(),
+            loss_rate: 0.0,
+            least_mirrored: 1,
+        };
+        let leaves = |widths, sibling| {
+            policy.shortens_end(widths * LARGE_BYTES, LARGE_BYTES, &sibling, 64.0)
+        };
+        assert!(leaves(3, 64..128));
+        assert!(!leaves(3, 192..256));
+        assert!(!leaves(1, 64..128));
+    }
 }

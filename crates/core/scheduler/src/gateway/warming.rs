@@ -91,7 +91,7 @@ impl Warmer {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::{Needs, Peer, Role, version::ProtocolVersion};
+    use gridspan_model::{Needs, Peer, Role};
 
     use super::*;
 
@@ -100,6 +100,7 @@ mod tests {
         let site = "north".parse().unwrap();
         let user = Peer { site, role: Role::User, name: "ada".parse().unwrap() }.user();
         let no_job_is_open = Directive {
+            policy_edition: None,
             serial: Default::default(),
             leadership: None,
             leaders: BTreeMap::new(),
@@ -108,7 +109,6 @@ mod tests {
             open: Vec::new(),
             jobs: Vec::new(),
             gangs: Vec::new(),
-            version: ProtocolVersion(1),
             voters: Vec::new(),
         };
         for is_cleared in [false, true] {

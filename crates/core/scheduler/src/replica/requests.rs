@@ -8,7 +8,6 @@ use gridspan_model::{
     Digest, FileId, JobId, Peer, Role, Site, SubmissionId, Time,
     job::{Blob, JobSpec, NamedFile, Origin, Work},
     status::{JobRecord, Outcome},
-    version::Requires,
 };
 
 use super::{
@@ -35,7 +34,7 @@ use gridspan_protocol::{
     recovery::{Resumption, Verified},
     request::{
         FILE_IS_GONE, MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING,
-        different_job, objection_to_version,
+        different_job,
     },
     series::Series,
 };
@@ -237,9 +236,6 @@ impl Pass<'_> {
     }
 
     fn begin(&mut self, open: &Open) -> Step {
-        if let Some(why) = objection_to_version(&open.request, self.catalog().version()) {
-            return Step::End(Response::Rejected(why));
-        }
         // Her gateway may not have heard. Or she has joined again, which this replica will soon hear.
         if open.user.role == Role::User
             && self.known.membership.is_some_and(|known| known.is_revoked(open.user))
@@ -382,7 +378,7 @@ impl Pass<'_> {
                 Step::End(Response::Outputs(outputs.unwrap_or_default()))
             }
             (Request::Changes(_), true) => {
-                let changes = self.catalog().job(job).map(|entry| entry.gang.changes.0.clone());
+                let changes = self.catalog().job(job).map(|entry| entry.gang.changes.clone());
                 Step::End(Response::Changes(changes.unwrap_or_default()))
             }
             (Request::Reads(_), _) => {
@@ -432,11 +428,12 @@ impl Pass<'_> {
     fn cancel(&mut self, job: JobId) -> Step {
         let entry = self.catalog().job(job).expect("it has a name");
         match entry.running_in_folder() {
-            Some(_) if *entry.gang.is_cancelled => {
+            Some(_) if entry.gang.is_cancelled => {
                 Step::End(self.known.job(self.catalog(), job, false))
             }
-            Some(incarnation) => self
-                .propose(Command::Gang(GangId { job, incarnation }, gang::Step::Cancel(Requires))),
+            Some(incarnation) => {
+                self.propose(Command::Gang(GangId { job, incarnation }, gang::Step::Cancel))
+            }
             None => {
                 let job_record = self.known.scheduler.job_record(job).cloned();
                 let progress = || self.known.unstarted_progress(entry);
@@ -576,7 +573,7 @@ impl Pass<'_> {
             Some(what) => return Step::End(Response::Rejected(different_job(&spec.name, &what))),
         };
         if earlier.submission != spec.submission {
-            self.attached.extend(*spec.submission);
+            self.attached.extend(spec.submission);
             if self.attached.len() > REMEMBERED_SUBMISSIONS {
                 self.attached.pop_front();
             }

@@ -82,7 +82,6 @@ impl LeaderView<'_> {
         jobs.reverse();
         Response::Cluster(Box::new(ClusterStatus {
             scheduler: self.me,
-            version: catalog.version(),
             node_counts: catalog
                 .leaderships()
                 .map(|it| (it.gateway.site, self.scheduler.node_counts(it.gateway)))
@@ -136,7 +135,7 @@ impl LeaderView<'_> {
     }
 
     fn progress(&self, job: JobId, entry: &Entry) -> Progress {
-        let shortage = self.scheduler.shortage_of_room(job).filter(|_| entry.ending.is_none());
+        let shortage = self.scheduler.why_held_back(job).filter(|_| entry.ending.is_none());
         let Some(JobRecord { progress, .. }) = self.job_record(job, entry) else {
             let in_queue = || entry.is_queued.then(|| BEHIND_OTHERS.into());
             let waiting_for = entry.wait_in_chain().or(shortage).or_else(in_queue);

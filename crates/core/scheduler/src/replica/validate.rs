@@ -83,13 +83,13 @@ fn validate_mpi(work: &Mpi) -> Result<(), String> {
 pub fn validate_divisible(work: &Divisible) -> Result<(), String> {
     validate_survey(&work.survey)?;
     work.lineage()?;
-    if let Output::Named { results, .. } = &work.output {
+    if let Output::Named { results, .. } | Output::NamedAndConcat { results, .. } = &work.output {
         require(
-            NamedResult::are_sound(results),
+            NamedResult::are_sound(results, work.output.concat()),
             "each --result needs a name and cells of its own",
         )?;
     }
-    if let Some(sections) = work.output.sections() {
+    if let Some(sections) = work.output.arrays() {
         let fits = (1..=MAX_BYTES).contains(&sections.bytes());
         require(fits, "--cells must be at least 1, and make a result of under a petabyte")?;
     }

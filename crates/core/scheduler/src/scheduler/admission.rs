@@ -15,7 +15,7 @@ use std::{
 use gridspan_model::{Capacity, JobId, Needs, Site, User};
 use gridspan_protocol::message::Entitlement;
 
-use super::{fairness::OpenJob, gateway_room::GatewayRoom};
+use super::{fairness::OpenJob, gateway_room::GatewayRoom, policies::Policies};
 use crate::{
     View,
     catalog::Command,
@@ -42,8 +42,8 @@ const FULL_QUEUES: f64 = 4.0;
 #[derive(Default)]
 pub struct Admission {
     starting: BTreeSet<JobId>,
-    /// The jobs whose turn has come and for which there is no room, each with the reason.
-    short_of_room: BTreeMap<JobId, String>,
+    /// The jobs whose turn has come, but that have no room or that no site admits, each with the reason.
+    held_back: BTreeMap<JobId, String>,
 }
 
 /// The nodes for which jobs are admitted.
@@ -54,6 +54,7 @@ pub struct Consortium<'a> {
     /// The disk budget of each site's leader.
     pub disks: &'a BTreeMap<Site, u64>,
     pub mean_node: Capacity,
+    pub policies: &'a Policies,
 }
 
 /// What one queue may run.
@@ -109,7 +110,7 @@ impl Admission {
             consortium,
             running.filter_map(|spec| spec.work.divisible().map(|work| &**work)),
         );
-        self.short_of_room.clear();
+        self.held_back.clear();
 
         let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
         let mut admitted = Vec::new();
@@ -118,12 +119,15 @@ impl Admission {
         while let Some((_, (job, line))) = candidates.pop_first() {
             let queue = queues.entry((job.user, job.parent)).or_default();
             let reserve = || {
-                let shortage = spec_of(&job).and_then(|spec| {
+                let bar =
+                    consortium.policies.bar(consortium.site_cores, job.job, job.user, job.needs);
+                let shortage = bar.or_else(|| {
+                    let spec = spec_of(&job)?;
                     let for_files =
                         || spec.work.divisible().map_or(Ok(()), |work| gateways.reserve(work));
                     replicas.reserve(view.catalog, spec, for_files).err()
                 });
-                shortage.map(|why| self.short_of_room.insert(job.job, why)).is_none()
+                shortage.map(|why| self.held_back.insert(job.job, why)).is_none()
             };
             let Some(weight) = queue.admit(&job, &limits, reserve) else { continue };
             if let Some(line) = line {
@@ -220,8 +224,8 @@ fn queued_job<'a>(view: View<'a>, consortium: Consortium, job: JobId) -> OpenJob
 }
 
 impl super::Scheduler {
-    /// Why the job waits, if that is for room on replicas or gateways.
-    pub(crate) fn shortage_of_room(&self, job: JobId) -> Option<String> {
-        self.admission.short_of_room.get(&job).cloned()
+    /// Why the job waits, if that is for room on replicas or gateways, or for a site's policy.
+    pub(crate) fn why_held_back(&self, job: JobId) -> Option<String> {
+        self.admission.held_back.get(&job).cloned()
     }
 }

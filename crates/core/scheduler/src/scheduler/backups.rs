@@ -123,7 +123,9 @@ impl ScheduledJob {
             let may_hang = age > LONG_WAIT.max(longest);
             // A site that has it and does not list it is about to start it, is on time, or is done.
             let is_open = || self.sites_with(chunk) == times.len();
-            ((left >= plan_time || may_hang) && is_open()).then_some((left, chunk, site))
+            // An untimed site's time is a guess, for which no chunk of the plan should lose its slot.
+            let is_late = left >= plan_time && (self.is_timed(site) || self.plan.flows.is_empty());
+            ((is_late || may_hang) && is_open()).then_some((left, chunk, site))
         });
         let mut lagging: Vec<_> = lagging.collect();
         lagging.sort_by(|a, b| b.cmp(a));

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{JobId, Time};
+use gridspan_model::{ChunkSet, JobId, Site, Time};
 
 use super::{job::ScheduledJob, share::Share};
 use crate::{
@@ -22,6 +22,22 @@ pub fn unlogged(view: View, jobs: &BTreeMap<JobId, ScheduledJob>) -> Option<Comm
     Some(BTreeMap::from_iter(news)).filter(|news| !news.is_empty()).map(Command::Credit)
 }
 
+impl Share {
+    /// A chunk counts for the site that computed it last. A first report to a new scheduler tells of
+    /// old work too, so it takes nothing from the `others`.
+    pub(super) fn take_credit(&mut self, reported: &ChunkSet, others: &mut BTreeMap<Site, Share>) {
+        let mut news = reported.clone().without(&self.report.computed);
+        for other in others.values_mut() {
+            if self.has_reported {
+                other.computed = std::mem::take(&mut other.computed).without(&news);
+            } else {
+                news = news.without(&other.computed);
+            }
+        }
+        self.computed.extend(news.ranges());
+    }
+}
+
 impl ScheduledJob {
     /// Each site is taken to be present until presence is first checked, as for a new job.
     pub(super) fn with_credits(mut self, now: Time, credits: &Credits) -> Self {
@@ -37,5 +53,25 @@ impl ScheduledJob {
             (site, logged.get(&site).into_iter().fold(share.computed.clone(), |a, b| a.without(b)))
         });
         news.filter(|(_, chunks)| !chunks.is_empty()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_of_scheduler_moves_no_credit_but_computing_a_chunk_again_does() {
+        let logged = |chunks| Share { computed: ChunkSet::from(chunks), ..Share::default() };
+        let other: Site = "other".parse().unwrap();
+        let mut others = BTreeMap::from([(other, logged(0..45))]);
+        let mut share = logged(45..50);
+        share.take_credit(&(42..52).into(), &mut others);
+        assert_eq!([others[&other].computed.count(), share.computed.count()], [45, 7]);
+
+        share.has_reported = true;
+        share.report.computed = (42..52).into();
+        share.take_credit(&(41..52).into(), &mut others);
+        assert_eq!([others[&other].computed.count(), share.computed.count()], [44, 8]);
     }
 }

@@ -30,7 +30,7 @@ impl ScheduledJob {
     fn awaits_counts(&self, now: Time) -> bool {
         let counted: u64 = self.shares.values().map(|share| share.computed.count()).sum();
         let is_due = |share: &Share| !share.has_reported || share.report.dispatched > 0;
-        let since = self.all_kept_since.unwrap_or(now);
+        let since = self.saving.all_kept_since().unwrap_or(now);
         counted < self.tree.chunks()
             && now - since < ABSENCE
             && (self.learning
@@ -103,7 +103,7 @@ impl ScheduledJob {
         })?;
         let able = inventories.iter().filter(|(_, it)| it.holding.disk_trouble.is_none());
         let can_do_without = is_saved(able.map(|&(replica, _)| replica), view.voters);
-        (self.all_kept_since.is_some() || !can_do_without).then_some(trouble)
+        (self.saving.all_kept_since().is_some() || !can_do_without).then_some(trouble)
     }
 
     /// The job's end or a skip, if one has come and is due to be proposed.
@@ -153,7 +153,14 @@ impl ScheduledJob {
         };
         self.update_history(now, view);
         let measurements = matches!(outcome, Outcome::Saved(_)).then(|| self.measurements());
-        let job_record = Arc::new(JobRecord { measurements, ..self.job_record().clone() });
+        let mut job_record = JobRecord { measurements, ..self.job_record().clone() };
+        if outcome.result().is_some() {
+            // The ledger counts partials at two sites, which a result that the log carries need not have.
+            let progress = &mut job_record.progress;
+            progress.saved = progress.chunks;
+            progress.sites.iter_mut().for_each(|site| site.unsaved = 0);
+        }
+        let job_record = Arc::new(job_record);
         Some(Command::End { job: self.job(), ending: Ending { outcome, job_record } })
     }
 }

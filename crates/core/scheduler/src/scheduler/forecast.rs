@@ -50,8 +50,7 @@ impl ScheduledJob {
         fraction: f64,
     ) -> Option<Question> {
         let lifetime = Duration::from_secs_f64(self.plan.finish_s * OVERHEAD).min(SLOW_ROUND);
-        let age = now - self.planned_at;
-        if !std::mem::take(&mut self.plan_is_stale) && age < lifetime {
+        if !self.replanning.take_due(now, lifetime) {
             return None;
         }
         let is_informed = self.is_informed();
@@ -94,7 +93,7 @@ impl ScheduledJob {
             costs: self.learner.estimate().costs.clone(),
             sites: self.present().map(slots).collect(),
         };
-        let guess_s = self.plan.finish_s - age.as_secs_f64();
+        let guess_s = self.plan.finish_s - self.replanning.age_of_plan(now).as_secs_f64();
         Some(Question::Shares { problem, guess_s })
     }
 
@@ -115,12 +114,11 @@ impl ScheduledJob {
         }
     }
 
-    /// Takes up a plan that was asked for at `asked_at`. Returns whether any chunks move.
+    /// Takes up a plan. Returns whether any chunks move.
     pub(super) fn follow_plan(
         &mut self,
         now: Time,
         view: View,
-        asked_at: Time,
         mut plan: Plan,
         is_listed: bool,
     ) -> bool {
@@ -132,7 +130,7 @@ impl ScheduledJob {
         });
         let mut moves = moves.collect();
         self.confirm_moves(now, &mut moves);
-        (self.plan, self.planned_at) = (plan, asked_at);
+        self.plan = plan;
         let mut moves = if is_listed { moves } else { self.ration_moves(moves) };
         self.back_off_moves(now, self.least_guess, &mut moves);
         let any_move = !moves.is_empty();

@@ -22,8 +22,9 @@ use super::{
     job_history::JobHistory,
     lease::Lease,
     ledger::Ledger,
-    planning::{Answer, Question},
+    planning::{Answer, Question, Replanning},
     reducers::{self, ReducerSelection},
+    saving::Saving,
     share::Share,
     skips::Skips,
     small::Reach,
@@ -56,18 +57,12 @@ pub struct ScheduledJob {
     pub(super) reach: Reach,
     pub(super) lease: Option<Lease>,
     pub(super) plan: Plan,
-    pub(super) planned_at: Time,
-    /// A plan that is not stale is kept for at least this long.
-    pub(super) plan_pause: Duration,
-    /// When the question was asked that the planner has yet to answer.
-    asked_at: Option<Time>,
+    pub(super) replanning: Replanning,
     /// How many subtrees of chunks have moved from one site to another.
     pub(super) moved_blocks: u64,
     pub(super) fruitless_moves: Option<FruitlessMoves>,
     /// For how long the job had run without a timing when a chunk was last copied to get one.
     pub(super) waited_for_timing: Duration,
-    /// Something has happened that the plan did not foresee.
-    pub(super) plan_is_stale: bool,
     pub(super) job_history: JobHistory,
     pub(super) failures: Failures,
     pub(super) verifier: Verifier,
@@ -90,9 +85,7 @@ pub struct ScheduledJob {
     pub(super) left_out: ChunkSet,
     pub(super) first_nan: Option<Chunk>,
     pub(super) inputs: Option<InputDigest>,
-    pub(super) all_kept_since: Option<Time>,
-    /// How far the replicas have got together, and when that last changed.
-    copies: (u64, Time),
+    pub(super) saving: Saving,
     pub(super) ending_at: Option<Time>,
 }
 
@@ -126,7 +119,6 @@ impl ScheduledJob {
             estimate: versioned(learner.estimate()),
             learner,
             least_guess: Duration::ZERO,
-            plan_is_stale: true,
             job,
             spec: spec.clone(),
             tree: work.tree(),
@@ -138,9 +130,7 @@ impl ScheduledJob {
             reach: Reach::Undecided,
             lease: spec.is_lease.then(|| Lease::new(now)),
             plan: Plan::default(),
-            planned_at: now,
-            plan_pause: Duration::ZERO,
-            asked_at: None,
+            replanning: Replanning::new(now),
             moved_blocks: 0,
             waited_for_timing: Duration::ZERO,
             fruitless_moves: None,
@@ -162,8 +152,7 @@ impl ScheduledJob {
             left_out: ChunkSet::default(),
             first_nan: None,
             inputs: None,
-            all_kept_since: None,
-            copies: (0, now),
+            saving: Saving::new(now),
             ending_at: None,
         }
     }
@@ -276,8 +265,9 @@ impl ScheduledJob {
         }
         let news =
             |report: &JobReport| (report.pace.is_some(), report.has_files, report.slots == 0);
-        self.plan_is_stale |=
-            !(share.has_reported && share.present) || news(&share.report) != news(&report);
+        self.replanning.outdate_if(
+            !(share.has_reported && share.present) || news(&share.report) != news(&report),
+        );
         let had_chunks = !self.ledger.waiting(site).is_empty();
         let has_given_up = self.ledger.note_report(site, &report.started, &report.share);
         // It is about to drop what has moved away, and moving that back would only fetch it again.
@@ -285,16 +275,12 @@ impl ScheduledJob {
         if share.present {
             report.buffered = report.buffered.shared_with(&self.ledger.share(site));
         }
-        let newly_computed = report.computed.clone().without(&share.report.computed);
-        for other in self.shares.values_mut() {
-            other.computed = std::mem::take(&mut other.computed).without(&newly_computed);
-        }
-        share.computed.extend(newly_computed.ranges());
+        share.take_credit(&report.computed, &mut self.shares);
         (share.report, share.reported_at, share.has_reported, share.present) =
             (report, now, true, true);
         let has_run_dry = had_chunks && self.ledger.waiting(site).is_empty();
         self.shares.insert(site, share);
-        self.plan_is_stale |= has_run_dry;
+        self.replanning.outdate_if(has_run_dry);
         has_news || has_given_up || has_run_dry && !self.ledger.unassigned().is_empty()
     }
 
@@ -302,8 +288,8 @@ impl ScheduledJob {
         let (anywhere, at_two_sites) = reducers::coverage(inventories);
         self.ledger.note_replicas(&anywhere, &at_two_sites);
         self.ledger.saved().ranges().for_each(|range| self.preempted.forget(range));
-        self.plan_is_stale |=
-            self.inherited.gives_up(now, &anywhere) && self.ledger.stop_awaiting();
+        self.replanning
+            .outdate_if(self.inherited.gives_up(now, &anywhere) && self.ledger.stop_awaiting());
         let whole = inventories
             .iter()
             .find(|(_, inventory)| inventory.chunks.count() == self.tree.chunks());
@@ -312,18 +298,11 @@ impl ScheduledJob {
             inventories.iter().filter_map(|(_, inventory)| inventory.holding.first_nan).min();
         let copies = inventories.iter().map(|(_, inventory)| inventory.progress());
         let copies = copies.fold(0, u64::wrapping_add);
-        if copies != self.copies.0 {
-            self.copies = (copies, now);
-        }
-        self.all_kept_since =
-            (self.unkept_count() == 0).then(|| self.all_kept_since.unwrap_or(now));
+        self.saving.note(now, self.unkept_count() == 0, copies);
     }
 
-    /// A save that is slow but advancing is not stuck: more reducers would only load its links.
     pub fn is_stuck_saving(&self, now: Time) -> bool {
-        self.all_kept_since
-            .map(|since| since.max(self.copies.1))
-            .is_some_and(|since| now - since > ABSENCE + (since - self.began) / 20)
+        self.saving.is_stuck(now, self.began)
     }
 
     /// `site_cores` has the number of cores at each site that is in touch. Returns what the job
@@ -350,24 +329,21 @@ impl ScheduledJob {
             return None;
         }
         self.follow_up(now, view);
-        let is_pausing = !self.plan_is_stale && now - self.planned_at < self.plan_pause;
-        if self.asked_at.is_some() || is_pausing {
+        if !self.replanning.may_ask(now) {
             return None;
         }
         let question = self
             .ask_for_caches(view)
             .or_else(|| self.ask_for_plan(now, view, fair_share.fraction))?;
-        self.asked_at = Some(now);
+        self.replanning.note_question(now);
         Some(question)
     }
 
     /// Returns whether the sites should be told at once.
     pub(super) fn handle_answer(&mut self, now: Time, view: View, answer: Answer) -> bool {
-        let asked_at = self.asked_at.take().expect("only questions are answered");
+        self.replanning.note_answer(&answer);
         let has_news = match answer {
-            Answer::Shares { plan, is_listed } => {
-                self.follow_plan(now, view, asked_at, plan, is_listed)
-            }
+            Answer::Shares { plan, is_listed } => self.follow_plan(now, view, plan, is_listed),
             Answer::Caches(caches) => self.best_caches.replace(caches).is_none(),
         };
         if has_news {
@@ -409,7 +385,7 @@ impl ScheduledJob {
             if share.present && !present {
                 self.ledger.lose(site);
             }
-            self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;
+            self.replanning.outdate_if(std::mem::replace(&mut share.present, present) != present);
             self.job_history.note_presence(elapsed_s, site, share.present);
         }
     }

@@ -8,7 +8,6 @@ use gridspan_model::{
         JobRecord, LinkSample, MemoryUse, Note, NoteKind, Progress, Sample, SiteProgress,
         SiteSample, SlowChunk,
     },
-    version::Since,
 };
 
 use super::{job::ScheduledJob, share::Share};
@@ -88,12 +87,12 @@ impl JobHistory {
         let JobReport { memory, idle_slots, has_files, .. } = *report;
         self.readings.insert(site, Reading { memory, idle_slots, has_files });
         // A site's new leader knows only the chunks that it has seen end.
-        let slowest = self.job_record.slowest.0.entry(site).or_default();
+        let slowest = self.job_record.slowest.entry(site).or_default();
         for (chunk, ago) in std::mem::take(&mut report.slowest) {
             chunk.rank(at_s - ago.as_secs_f64(), slowest);
         }
         let lagging = report.stragglers.iter().map(|it| it.chunk).take(SlowChunk::NAMED);
-        self.job_record.lagging.0.insert(site, lagging.collect());
+        self.job_record.lagging.insert(site, lagging.collect());
         for (kind, text) in std::mem::take(&mut report.notes) {
             self.note(at_s, Some(site), kind, text);
         }
@@ -159,16 +158,7 @@ fn sample(view: View, progress: &Progress, readings: &BTreeMap<Site, Reading>) -
         |&SiteProgress { site, chunks, planned, busy_slots, slots, .. }| {
             let Reading { memory, idle_slots, has_files } =
                 readings.get(&site).copied().unwrap_or_default();
-            SiteSample {
-                site,
-                chunks,
-                planned,
-                busy_slots,
-                memory: Since(memory),
-                slots,
-                idle_slots,
-                has_files,
-            }
+            SiteSample { site, chunks, planned, busy_slots, memory, slots, idle_slots, has_files }
         },
     );
     let links = view.network.links.iter().map(|link| LinkSample {
@@ -223,7 +213,8 @@ impl ScheduledJob {
         let elapsed_s = self.elapsed_s(view);
         let timed = self.shares.values().any(|share| share.report.pace.is_some());
         let planned = timed && self.plan.stranded.is_empty() && !self.plan.flows.is_empty();
-        let forecast_s = elapsed_s + self.plan.finish_s - (now - self.planned_at).as_secs_f64();
+        let forecast_s =
+            elapsed_s + self.plan.finish_s - self.replanning.age_of_plan(now).as_secs_f64();
         let forecast_s = match planned {
             true => Some(forecast_s),
             false => {

@@ -23,9 +23,11 @@ mod lease;
 mod ledger;
 mod paces;
 mod planning;
+mod policies;
 mod reducers;
 mod resampling;
 mod salvage;
+mod saving;
 mod share;
 mod sites;
 mod skips;
@@ -83,6 +85,7 @@ pub(crate) struct Scheduler {
     last_round: Time,
     next_round: Time,
     next_credits: Time,
+    policies: policies::Policies,
     sites: Sites,
     selection: reducers::ReducerSelection,
     jobs: BTreeMap<JobId, ScheduledJob>,
@@ -104,6 +107,7 @@ impl Scheduler {
             last_round: now,
             next_round: now,
             next_credits: now + credits::INTERVAL,
+            policies: policies::Policies::default(),
             sites: Sites::new(now),
             selection: reducers::ReducerSelection::default(),
             jobs: BTreeMap::new(),
@@ -172,6 +176,9 @@ impl Scheduler {
         if !is_from_leader {
             return;
         }
+        if let Some(nodes) = self.gangs.availability(from) {
+            self.policies.hear(from.site, &nodes.tenancy.terms);
+        }
         self.salvages.handle_report(now, from, &report.jobs);
         for (job, report) in report.jobs {
             if let Some(run) = self.jobs.get_mut(&job)
@@ -201,6 +208,7 @@ impl Scheduler {
         let elections = self.sites.elect(now, view, &self.gangs.full_gateways());
         self.effects.extend(elections.into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.count_nodes(now, view.catalog).map(Effect::Propose));
+        self.effects.extend(self.policies.unlogged(now, view.catalog).map(Effect::Propose));
         if now >= self.next_credits {
             self.next_credits = now + credits::INTERVAL;
             self.effects.extend(credits::unlogged(view, &self.jobs).map(Effect::Propose));
@@ -265,14 +273,19 @@ impl Scheduler {
 
     fn revise(&mut self, now: Time, view: View, reducer: &Reducer) {
         let site_cores = self.sites.site_cores(now, view);
-        self.jobs.values_mut().for_each(|run| run.note_stall(now, &site_cores));
+        self.jobs.values_mut().for_each(|run| run.note_stall(now, &site_cores, &self.policies));
         let cores: u64 = site_cores.values().sum();
         let nodes: u64 = site_cores.keys().map(|&site| self.sites.nodes(site)).sum();
         let mean_node = Capacity { cores: (cores / nodes.max(1)) as u32, ..Capacity::default() };
         let open_jobs = self.jobs.values().map(|run| run.open_job(view, mean_node));
         let ranks = fairness::ranks(view.catalog, mean_node);
         let disks = &self.sites.disks();
-        let consortium = admission::Consortium { site_cores: &site_cores, disks, mean_node };
+        let consortium = admission::Consortium {
+            site_cores: &site_cores,
+            disks,
+            mean_node,
+            policies: &self.policies,
+        };
         let (admitted, start) = self.admission.admit(view, consortium, open_jobs);
         self.effects.extend(start.map(Effect::Propose));
         let fair_shares = self.fairness.apportion(now, admitted, &ranks, cores);
@@ -287,11 +300,12 @@ impl Scheduler {
                 // A job from before this scheduler may have lost nodes that it never saw.
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
-                run.plan_pause = plan_pause;
+                run.replanning.set_pause(plan_pause);
                 let sites = (&self.sites, &site_cores);
                 run.revise_reach(now, view, sites, &mut loads, SLOW_ROUND + plan_pause);
                 let question =
                     run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
+                run.require_second_host(now, view, &self.sites);
                 of_jobs.extend(question.map(|question| (*job, question)));
                 for leader in view.site_leaders() {
                     if let Some(nodes) = self.gangs.availability(leader) {
@@ -376,7 +390,6 @@ impl Scheduler {
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {
             serial: self.serial,
-            version: view.catalog.version(),
             leadership,
             jobs,
             gangs: self.gangs.directives(view.catalog, gateway),
@@ -385,6 +398,7 @@ impl Scheduler {
             next_job: view.catalog.next_job(),
             open,
             voters: view.voters.to_vec(),
+            policy_edition: view.catalog.policy_edition(gateway.site),
         }
     }
 }

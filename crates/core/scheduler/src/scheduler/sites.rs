@@ -7,8 +7,7 @@ use std::{
 };
 
 use gridspan_model::{
-    Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec,
-    planted::Bug, version::Requires,
+    Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec, planted::Bug,
 };
 
 use super::census::Census;
@@ -112,7 +111,7 @@ impl Sites {
         let is_due = self.counted_at.is_none_or(|at| now - at >= SLOW_ROUND);
         (is_due && !grown.is_empty()).then(|| {
             self.counted_at = Some(now);
-            Command::CountNodes(Requires, grown)
+            Command::CountNodes(grown)
         })
     }
 
@@ -136,13 +135,20 @@ impl Sites {
                 false => Some(0),
             }
         };
-        // A site has no leader until its first election.
-        let led = view.catalog.leaderships().map(|leadership| leadership.gateway.site);
-        let members = view.members.iter().filter(|_| !Bug::LeaderlessSitesUncounted.is_planted());
-        let others = members.filter(|peer| peer.role == Role::Gateway).map(|peer| peer.site);
-        let sites = BTreeSet::from_iter(led.chain(others)).into_iter();
-        let sites = sites.filter(|&site| needs.allows_site(site) && !view.is_dismissed(site));
-        sites.map(count).sum::<Option<u64>>() == Some(size)
+        allowed_sites(view, needs).map(count).sum::<Option<u64>>() == Some(size)
+    }
+
+    /// The one site with nodes that fit these needs, if it is certain that there is no other and that no
+    /// node is away.
+    pub fn only_site_for(&self, view: View, needs: &Needs) -> Option<Site> {
+        let mut fitting = Vec::new();
+        for site in allowed_sites(view, needs) {
+            (self.nodes(site) == self.most_nodes(view, site)).then_some(())?;
+            if self.node_kinds(site)?.iter().any(|kind| kind.slots(needs) > 0) {
+                fitting.push(site);
+            }
+        }
+        fitting.pop().filter(|_| fitting.is_empty())
     }
 
     /// Whether some site has nodes for a chunk with these needs, whoever may hold them just now.
@@ -292,4 +298,13 @@ impl Sites {
         }
         elections
     }
+}
+
+fn allowed_sites(view: View, needs: &Needs) -> impl Iterator<Item = Site> {
+    // A site has no leader until its first election.
+    let led = view.catalog.leaderships().map(|leadership| leadership.gateway.site);
+    let members = view.members.iter().filter(|_| !Bug::LeaderlessSitesUncounted.is_planted());
+    let others = members.filter(|peer| peer.role == Role::Gateway).map(|peer| peer.site);
+    let sites = BTreeSet::from_iter(led.chain(others)).into_iter();
+    sites.filter(move |&site| needs.allows_site(site) && !view.is_dismissed(site))
 }

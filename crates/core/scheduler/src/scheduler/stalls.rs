@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridspan_model::{Site, Time};
 
-use super::{job::ScheduledJob, sites::Sites};
+use super::{job::ScheduledJob, policies::Policies, sites::Sites};
 use crate::{View, tuning::ABSENCE};
 
 /// Whether a job is unable to progress, and since when.
@@ -17,15 +17,23 @@ pub struct Stall {
 }
 
 impl ScheduledJob {
-    /// A job is stalled if it runs nothing because its input or its files cannot be had. One that
-    /// only waits for its turn is not.
-    pub(super) fn note_stall(&mut self, now: Time, site_cores: &BTreeMap<Site, u64>) {
+    /// A job is stalled if it runs nothing because its input or its files cannot be had, or because
+    /// no site's policy admits it. One that only waits for its turn is not.
+    pub(super) fn note_stall(
+        &mut self,
+        now: Time,
+        site_cores: &BTreeMap<Site, u64>,
+        policies: &Policies,
+    ) {
         self.move_tasks_to_a_live_site(site_cores);
         let mut lost = self.sources.iter().filter(|source| !site_cores.contains_key(&source.site));
         let lost =
             lost.find(|source| !source.chunks.shared_with(&self.ledger.unstarted()).is_empty());
         let lost_source = lost.map(|source| source.site);
-        let is_blocked = self.present().any(|(_, share)| share.report.waiting_for.is_some());
+        let is_blocked = self.present().any(|(_, share)| share.report.waiting_for.is_some())
+            || policies
+                .bar(site_cores, self.job(), self.spec.owner.user(), &self.work.needs)
+                .is_some();
         let is_idle = self.present().all(|(_, share)| share.report.dispatched == 0);
         let is_stalled = is_idle && (lost_source.is_some() || is_blocked) && self.has_work_left();
         let since = is_stalled.then(|| self.stall.since.unwrap_or(now));

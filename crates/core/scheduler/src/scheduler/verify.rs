@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridspan_model::{Chunk, ChunkSet, Site};
+use gridspan_model::{Chunk, ChunkSet, Site, Time};
 use gridspan_protocol::message::{Comparisons, OutputDigest, TAINTED};
 
-use super::{job::ScheduledJob, share::Share};
+use super::{job::ScheduledJob, share::Share, sites::Sites};
+use crate::{View, tuning::LONG_WAIT};
 
 /// What has been compared in one job.
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub struct Verifier {
     open: ChunkSet,
     /// Those of them that only the site with the first can run.
     alone: BTreeMap<Site, ChunkSet>,
+    /// Since when one of those has waited for a second host of which nobody has heard.
+    hostless_since: Option<Time>,
 }
 
 impl Share {
@@ -73,6 +76,21 @@ impl ScheduledJob {
         }
     }
 
+    /// A host that is away is awaited for as long as it takes. One that has never joined is not.
+    pub(super) fn require_second_host(&mut self, now: Time, view: View, sites: &Sites) {
+        let hostless = self.verifier.alone.keys().copied().find(|&site| {
+            !self.shares[&site].report.has_second_host
+                && sites.only_site_for(view, &self.work.needs) == Some(site)
+        });
+        let Some(site) = hostless else { return self.verifier.hostless_since = None };
+        if now - *self.verifier.hostless_since.get_or_insert(now) > LONG_WAIT {
+            self.failure.get_or_insert(format!(
+                "--verify needs two hosts, and only one, at {site}, can run the job: add a node on \
+                 another host, or leave --verify out"
+            ));
+        }
+    }
+
     /// False if no other site can run the chunk. `asked` counts each site's second outputs so far.
     fn ask_another_site(
         &mut self,
@@ -117,7 +135,7 @@ impl ScheduledJob {
     }
 
     pub(super) fn comparisons_for(&self, site: Site) -> Comparisons {
-        let Verifier { agreed, verified, verified_alone, open, alone } = &self.verifier;
+        let Verifier { agreed, verified, verified_alone, open, alone, .. } = &self.verifier;
         let reported = self.shares.get(&site).into_iter().flat_map(|own| &own.report.unverified);
         let agreed = reported.filter_map(|(chunk, _)| Some((*chunk, agreed.get(chunk)?.1.digest)));
         let is_alone = || self.present().all(|(other, share)| other == site || !share.can_verify());

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use gridspan_executor::{
     Slot,
     sandbox::{Command, Sandbox},
@@ -20,6 +20,7 @@ use gridspan_model::{
     mpi::{Mpi, Rank, SOFTWARE_PATH, Trigger, stays_inside},
     software::Software,
 };
+use gridspan_protocol::reads::UNCONTAINED;
 use gridspan_rank::protocol::{
     CHECKPOINT_VARIABLE, EACH_VARIABLE, FOLDER_SITE_VARIABLE, FOLDER_VARIABLE, ON_VARIABLE,
 };
@@ -63,12 +64,13 @@ impl Workspace {
         let may_go_untraced = launcher.spec.work.site_builds || launcher.spec.parts.len() == 1;
         policy.traced_outside =
             launcher.node.services.traced_outside(launcher.gang.job, may_go_untraced);
+        ensure!(may_go_untraced || policy.is_traced(), "a host {UNCONTAINED}");
         launcher.snapshots.limit_to(policy.limits.scratch_bytes);
         let software = unpack_software(launcher).await?;
         policy.readable.extend(software.iter().map(|it| it.path.clone()));
         policy.counted.push(launcher.scratch.root().into());
         policy.writable.push(launcher.scratch.root().into());
-        let sandbox = match (&*work.folder, &work.in_place) {
+        let sandbox = match (&work.folder, &work.in_place) {
             (Some(folder), _) if folder.is_copied() => {
                 Folder::copy_for_ranks(launcher, &mut policy).await?;
                 Sandbox::start(&policy).await?
@@ -140,7 +142,7 @@ impl Workspace {
         command.program = path.clone().into();
         // The node reads what ranks write as its owner.
         command.umask = work.umask.map(|mask| mask & 0o077);
-        command.stack_bytes = *work.stack_bytes;
+        command.stack_bytes = work.stack_bytes;
         command.arguments = words.iter().map(Into::into).collect();
         command.envs(work.programs.get(program).into_iter().flat_map(|it| it.environment.clone()));
         command

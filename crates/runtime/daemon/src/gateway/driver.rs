@@ -109,6 +109,9 @@ impl Driver {
     }
 
     fn follow_terms(&mut self) {
+        if let Some(edition) = self.gateway.policy_edition() {
+            self.context.governor.expect_policy(edition);
+        }
         let terms = self.context.governor.terms();
         if self.gateway.set_terms(&terms) {
             for node in Vec::from_iter(self.sessions.keys().copied()) {
@@ -121,9 +124,6 @@ impl Driver {
         match wire::decode(bytes) {
             Ok(message) => self.handle(Event::Message { from, message }),
             Err(error) => tracing::warn!(%from, %error, "cannot read a message"),
-        }
-        if let Some(version) = self.gateway.version() {
-            self.context.fabric.credentials().adopt_version(version);
         }
         publish(&self.context.scheduler, self.gateway.scheduler());
         publish(&self.context.voters, self.gateway.voters().to_vec());
@@ -247,7 +247,7 @@ impl Driver {
                 context.site_proxies.perform(context.clone(), gang, effect)
             }
             Effect::Broadcast(job) => self.job(job).wants_files.cancel(),
-            Effect::Fetch { job, chunk, .. } if *self.job(job).work.survey.has_no_input => {
+            Effect::Fetch { job, chunk, .. } if self.job(job).work.survey.has_no_input => {
                 let fetched = Event::Fetched { job, chunk, outcome: Ok(()) };
                 self.tasks.start((job, Task::Fetch(chunk)), async { fetched });
             }

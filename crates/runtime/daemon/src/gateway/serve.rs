@@ -119,11 +119,18 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             calls::reply_after(stream, cache::usage_everywhere(&context, caller, clear)).await
         }
         Call::Stage { access, survey } => cache::stage_here(&context, access, survey, stream).await,
-        Call::Keep { job, chunk, output } => {
-            held::keep(&context, (job, chunk), output, stream).await
+        Call::Keep { job, chunk, input, output } => {
+            held::keep(&context, (job, chunk), input, output, stream).await
         }
         Call::KeepCopy { user, keeping, output } => {
             held::keep_copy(&context, (user, &keeping), output, stream).await
+        }
+        Call::Remind(dataset) => {
+            context.cache.remind(dataset);
+            calls::reply(stream, &()).await
+        }
+        Call::Lacks { user, dataset, output } => {
+            calls::reply_after(stream, cache::kept::lacks(&context, user, dataset, output)).await
         }
         Call::DivideHeld { whole, split, hashes_chunks } => {
             let dividing = held::divide(&context, whole, split, hashes_chunks);

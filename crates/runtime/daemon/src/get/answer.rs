@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use gridspan_protocol::{
     cache::Terms,
     call::Call,
@@ -41,6 +41,13 @@ pub struct Answer {
 /// A step as it travels, with its true length if it is compressed.
 struct Step {
     bytes: Bytes,
+    packed_from: Option<usize>,
+}
+
+/// What precedes a [`Step`]'s bytes.
+#[derive(Clone, Copy)]
+struct StepHeader {
+    length: usize,
     packed_from: Option<usize>,
 }
 
@@ -102,27 +109,43 @@ impl Answer {
         if !self.unread.is_empty() {
             return Ok(Some(std::mem::take(&mut self.unread)));
         }
-        let Some(Step { bytes, packed_from }) = self.next_step().await? else { return Ok(None) };
-        let Some(length) = packed_from else { return Ok(Some(bytes)) };
+        self.next_step().await?.map(|step| self.unpack(step)).transpose()
+    }
+
+    fn unpack(&mut self, Step { bytes, packed_from }: Step) -> Result<Bytes, SourceFault> {
+        let Some(length) = packed_from else { return Ok(bytes) };
         self.saved_bytes += (length - bytes.len()) as u64;
         let unpacked = packing::unpack(&bytes, length);
-        Ok(Some(unpacked.map_err(|error| out_of_reach(&self.name, error))?.into()))
+        Ok(unpacked.map_err(|error| out_of_reach(&self.name, error))?.into())
     }
 
     /// Exactly `count` more bytes.
     pub async fn take(&mut self, count: u64) -> Result<Bytes, SourceFault> {
-        let (count, mut all) = (count as usize, BytesMut::new());
+        let (count, mut all) = (count as usize, Vec::new());
         while all.len() < count {
-            let bytes = self.next().await?;
-            self.unread = bytes.ok_or_else(|| out_of_reach(&self.name, "the answer is short"))?;
-            let bytes = self.unread.split_to(self.unread.len().min(count - all.len()));
+            let lacking = count - all.len();
+            if self.unread.is_empty() {
+                let header = self.next_header().await?;
+                let header =
+                    header.ok_or_else(|| out_of_reach(&self.name, "the answer is short"))?;
+                // One of several steps is read straight into its place.
+                if header.packed_from.is_none() && header.length <= lacking && header.length < count
+                {
+                    all.reserve_exact(lacking);
+                    self.append_body(header, &mut all).await?;
+                    continue;
+                }
+                let step = self.read_body(header).await?;
+                self.unread = self.unpack(step)?;
+            }
+            let bytes = self.unread.split_to(self.unread.len().min(lacking));
             if bytes.len() == count {
                 return Ok(bytes);
             }
-            all.reserve(count - all.len());
+            all.reserve_exact(lacking);
             all.extend_from_slice(&bytes);
         }
-        Ok(all.freeze())
+        Ok(all.into())
     }
 
     /// Passes the whole answer on, with its steps as they are.
@@ -142,14 +165,45 @@ impl Answer {
     }
 
     async fn next_step(&mut self) -> Result<Option<Step>, SourceFault> {
+        let Some(header) = self.next_header().await? else { return Ok(None) };
+        self.read_body(header).await.map(Some)
+    }
+
+    /// Its body must be read next.
+    async fn next_header(&mut self) -> Result<Option<StepHeader>, SourceFault> {
         let Some(stream) = self.stream.as_mut().filter(|_| self.left_bytes > 0) else {
             return Ok(None);
         };
-        let step = read_step(stream, self.left_bytes).await;
-        let step = step.map_err(|error| out_of_reach(&self.name, error))??;
-        self.left_bytes -= step.packed_from.unwrap_or(step.bytes.len()) as u64;
+        let header = read_header(stream, self.left_bytes).await;
+        header.map_err(|error| out_of_reach(&self.name, error))?.map(Some)
+    }
+
+    async fn read_body(&mut self, header: StepHeader) -> Result<Step, SourceFault> {
+        let StepHeader { length, packed_from } = header;
+        if let Some(bytes) = self.stream.as_mut().and_then(|stream| stream.take_whole(length)) {
+            self.end_step(header);
+            return Ok(Step { bytes, packed_from });
+        }
+        let mut bytes = Vec::with_capacity(length);
+        self.append_body(header, &mut bytes).await?;
+        Ok(Step { bytes: bytes.into(), packed_from })
+    }
+
+    async fn append_body(
+        &mut self,
+        header: StepHeader,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), SourceFault> {
+        let stream = self.stream.as_mut().expect("the header has just come on it");
+        let read = append(stream, header.length, bytes).await;
+        read.map_err(|error| out_of_reach(&self.name, error))?;
+        self.end_step(header);
+        Ok(())
+    }
+
+    fn end_step(&mut self, header: StepHeader) {
+        self.left_bytes -= header.packed_from.unwrap_or(header.length) as u64;
         self.release_if_over();
-        Ok(Some(step))
     }
 
     fn release_if_over(&mut self) {
@@ -161,7 +215,10 @@ impl Answer {
     }
 }
 
-async fn read_step(stream: &mut Stream, most_bytes: u64) -> io::Result<Result<Step, SourceFault>> {
+async fn read_header(
+    stream: &mut Stream,
+    most_bytes: u64,
+) -> io::Result<Result<StepHeader, SourceFault>> {
     let stall = stall_of(stream);
     let (length, packed_from) = match within(stall, stream.read_u32_le()).await? {
         0 => return within(stall, wire::read(stream)).await.map(Err),
@@ -175,17 +232,18 @@ async fn read_step(stream: &mut Stream, most_bytes: u64) -> io::Result<Result<St
     if length > true_length || true_length as u64 > most_bytes.min(STEP_BYTES) {
         return Err(ErrorKind::InvalidData.into());
     }
-    if let Some(bytes) = stream.take_whole(length) {
-        return Ok(Ok(Step { bytes, packed_from }));
-    }
-    let mut bytes = Vec::with_capacity(length);
-    while bytes.len() < length {
-        let mut rest = (&mut *stream).take((length - bytes.len()) as u64);
-        if within(stall, rest.read_buf(&mut bytes)).await? == 0 {
+    Ok(Ok(StepHeader { length, packed_from }))
+}
+
+async fn append(stream: &mut Stream, length: usize, bytes: &mut Vec<u8>) -> io::Result<()> {
+    let stall = stall_of(stream);
+    let mut rest = stream.take(length as u64);
+    while rest.limit() > 0 {
+        if within(stall, rest.read_buf(bytes)).await? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok(Ok(Step { bytes: bytes.into(), packed_from }))
+    Ok(())
 }
 
 /// Only a stream on the overlay has a priority, and only there may it wait behind others.

@@ -95,7 +95,17 @@ pub async fn latest_receipts(
     {
         let receipts = Receipt::decode_all(&load_all(fabric, blob).await?);
         let receipts = receipts.map_err(|error| ApiError::Invalid(error.to_string()))?;
-        latest.extend(receipts.into_iter().map(|receipt| (receipt.number, receipt)));
+        for receipt in receipts {
+            let Receipt { number, input, .. } = receipt;
+            // The other outputs are still those of the old input, and stamps miss some writes.
+            if latest.insert(number, receipt).is_some_and(|lost| lost.input != input) {
+                return Err(ApiError::Invalid(format!(
+                    "job:{}: the output of chunk {number} was lost, and its input has changed: \
+                     remove that job, and run it again",
+                    keeping.job
+                )));
+            }
+        }
     }
     Ok(latest.into_values().collect())
 }

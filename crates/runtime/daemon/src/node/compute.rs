@@ -13,6 +13,7 @@ use gridspan_executor::{
 use gridspan_model::{Chunk, Digest, Extent, PartialId};
 use gridspan_protocol::{
     message::{ChunkFault, Computed, NodeSet},
+    reads::UNCONTAINED,
     usage::Attempt,
 };
 use gridspan_software::Seal;
@@ -102,7 +103,7 @@ async fn run(
         false => job.inputs.recycle(input),
     }
     metered.output_bytes = bytes;
-    let (output, bytes) = receipt_if_kept(context, job, chunk, (output, bytes)).await?;
+    let (output, bytes) = receipt_if_kept(context, job, (chunk, digest), (output, bytes)).await?;
     match adopt(job.clone(), (chunk, digest), output, bytes, metered).await {
         Ok((extent, digest)) => Ok(Computed { extent, took: began.elapsed(), stderr, digest }),
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
@@ -113,11 +114,11 @@ async fn run(
 async fn receipt_if_kept(
     context: &Context,
     job: &Arc<NodeJob>,
-    chunk: Chunk,
+    input: (Chunk, Digest),
     (output, bytes): (KernelOutput, u64),
 ) -> Result<(KernelOutput, u64), ChunkFault> {
     let Some(keeping) = &job.work.chain.keeping else { return Ok((output, bytes)) };
-    let receipt = super::keeping::hand_over(context, (job, keeping), chunk, output.file()).await?;
+    let receipt = super::keeping::hand_over(context, (job, keeping), input, output.file()).await?;
     drop(output);
     let output = new_output(job).await?;
     io::Write::write_all(&mut output.file(), &receipt.encode()).map_err(own_fault)?;
@@ -220,10 +221,18 @@ async fn ready(
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
     if !runner.is_traced() {
+        if !may_go_untraced(job) {
+            return Err(ChunkFault::Kernel(format!("the host {UNCONTAINED}")));
+        }
         let named = job.reads.untraced(context).await;
         *task.sightings.lock().unwrap() = named;
     }
     Ok((files, runner))
+}
+
+/// Whether there are no sites to compare, or the user has vouched for them.
+fn may_go_untraced(job: &NodeJob) -> bool {
+    job.work.acceptance.allowed.site_builds || job.work.needs.sites.len() == 1
 }
 
 /// A kernel that has just ended has succeeded only if the job's files are still as they were. They
@@ -246,9 +255,7 @@ async fn judge(
             false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
         });
     }
-    let may_go_untraced =
-        job.work.acceptance.allowed.site_builds || job.work.needs.sites.len() == 1;
-    if seen.is_disturbed && !may_go_untraced {
+    if seen.is_disturbed && !may_go_untraced(job) {
         runner.stop_idle_kernels();
         return Err(job.reads.disturb());
     }
@@ -330,7 +337,7 @@ async fn runner(
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
 /// next run another user's work.
 fn stays_warm(context: &Context, job: &NodeJob) -> bool {
-    *job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
+    job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
 }
 
 fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {

@@ -92,6 +92,7 @@ impl Context {
             anchored: readable.iter().chain(&config.writable).cloned().collect(),
             readable,
             exports,
+            has_listed_folders: !config.readable.is_empty(),
             writable,
             common: config.writable.clone(),
             destinations,

@@ -28,13 +28,13 @@ use crate::{
 pub async fn hand_over(
     context: &Context,
     (job, keeping): (&NodeJob, &Keeping),
-    chunk: Chunk,
+    (chunk, input): (Chunk, Digest),
     file: &File,
 ) -> Result<Receipt, ChunkFault> {
     let copy = file.try_clone().map_err(own_fault)?;
     let traces = keeping.traces;
     let output = blocking(move || examine(&copy, traces)).await?;
-    let call = Call::Keep { job: job.id, chunk, output };
+    let call = Call::Keep { job: job.id, chunk, input, output };
     let mut backoff = Backoff::default();
     loop {
         let why = match send(context, &call, file, output.bytes).await {

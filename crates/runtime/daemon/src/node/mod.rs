@@ -23,6 +23,7 @@ mod prepare;
 mod rank_reads;
 mod rank_services;
 mod reads;
+mod safety;
 mod scope;
 mod serve;
 mod session;
@@ -154,13 +155,7 @@ pub async fn run(
     scratch::allow_many_files()?;
     let config = &home.config.node;
     let isolation = Isolation::best(&scratch, config.namespaces != Some(false));
-    anyhow::ensure!(
-        isolation.contains_programs() || config.uncontained == Some(true),
-        "this host cannot contain users' programs, which could {}. It needs Linux 5.9 or later with \
-         seccomp, and user namespaces or Landlock. To take work all the same, set \
-         `uncontained = true` under [node]",
-        isolation.gaps().join("; ")
-    );
+    safety::require(config, isolation)?;
     // Landlock can let programs write to /dev/shm only if no job's files are there.
     let memory = Some(&*options.host_memory).filter(|_| isolation != Isolation::Landlock);
     let host = Host::open(&options.host_data, memory)

@@ -12,8 +12,8 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use gridspan_executor::sandbox::{BYTECODE_FOLDER, Found, Sight, Sighted, View};
-use gridspan_model::Digest;
+use gridspan_executor::sandbox::{Found, Sight, Sighted, View};
+use gridspan_model::{Digest, folder::BYTECODE_FOLDER};
 use gridspan_protocol::reads::{Depth, State, Use};
 
 use super::{Context, scope::Scope};

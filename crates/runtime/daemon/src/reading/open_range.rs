@@ -2,27 +2,33 @@
 
 use std::{
     fs::File,
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read as _, Seek, SeekFrom},
     ops::Range,
     os::unix::fs::FileExt,
-    path::PathBuf,
-    sync::Arc,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
 };
 
 use bytes::{BufMut, BytesMut};
 use gridspan_blob::append_from;
-use gridspan_model::{Digest, Site, export::OnTouch};
+use gridspan_model::{Digest, Site, export::OnTouch, job::SiteFile};
 use gridspan_protocol::{
     cache::{Export, Terms, Version},
     call::Read,
     recovery::TOUCHED,
 };
 use gridspan_scheduler::gateway::SourceFault;
-use gridspan_storage::exports;
+use gridspan_storage::{exports, input::DiskStore};
 use gridspan_transport::{Home, Stream};
+use gridspan_zarr::{METADATA_FILES, Slab};
 use tokio::{io::AsyncWriteExt, sync::Semaphore};
 
-use super::{Hashed, fatal, out_of_reach};
+use super::{
+    Hashed,
+    assembled::{self, Assembled},
+    buckets::Buckets,
+    fatal, out_of_reach,
+};
 use crate::{
     get::{self, LENGTH_BYTES, PATIENCE, Refusal},
     packing,
@@ -45,10 +51,15 @@ const LONG_READ_BYTES: u64 = 4 * STEP_BYTES;
 
 /// A range of an exported file that has been opened, and may be read.
 pub struct OpenRange {
-    file: File,
+    source: Source,
     request: Read,
     headers: Vec<u8>,
     pub terms: Terms,
+}
+
+enum Source {
+    File(File),
+    Assembled(Mutex<Assembled>),
 }
 
 impl OpenRange {
@@ -58,6 +69,11 @@ impl OpenRange {
         // A user wrote the site in the request, and the names in an export's rules depend on it.
         let here = home.credentials.peer().site;
         let request = request.clone();
+        if assembled::is_assembled(&request.file.path) {
+            let buckets = Buckets::of(home);
+            return blocking(move || Self::assemble(exports, hidden, &buckets, here, request))
+                .await;
+        }
         blocking(move || Self::open_here(&exports, &hidden, here, request)).await
     }
 
@@ -68,23 +84,71 @@ impl OpenRange {
         request: Read,
     ) -> Result<Self, Refusal> {
         let named = &request.file;
-        let opened = exports::open_input(exports, hidden, &named.path);
-        let file = opened.map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Refusal::Missing,
-            // This host merely mounts what another exports, and must not speak for that one.
-            ErrorKind::PermissionDenied if !exports::names(exports, &named.path) => {
-                Refusal::Missing
-            }
-            ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fatal(named, error).into(),
-            _ => out_of_reach(named, error).into(),
-        })?;
+        let file = open_file(exports, hidden, &named.path, named)?;
         let terms = terms(exports, here, &file, &request)?;
         let headers = match request.header_bytes {
             0 => Ok(Vec::new()),
             bytes => gridspan_seismic::chunk_headers(&file, bytes),
         };
         require_unchanged(&file, &request)?;
-        Ok(Self { headers: headers.map_err(|error| fatal(named, error))?, file, request, terms })
+        Ok(Self {
+            headers: headers.map_err(|error| fatal(named, error))?,
+            source: Source::File(file),
+            request,
+            terms,
+        })
+    }
+
+    fn assemble(
+        exports: Vec<PathBuf>,
+        hidden: Vec<PathBuf>,
+        buckets: &Buckets,
+        here: Site,
+        request: Read,
+    ) -> Result<Self, Refusal> {
+        let named = &request.file;
+        let slab = Slab::at(&named.path);
+        let own_terms = match &slab {
+            Some(slab) if !gridspan_objects::is_object(&named.path) => {
+                let mut opened = METADATA_FILES
+                    .iter()
+                    .map(|name| open_file(&exports, &hidden, &slab.array.join(name), named));
+                let metadata = opened.find(|opened| !matches!(opened, Err(Refusal::Missing)));
+                terms(&exports, here, &metadata.ok_or(Refusal::Missing)??, &request)?
+            }
+            _ => {
+                let bucket = buckets.config_for(&named.path).ok_or(Refusal::Missing)?;
+                if let Some(why) = bucket.rules.refusal(&request.access, here) {
+                    return Err(fatal(named, why).into());
+                }
+                let export = Export { site: here, folder: format!("s3://{}", bucket.name).into() };
+                Terms { export, may_keep: bucket.rules.keep, is_immutable: true }
+            }
+        };
+        // Opening an object checks its tag. A slab is proved only as it is decoded.
+        let own_terms = Terms { is_immutable: slab.is_none(), ..own_terms };
+        let may_keep = own_terms.may_keep;
+        let reader = request.clone();
+        // A block may be a link to a place with other rules.
+        let disk = DiskStore(move |path: &Path| {
+            let file = exports::open_input(&exports, &hidden, path)?;
+            match terms(&exports, here, &file, &reader) {
+                Ok(terms) if terms.may_keep || !may_keep => Ok(file),
+                _ => Err(io::Error::new(
+                    ErrorKind::PermissionDenied,
+                    "one of its blocks lies under stricter rules",
+                )),
+            }
+        });
+        let mut file =
+            assembled::open(named, buckets, disk).map_err(|error| fault_of(named, error))?;
+        let headers = gridspan_seismic::chunk_headers(&mut file, request.header_bytes);
+        if let Some(error) = file.trouble.take() {
+            return Err(fault_of(named, error).into());
+        }
+        let headers = headers.map_err(|error| fatal(named, error))?;
+        file.end_at(request.range.end);
+        Ok(Self { source: Source::Assembled(Mutex::new(file)), request, headers, terms: own_terms })
     }
 
     pub async fn serve(self, mut is_packed: bool, stream: &mut Stream) -> io::Result<()> {
@@ -149,8 +213,13 @@ impl OpenRange {
                 (STEP_BYTES - self.place_in_step(range.start)).min(range.end - range.start);
             let mut frame = BytesMut::with_capacity(LENGTH_BYTES + length as usize);
             frame.put_u32_le(length as u32);
-            let read = append_from(&self.file, range.start..range.start + length, &mut frame);
-            self.check_read(read, range.start, length)?;
+            if let Source::File(file) = &self.source {
+                let read = append_from(file, range.start..range.start + length, &mut frame);
+                self.check_read(file, read, range.start, length)?;
+            } else {
+                frame.resize(LENGTH_BYTES + length as usize, 0);
+                self.read_at(&mut frame[LENGTH_BYTES..], range.start)?;
+            }
             if is_packed && let Ok(_permit) = PACKING.try_acquire() {
                 match packing::pack(&frame[LENGTH_BYTES..]) {
                     Some(packed) => frame = get::step_frame(&packed, Some(length as usize)),
@@ -174,14 +243,50 @@ impl OpenRange {
     }
 
     pub fn read_at(&self, bytes: &mut [u8], start: u64) -> Result<(), SourceFault> {
-        self.check_read(self.file.read_exact_at(bytes, start), start, bytes.len() as u64)
+        match &self.source {
+            Source::File(file) => {
+                self.check_read(file, file.read_exact_at(bytes, start), start, bytes.len() as u64)
+            }
+            Source::Assembled(file) => {
+                let mut file = file.lock().unwrap();
+                let read = file.seek(SeekFrom::Start(start)).and_then(|_| file.read_exact(bytes));
+                read.map_err(|error| fault_of(&self.request.file, error))
+            }
+        }
     }
 
-    fn check_read(&self, read: io::Result<()>, start: u64, bytes: u64) -> Result<(), SourceFault> {
+    fn check_read(
+        &self,
+        file: &File,
+        read: io::Result<()>,
+        start: u64,
+        bytes: u64,
+    ) -> Result<(), SourceFault> {
         vitals::note_export_read(&self.request.file.path, start, bytes);
-        require_unchanged(&self.file, &self.request)?;
+        require_unchanged(file, &self.request)?;
         read.map_err(|error| out_of_reach(&self.request.file, error))
     }
+}
+
+/// Opens the file at `path`, which is `named` or is a part of it.
+fn open_file(
+    exports: &[PathBuf],
+    hidden: &[PathBuf],
+    path: &Path,
+    named: &SiteFile,
+) -> Result<File, Refusal> {
+    let opened = exports::open_input(exports, hidden, path);
+    opened.map_err(|error| match error.kind() {
+        ErrorKind::NotFound => Refusal::Missing,
+        // This host merely mounts what another exports, and must not speak for that one.
+        ErrorKind::PermissionDenied if !exports::names(exports, path) => Refusal::Missing,
+        ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fatal(named, error).into(),
+        _ => out_of_reach(named, error).into(),
+    })
+}
+
+fn fault_of(named: &SiteFile, error: io::Error) -> SourceFault {
+    if assembled::is_lasting(&error) { fatal(named, error) } else { out_of_reach(named, error) }
 }
 
 /// Every read and every use of a cached copy comes through here, so new rules apply at once.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 /// A read here or there fetches this much. Each that follows on from the last fetches twice as much,
 /// so that a scan of a whole file takes few round trips.
 const FIRST_WINDOW_BYTES: u64 = 128 << 10;
-const LARGEST_WINDOW_BYTES: u64 = 8 << 20;
+const LARGEST_WINDOW_BYTES: u64 = 4 << 20;
 
 /// A file whose bytes `fetch` gives, and blocks for.
 pub struct RemoteFile<F> {
@@ -20,12 +20,17 @@ pub struct RemoteFile<F> {
     window: Bytes,
     window_start: u64,
     /// Why a fetch has failed. An error of the reader then says nothing of the file's contents.
-    pub trouble: Option<String>,
+    pub trouble: Option<io::Error>,
 }
 
 impl<F: FnMut(Range<u64>) -> io::Result<Bytes>> RemoteFile<F> {
     pub fn new(bytes: u64, fetch: F) -> Self {
         Self { fetch, bytes, position: 0, window: Bytes::new(), window_start: 0, trouble: None }
+    }
+
+    /// Fetches nothing beyond this offset from now on.
+    pub fn end_at(&mut self, offset: u64) {
+        self.bytes = self.bytes.min(offset);
     }
 }
 
@@ -39,9 +44,13 @@ impl<F: FnMut(Range<u64>) -> io::Result<Bytes>> Read for RemoteFile<F> {
         if !(self.window_start..window_end).contains(&self.position) {
             let follows_on = (window_end..window_end + window_bytes).contains(&self.position);
             let wanted = if follows_on { 2 * window_bytes } else { FIRST_WINDOW_BYTES };
-            let end = self.bytes.min(self.position + wanted.min(LARGEST_WINDOW_BYTES));
+            let end = self
+                .bytes
+                .min(self.position + wanted.max(buffer.len() as u64).min(LARGEST_WINDOW_BYTES));
             let fetched = (self.fetch)(self.position..end);
-            self.window = fetched.inspect_err(|error| self.trouble = Some(error.to_string()))?;
+            self.window = fetched.inspect_err(|error| {
+                self.trouble = Some(io::Error::new(error.kind(), error.to_string()))
+            })?;
             self.window_start = self.position;
         }
         let count = (&self.window[(self.position - self.window_start) as usize..]).read(buffer)?;

@@ -74,7 +74,7 @@ pub(super) fn arrange(
         });
         BTreeSet::from_iter(within)
     };
-    let on_cover = Overlay::mount(&folder.cover(), &folder.layers(), unlisted_in(&on_disk));
+    let on_cover = Overlay::mount(&folder.cover(), &folder.layers(), unlisted_in(&on_disk))?;
     let cover = locate(on_cover.as_ref().map_or(&folder.cover(), |it| &it.merged))?;
     let mut overlays = Vec::from_iter(on_cover);
     for folder in on_disk.iter().flatten() {
@@ -83,7 +83,7 @@ pub(super) fn arrange(
     if let Some(folder) = &in_memory {
         mount::mount("tmpfs", folder, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"")?;
         let (layers, names) = (folder.join(".layers"), unlisted_in(slice::from_ref(&in_memory)));
-        if let Some(overlay) = Overlay::mount(&layers.join("upper"), &layers, names) {
+        if let Some(overlay) = Overlay::mount(&layers.join("upper"), &layers, names)? {
             mount::mount_bind(&overlay.merged, folder)?;
             overlays.push(overlay);
         }
@@ -118,9 +118,20 @@ struct Overlay<'a> {
 }
 
 impl<'a> Overlay<'a> {
-    /// `None` if there is nothing to leave out, or if this Linux or this file system allows no overlay.
-    fn mount(upper: &Path, layers: &Path, names: BTreeSet<&'a OsStr>) -> Option<Self> {
-        names.first()?;
+    /// `None` if there is nothing to leave out.
+    fn mount(upper: &Path, layers: &Path, names: BTreeSet<&'a OsStr>) -> Result<Option<Self>> {
+        let Some(&project) = names.first() else { return Ok(None) };
+        Self::try_mount(upper, layers, names).map(Some).with_context(|| {
+            format!(
+                "your folder {project:?} lies in a temporary folder, and a kernel that cleared that \
+                 would remove what the command names there. Move your folder elsewhere, or use Linux \
+                 5.11 or later with $TMPDIR on a local disk that is no overlay"
+            )
+        })
+    }
+
+    /// `None` if this Linux or this file system allows no overlay.
+    fn try_mount(upper: &Path, layers: &Path, names: BTreeSet<&'a OsStr>) -> Option<Self> {
         let [lower, work, merged] = ["lower", "work", "merged"].map(|it| layers.join(it));
         [upper, &lower, &work, &merged].into_iter().try_for_each(fs::create_dir_all).ok()?;
         // Linux never asks a tmpfs whether an entry is still there.

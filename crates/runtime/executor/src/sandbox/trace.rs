@@ -17,6 +17,7 @@ use std::{
     time::Instant,
 };
 
+use gridspan_model::folder::BYTECODE_FOLDER;
 use libc::{c_int, c_long};
 use rustix::{io::Errno, process::Pid};
 
@@ -26,7 +27,7 @@ use super::{
     detours::{Detours, PathUse},
     exec,
     imports::Imports,
-    modes,
+    mappings, modes,
     seccomp::Call,
     timers::Timers,
     view::{Access, MAX_LINKS},
@@ -61,9 +62,6 @@ const NEVER_INPUT: [&str; 17] = [
     "/etc/mtab",
     "/etc/slurm",
 ];
-
-/// Python keeps bytecode here, and uses it only while its source is unchanged.
-pub const BYTECODE_FOLDER: &str = "__pycache__";
 
 /// The signals that programs send themselves and each other, and then go on from.
 pub(super) const OWN_SIGNALS: [c_int; 5] =
@@ -171,6 +169,8 @@ pub struct Stamp {
     /// In seconds and nanoseconds since 1970.
     written_at: (i64, i64),
     pub changed_at: (i64, i64),
+    /// For data whose times do not show every write.
+    digest: Option<u64>,
 }
 
 /// A path outside the job that a program has used.
@@ -240,10 +240,14 @@ impl Sighted {
                 false => blake3::hash(&about.mtime().to_le_bytes()).into(),
             });
         }
+        let is_data = (self.sight, self.reach) == (Sight::Opened, Reach::Readable)
+            && about.is_file()
+            && !is_software(&self.path);
         let stamp = Stamp {
             inode: (about.dev(), about.ino()),
             written_at: (about.mtime(), about.mtime_nsec()),
             changed_at: (about.ctime(), about.ctime_nsec()),
+            digest: is_data.then(|| mappings::watch(&self.path)).flatten(),
         };
         let stamp = if is_opened { stamp } else { Stamp::default() };
         if about.is_dir() {

@@ -4,6 +4,7 @@ use std::{fmt, fs::File, path::Path};
 
 use gridspan_model::job::{Divisible, TraceFormat};
 use gridspan_seismic::{By, Value};
+use gridspan_zarr::Slab;
 
 use crate::seismic_format;
 
@@ -13,6 +14,7 @@ pub struct Label {
     file: String,
     /// The key's name and value.
     gather: Option<(String, Value)>,
+    slab: Option<Slab>,
 }
 
 impl Label {
@@ -23,8 +25,10 @@ impl Label {
                 gridspan_seismic::first_key(chunk, seismic_format(*format), By::key(key).ok()?)?;
             Some((key.trim_end_matches(":unsorted").to_owned(), value))
         };
+        let slab = Slab::at(path);
+        let path = slab.as_ref().map_or(path, |slab| &slab.array);
         let file = path.file_name().unwrap_or_default().to_string_lossy().into();
-        Self { file, gather: work.survey.gathers.as_ref().and_then(read) }
+        Self { file, gather: work.survey.gathers.as_ref().and_then(read), slab }
     }
 
     /// For the kernel. One with several ranks gets none, since only its first node has the chunk.
@@ -33,7 +37,13 @@ impl Label {
             return Vec::new();
         }
         let key = self.gather.iter().map(|(_, value)| ("GRIDSPAN_KEY".into(), value.to_string()));
-        key.chain([("GRIDSPAN_FILE".into(), self.file.clone())]).collect()
+        let place = self.slab.iter().flat_map(|slab| {
+            [
+                ("GRIDSPAN_KEY".into(), slab.cells[slab.axis].start.to_string()),
+                ("GRIDSPAN_BOX".into(), slab.place()),
+            ]
+        });
+        key.chain(place).chain([("GRIDSPAN_FILE".into(), self.file.clone())]).collect()
     }
 
     pub fn file(&self) -> Option<String> {

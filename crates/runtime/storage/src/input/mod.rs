@@ -1,7 +1,9 @@
 //! Finds a user's input files, and the chunks in them. An error is a message that names the file.
 
+mod array;
 mod bytes;
 mod hashing;
+mod keys;
 mod label;
 mod pattern;
 
@@ -23,16 +25,17 @@ use gridspan_model::{
     volume::MARKER,
 };
 
+pub use self::array::{DiskStore, slabs};
 pub use self::bytes::{divide_bytes, hash_bytes};
+pub use self::keys::KeyGlob;
 pub use self::label::Label;
-use self::pattern::expand;
-pub use self::pattern::{climbs, is_glob, may_lead_into, no_match};
+pub use self::pattern::{climbs, expand, is_glob, may_lead_into, no_match};
 use crate::{exports, hidden::Hidden};
 
 /// Bounds a host's answer. One is enough to refuse a glob.
 const MOST_DEAD_LINKS: usize = 1024;
 
-/// Likewise for the links that lead somewhere.
+/// Likewise for the links that lead somewhere. With more, a pattern is taken to lead anywhere.
 const MOST_LINKS: usize = 16_384;
 
 /// With fewer files than this, every host that sees them lists them, so that the hosts can share
@@ -68,7 +71,7 @@ pub struct Matches {
     pub spares_others: bool,
     /// Links on the pattern's way that lead nowhere on this host, relative to the root.
     pub dead_links: Vec<PathBuf>,
-    /// The folders that the other links on its way lead to.
+    /// What the pattern becomes behind each of the other links on its way.
     pub linked: Vec<PathBuf>,
 }
 
@@ -144,7 +147,10 @@ impl FileSource {
                 .take(MOST_DEAD_LINKS)
                 .map(PathBuf::from)
                 .collect(),
-            linked: walk.linked.iter().take(MOST_LINKS).cloned().collect(),
+            linked: match walk.linked.len() <= MOST_LINKS {
+                true => walk.linked.iter().cloned().collect(),
+                false => vec!["/**/*".into()],
+            },
             spares_others: walk.is_plain && count >= MANY_FILES,
         })
     }
@@ -311,13 +317,16 @@ impl FileSource {
         Ok(self.open_path(path)?.1)
     }
 
+    fn open_exported(&self, path: &Path) -> io::Result<File> {
+        match &self.hidden {
+            Some(hidden) => exports::open_input(&self.exports, hidden, path),
+            None => exports::open(&self.exports, path),
+        }
+    }
+
     fn open_path(&self, path: PathBuf) -> Result<(File, SiteFile), String> {
         let failed = |error: io::Error| format!("{}: {error}", path.display());
-        let opened = match &self.hidden {
-            Some(hidden) => exports::open_input(&self.exports, hidden, &path),
-            None => exports::open(&self.exports, &path),
-        };
-        let opened = opened.map_err(failed)?;
+        let opened = self.open_exported(&path).map_err(failed)?;
         let metadata = opened.metadata().map_err(failed)?;
         Ok((opened, self.site_file(path, &metadata)))
     }
@@ -358,7 +367,7 @@ fn map_on_threads<T: Sync, U: Send>(
 /// The file's chunks, if they follow from its size alone.
 pub fn divide_by_size(file: &SiteFile, split: &Split) -> Option<Input> {
     let bytes = match split {
-        Split::File => file.bytes.max(1),
+        Split::File | Split::Zarr(_) => file.bytes.max(1),
         Split::Bytes(bytes) => bytes.get(),
         Split::Gathers(..) | Split::Traces(_) => return None,
     };

@@ -31,9 +31,9 @@ const MAX_FOLDERS: usize = 4_000_000;
 /// How many wildcards, and folders under `**`, a search may be within. Each takes room on its stack.
 const MAX_DEPTH: usize = 200;
 
-const ANY_DEPTH: &str = "**";
+pub(super) const ANY_DEPTH: &str = "**";
 
-const AS_A_SHELL: MatchOptions = MatchOptions {
+pub(super) const AS_A_SHELL: MatchOptions = MatchOptions {
     case_sensitive: true,
     require_literal_separator: true,
     require_literal_leading_dot: true,
@@ -61,7 +61,7 @@ pub fn may_lead_into(pattern: &Path, folder: &Path) -> bool {
 }
 
 /// A shell takes `[^a]` for `[!a]`, where the `glob` crate would match `^` and `a`.
-fn compile(part: &str) -> Result<Pattern, PatternError> {
+pub(super) fn compile(part: &str) -> Result<Pattern, PatternError> {
     let (mut text, mut rest) = (String::new(), part.chars().peekable());
     while let Some(next) = rest.next() {
         text.push(next);
@@ -109,7 +109,7 @@ pub struct Walk {
     pub is_plain: bool,
     /// Links that lead nowhere on this host, where a folder with matches could have been.
     pub dead_links: BTreeSet<PathBuf>,
-    /// The folders that links on the pattern's way lead to on this host. Another host may have a
+    /// What the pattern becomes behind each link on its way, on this host. Another host may have a
     /// disk of its own there.
     pub linked: BTreeSet<PathBuf>,
     /// The device and inode of each folder that the present `**` is inside.
@@ -150,7 +150,8 @@ impl Walk {
                 self.dead_links.insert(path.to_owned());
             }
             if !parts.is_empty() && found.as_ref().is_some_and(Metadata::is_dir) {
-                self.linked.extend(path.canonicalize());
+                let rest = PathBuf::from_iter(parts.iter().map(Pattern::as_str));
+                self.linked.extend(path.canonicalize().map(|folder| folder.join(rest)));
             }
         }
         let folder = found.filter(Metadata::is_dir);

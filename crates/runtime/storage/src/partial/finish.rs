@@ -1,7 +1,7 @@
 //! Turns the partials that make the root into the job's result.
 
 use std::{
-    io::{Seek, Write},
+    io::{BufWriter, Seek, Write},
     ops::Range,
     sync::mpsc::sync_channel,
     thread,
@@ -33,6 +33,12 @@ pub fn write_result(
             write_dense(parts, steps, sections, result)?;
             Ok(sections.bytes())
         }
+        Output::NamedAndConcat { .. } => {
+            let sections = partials.sections.as_ref();
+            let sections = sections.ok_or(Error::Mismatch("the job has no arrays".into()))?;
+            write_dense(parts, steps, sections, &mut result)?;
+            Ok(sections.bytes() + partials.read_concat(parts, |bytes| result.write_all(bytes))?)
+        }
         Output::Traces { .. } if parts.is_empty() => Ok(0),
         Output::Traces { operator, .. } => {
             let count = parts[0].contents().cells.end.min(parts[0].data().end / Cell::F32.bytes());
@@ -52,13 +58,15 @@ pub fn write_result(
             let Some(leading) = leading_part(parts)? else { return Ok(0) };
             let headers = leading.headers();
             leading.read(headers.clone(), |bytes| result.write_all(bytes))?;
-            let (scratch, _claim) =
-                partials.scratch_for(parts.iter().map(|part| part.data().end).sum())?;
-            let mut sorter = sorting::Sorter::new(scratch.as_file(), sorting::MEMORY_BYTES);
-            for part in parts {
-                part.read(part.data(), |bytes| sorter.add(bytes))?;
-            }
-            Ok(headers.end - headers.start + sorter.finish(result)?)
+            let mut result = BufWriter::with_capacity(sorting::WRITE_BUFFER_BYTES, result);
+            let mut written = headers.end - headers.start;
+            sorting::merge_parts(parts, |record| {
+                let trace = sorting::trace_of(record);
+                written += trace.len() as u64;
+                result.write_all(trace)
+            })?;
+            result.flush()?;
+            Ok(written)
         }
         Output::Concat | Output::ConcatTraces(_) => {
             let headers = leading_part(parts)?.map(|part| (part, part.headers()));

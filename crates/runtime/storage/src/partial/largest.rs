@@ -3,6 +3,7 @@
 use std::{fs::File, os::unix::fs::FileExt};
 
 use gridspan_model::job::Cell;
+use multiversion::multiversion;
 
 use super::{Error, Partials, leaf};
 
@@ -16,22 +17,7 @@ pub struct Largest(pub Option<f64>);
 impl Largest {
     /// Says whether these cells are all finite. The parts of a complex cell count one by one.
     pub(super) fn note(&mut self, cell: Cell, bytes: &[u8]) -> bool {
-        let narrow = bytes.as_chunks().0.iter().copied().map(i32::from_le_bytes);
-        let wide = bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes);
-        // Without their signs, floats are in the order of their bits, and that loop is vectorised.
-        let largest = match cell {
-            Cell::F32 | Cell::C64 => {
-                f32::from_bits(narrow.fold(0i32, |most, bits| most.max(bits & i32::MAX)) as u32)
-                    .into()
-            }
-            Cell::F64 | Cell::C128 => {
-                f64::from_bits(wide.fold(0i64, |most, bits| most.max(bits & i64::MAX)) as u64)
-            }
-            Cell::I32 => narrow.map(i32::unsigned_abs).fold(0, u32::max).into(),
-            Cell::U32 => narrow.map(i32::cast_unsigned).fold(0, u32::max).into(),
-            Cell::I64 => wide.map(i64::unsigned_abs).fold(0, u64::max) as f64,
-            Cell::U64 => wide.map(i64::cast_unsigned).fold(0, u64::max) as f64,
-        };
+        let largest = largest_of(cell, bytes);
         self.0 = self.0.into_iter().chain([largest.abs()]).max_by(f64::total_cmp);
         largest.is_finite()
     }
@@ -53,6 +39,26 @@ impl Largest {
             }
         }
         Ok(largest)
+    }
+}
+
+/// The instructions that every x86-64 has include no maximum of such integers.
+#[multiversion(targets("x86_64+avx2"))]
+fn largest_of(cell: Cell, bytes: &[u8]) -> f64 {
+    let narrow = bytes.as_chunks().0.iter().copied().map(i32::from_le_bytes);
+    let wide = bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes);
+    // Without their signs, floats are in the order of their bits, and that loop is vectorised.
+    match cell {
+        Cell::F32 | Cell::C64 => {
+            f32::from_bits(narrow.fold(0i32, |most, bits| most.max(bits & i32::MAX)) as u32).into()
+        }
+        Cell::F64 | Cell::C128 => {
+            f64::from_bits(wide.fold(0i64, |most, bits| most.max(bits & i64::MAX)) as u64)
+        }
+        Cell::I32 => narrow.map(i32::unsigned_abs).fold(0, u32::max).into(),
+        Cell::U32 => narrow.map(i32::cast_unsigned).fold(0, u32::max).into(),
+        Cell::I64 => wide.map(i64::unsigned_abs).fold(0, u64::max) as f64,
+        Cell::U64 => wide.map(i64::cast_unsigned).fold(0, u64::max) as f64,
     }
 }
 

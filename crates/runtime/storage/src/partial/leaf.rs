@@ -16,7 +16,7 @@ use tempfile::NamedTempFile;
 use super::{
     Error, Partials,
     format::{Contents, WINDOW_HEADER_BYTES},
-    sorting::write_record,
+    sorting::{MEMORY_BYTES, Sorter, WRITE_BUFFER_BYTES},
 };
 use crate::seismic_format;
 
@@ -30,16 +30,16 @@ pub fn examine(
     output.rewind()?;
     let contents = match partials.output {
         Output::Concat => Contents::bare(bytes, chunk..chunk + 1),
-        Output::Cells { .. } | Output::Named { .. } => {
+        Output::Cells { .. } | Output::Named { .. } | Output::NamedAndConcat { .. } => {
             examine_cells(partials, output.as_file(), |_, _| {})?
         }
         Output::Traces { format, .. } => return traces(&output, format, partials.scratch()?),
         Output::ConcatTraces(format) => {
-            return bare_traces(chunk, output.as_file(), format, None, partials.scratch()?);
+            return bare_traces(chunk, output.as_file(), format, None, partials);
         }
         Output::SortedTraces(format, ref key) => {
             let key = key.parse().map_err(|error| seismic_error(error, Error::Malformed))?;
-            return bare_traces(chunk, output.as_file(), format, Some(key), partials.scratch()?);
+            return bare_traces(chunk, output.as_file(), format, Some(key), partials);
         }
     };
     Ok((output, contents))
@@ -53,11 +53,12 @@ pub fn examine_cells(
 ) -> Result<Contents, Error> {
     let bytes = file.metadata()?.len();
     file.rewind()?;
-    let sections = partials.cells().expect("the result is cells");
+    let sections = partials.sections.as_ref().expect("the result has cells");
+    let has_concat = partials.output.concat().is_some();
     if partials.output.has_windows() {
-        return windows(file, bytes, sections, visit);
+        return windows(file, bytes, sections, has_concat, visit);
     }
-    if bytes != sections.bytes() {
+    if bytes < sections.bytes() || bytes > sections.bytes() && !has_concat {
         let each = sections.all().iter().map(|it| {
             format!("{} cells of {} bytes", it.cells.end - it.cells.start, it.cell.bytes())
         });
@@ -65,13 +66,14 @@ pub fn examine_cells(
         return Err(Error::Malformed(format!("it has {bytes} bytes, and {each} make {expected}")));
     }
     sections.all().iter().for_each(|section| visit(section.cells.clone(), section.offset));
-    Ok(Contents::bare(bytes, 0..sections.cells()))
+    Ok(Contents::bare(sections.bytes(), 0..sections.cells()))
 }
 
 fn windows(
     file: &File,
     bytes: u64,
     sections: &Sections,
+    has_concat: bool,
     mut visit: impl FnMut(Range<u64>, u64),
 ) -> Result<Contents, Error> {
     let (mut reader, cells) = (BufReader::new(file), sections.cells());
@@ -85,6 +87,11 @@ fn windows(
         let mut header = [[0; 8]; 2];
         reader.read_exact(header.as_flattened_mut())?;
         let [first, count] = header.map(u64::from_le_bytes);
+        if has_concat && first == cells && count > 0 {
+            return (count == left).then_some(contents).ok_or_else(|| {
+                malformed(format!("is the concat's, of {count} bytes, but {left} follow"))
+            });
+        }
         let end = first.checked_add(count).filter(|&end| end <= cells).ok_or_else(|| {
             malformed(format!("has {count} cells from cell {first}, and the result has {cells}"))
         })?;
@@ -132,14 +139,15 @@ fn traces(
 }
 
 /// The traces are the data, and the file's leading headers follow them. With a key to sort by,
-/// each trace is in a record.
+/// they are records, in its order.
 fn bare_traces(
     chunk: Chunk,
     mut output: &File,
     format: TraceFormat,
     sorted_by: Option<Key>,
-    mut leaf: NamedTempFile,
+    partials: &Partials,
 ) -> Result<(NamedTempFile, Contents), Error> {
+    let mut leaf = partials.scratch()?;
     let malformed = |error| seismic_error(error, Error::Malformed);
     let Body { traces, encoding } =
         gridspan_seismic::body(output, seismic_format(format)).map_err(malformed)?;
@@ -147,11 +155,13 @@ fn bare_traces(
     let bytes = match sorted_by {
         None => io::copy(&mut output.take(traces.end - traces.start), leaf.as_file_mut())?,
         Some(key) => {
-            let mut records = io::BufWriter::new(leaf.as_file());
-            let write =
-                |value: Value, trace: &[u8]| write_record(&mut records, value.numbers(), trace);
+            let scratch = partials.scratch()?;
+            let mut sorter = Sorter::new(scratch.as_file(), MEMORY_BYTES);
+            let write = |value: Value, trace: &[u8]| sorter.add(value.numbers(), trace);
             gridspan_seismic::each_trace(output, seismic_format(format), key, write)
                 .map_err(malformed)?;
+            let mut records = io::BufWriter::with_capacity(WRITE_BUFFER_BYTES, leaf.as_file());
+            sorter.finish(|record| records.write_all(record))?;
             records.stream_position()?
         }
     };

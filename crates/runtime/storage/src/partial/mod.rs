@@ -92,7 +92,7 @@ impl Partials {
         let sections = match output {
             // Only the chunks' outputs say how many samples there are.
             Output::Traces { operator, .. } => Some(Sections::one(operator, Cell::F32, u64::MAX)),
-            _ => output.sections(),
+            _ => output.arrays(),
         };
         Ok(Self {
             folder,
@@ -209,6 +209,11 @@ impl Partials {
                 Merge::new(parts, steps, sections).run(0..u64::MAX, append)?;
                 writer.end_cells()?
             }
+            None if matches!(self.output, Output::SortedTraces(..)) => {
+                sorting::merge_parts(parts, |record| writer.append_small(record))?;
+                writer.flush()?;
+                Contents::bare(writer.bytes(), self.tree.span(target))
+            }
             None => {
                 for part in parts {
                     part.read(part.data(), |bytes| writer.append(bytes))?;
@@ -216,7 +221,10 @@ impl Partials {
                 Contents::bare(writer.bytes(), self.tree.span(target))
             }
         };
-        if let Some(part) = leading {
+        if self.output.concat().is_some() {
+            writer.append(&vec![0; self.concat_margin() as usize])?;
+            self.read_concat(parts, |bytes| writer.append(bytes))?;
+        } else if let Some(part) = leading {
             match self.output {
                 Output::Traces { .. } => writer.append(&trace_headers::of_sum(parts)?)?,
                 _ => part.read(part.headers(), |bytes| writer.append(bytes))?,
@@ -228,6 +236,26 @@ impl Partials {
         let checksums = writer.into_checksums();
         let extent = format::seal(file.as_file(), self.job, target, contents, checksums)?;
         self.keep(target, file, extent)
+    }
+
+    /// A `concat` beside arrays lies in the place of a partial's headers, after so many bytes that
+    /// mean nothing. In a leaf they are its window's header, so that the output needs no copy.
+    fn concat_margin(&self) -> u64 {
+        if self.output.has_windows() { format::WINDOW_HEADER_BYTES } else { 0 }
+    }
+
+    /// Returns its length.
+    fn read_concat(
+        &self,
+        parts: &[Partial],
+        mut sink: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<u64, Error> {
+        let read = |part: &Partial| {
+            let rest = part.headers();
+            let start = rest.end.min(rest.start + self.concat_margin());
+            part.read(start..rest.end, &mut sink).map(|()| rest.end - start)
+        };
+        parts.iter().map(read).sum()
     }
 
     /// Combines `parts` into the root, and writes that as the job's result. Returns its length.
@@ -255,7 +283,9 @@ impl Partials {
 
     /// `None` unless the job's result is cells.
     fn cells(&self) -> Option<&Arc<Sections>> {
-        self.sections.as_ref().filter(|_| !matches!(self.output, Output::Traces { .. }))
+        self.sections.as_ref().filter(|_| {
+            !matches!(self.output, Output::Traces { .. } | Output::NamedAndConcat { .. })
+        })
     }
 
     fn files(&self, ids: &[PartialId]) -> Result<Vec<(PartialId, Source)>, Error> {

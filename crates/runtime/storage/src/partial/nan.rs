@@ -84,7 +84,7 @@ pub fn spoils(section: &Section, bytes: &[u8]) -> bool {
         Cell::F32 | Cell::C64 => (bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes))
             .fold(false, |found, cell| found | (!cell.is_finite() & (cell != harmless))),
         Cell::F64 | Cell::C128 => (bytes.as_chunks().0.iter().copied().map(f64::from_le_bytes))
-            .fold(false, |found, cell| found | (!cell.is_finite() & (cell != harmless.into()))),
+            .fold(false, |found, cell| found | (!cell.is_finite() & (cell != f64::from(harmless)))),
         Cell::I32 | Cell::I64 | Cell::U32 | Cell::U64 => false,
     }
 }

@@ -1,45 +1,54 @@
-//! Sorts a job's traces as its result is written, in bounded memory.
+//! Sorts a job's traces on their way through the combine tree, in bounded memory.
 //!
-//! A node turns each trace into a **record**: its key, its length and its bytes. Partials of records
-//! are put end to end like any others, so a trace travels just as it would unsorted. The result is a
-//! merge sort of them: sorted runs go to a scratch file, and are merged in one pass.
+//! A node turns each trace into a **record**: its key, its length and its bytes. It sorts each chunk's
+//! records, and whoever combines partials merges them. So a trace travels and is written just as
+//! often as it would be unsorted, and the result needs no room but its own.
 
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
     fs::File,
-    io::{self, BufRead, BufReader, BufWriter, Read, Write},
+    io::{self, BufWriter, Write},
     ops::Range,
     os::unix::fs::FileExt,
 };
 
-/// What is sorted in memory at a time, and then the buffers of all the runs together.
+use super::{
+    Error,
+    format::{BLOCK_BYTES, Partial},
+};
+
+/// What is sorted in memory at a time. A larger output is sorted in runs, in a scratch file.
 pub const MEMORY_BYTES: usize = 128 << 20;
 
-/// A run is read in steps of at least this, so beyond 4,096 runs the merge takes more memory.
-const LEAST_BUFFER_BYTES: usize = 32 << 10;
-const WRITE_BUFFER_BYTES: usize = 1 << 20;
+pub const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
 /// A record begins with the length of its key, in one byte, and that of its trace, in seven.
 const HEAD_BYTES: usize = 8;
 
-/// Takes records in any pieces, and gives their traces in the order of their keys. Those with equal
+/// Takes traces, and gives their records in the order of their keys. Those with equal
 /// keys stay in the order in which they came.
 pub struct Sorter<'a> {
     scratch: &'a File,
     memory_bytes: usize,
-    /// Records that are in no run yet. The last may be unfinished.
+    /// Records that are in no run yet.
     pending: Vec<u8>,
     runs: Vec<Range<u64>>,
     /// Of all records in the runs, whatever their order. The scratch file has no checksums of its own.
     checksum: u64,
 }
 
-/// The rest of one run in the scratch file.
-struct Run<'a>(&'a File, Range<u64>);
+/// Sorted records that are read a block at a time. `read` appends a range of their bytes.
+struct Run<F> {
+    read: F,
+    unread: Range<u64>,
+    buffer: Vec<u8>,
+    /// Where the present record lies in the buffer.
+    record: Range<usize>,
+}
 
 /// The numbers are written so that comparing bytes compares them.
-pub fn write_record(
+fn write_record(
     sink: &mut impl Write,
     key: impl Iterator<Item = i64>,
     trace: &[u8],
@@ -60,6 +69,10 @@ fn trace_range(bytes: &[u8]) -> Option<Range<usize>> {
 /// The key and the trace of a whole record.
 fn parts_of(record: &[u8]) -> (&[u8], &[u8]) {
     record[HEAD_BYTES..].split_at(record[0].into())
+}
+
+pub fn trace_of(record: &[u8]) -> &[u8] {
+    parts_of(record).1
 }
 
 fn with_record(checksum: u64, record: &[u8]) -> u64 {
@@ -88,8 +101,8 @@ impl<'a> Sorter<'a> {
         Self { scratch, memory_bytes, pending: Vec::new(), runs: Vec::new(), checksum: 0 }
     }
 
-    pub fn add(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.pending.extend_from_slice(bytes);
+    pub fn add(&mut self, key: impl Iterator<Item = i64>, trace: &[u8]) -> io::Result<()> {
+        write_record(&mut self.pending, key, trace)?;
         if self.pending.len() >= self.memory_bytes { self.spill() } else { Ok(()) }
     }
 
@@ -107,65 +120,84 @@ impl<'a> Sorter<'a> {
         file.flush()
     }
 
-    /// Returns how many bytes it has written. Unless it succeeds, they must be discarded.
-    pub fn finish(mut self, result: impl Write) -> io::Result<u64> {
+    /// Shows `take` each record. Unless it succeeds, they must be discarded.
+    pub fn finish(mut self, mut take: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+        if self.runs.is_empty() {
+            return sorted(&self.pending).into_iter().try_for_each(take);
+        }
         self.spill()?;
-        if !std::mem::take(&mut self.pending).is_empty() {
-            return Err(damaged());
-        }
-        let buffer_bytes =
-            (self.memory_bytes / self.runs.len()).clamp(LEAST_BUFFER_BYTES, WRITE_BUFFER_BYTES);
-        let open = |run: &Range<u64>| {
-            BufReader::with_capacity(buffer_bytes, Run(self.scratch, run.clone()))
+        let read = |range: Range<u64>, buffer: &mut Vec<u8>| {
+            let filled = buffer.len();
+            buffer.resize(filled + (range.end - range.start) as usize, 0);
+            self.scratch.read_exact_at(&mut buffer[filled..], range.start)
         };
-        let mut runs = Vec::from_iter(self.runs.iter().map(open));
-        // Of equal keys, the earlier run's comes first.
-        let mut next_of = |run: usize| {
-            let record = read_record(&mut runs[run])?;
-            io::Result::Ok(
-                record.map(|record| Reverse((parts_of(&record).0.to_vec(), run, record))),
-            )
-        };
-        let mut firsts = BinaryHeap::new();
-        for run in 0..self.runs.len() {
-            firsts.extend(next_of(run)?);
-        }
-        let mut result = BufWriter::with_capacity(WRITE_BUFFER_BYTES, result);
-        let mut written = 0;
         let mut checksum = 0;
-        while let Some(Reverse((_, run, record))) = firsts.pop() {
-            let (_, trace) = parts_of(&record);
-            result.write_all(trace)?;
-            written += trace.len() as u64;
-            checksum = with_record(checksum, &record);
-            firsts.extend(next_of(run)?);
+        merge(self.runs.iter().map(|run| Run::new(run.clone(), read)).collect(), |record| {
+            checksum = with_record(checksum, record);
+            take(record)
+        })?;
+        if checksum == self.checksum { Ok(()) } else { Err(damaged()) }
+    }
+}
+
+/// Shows `take` the records of all the parts, in order.
+pub fn merge_parts(
+    parts: &[Partial],
+    take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> Result<(), Error> {
+    let runs = parts.iter().map(|part| {
+        Run::new(part.data(), move |range, buffer: &mut Vec<u8>| {
+            part.read(range, |bytes| buffer.write_all(bytes))
+        })
+    });
+    merge(runs.collect(), take)
+}
+
+/// Of equal keys, the earlier run's comes first.
+fn merge<E: From<io::Error>>(
+    mut runs: Vec<Run<impl FnMut(Range<u64>, &mut Vec<u8>) -> Result<(), E>>>,
+    mut take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> Result<(), E> {
+    let mut firsts = BinaryHeap::new();
+    for (number, run) in runs.iter_mut().enumerate() {
+        firsts.extend(run.next_key()?.map(|key| Reverse((key.to_vec(), number))));
+    }
+    while let Some(Reverse((mut key, number))) = firsts.pop() {
+        let run = &mut runs[number];
+        take(&run.buffer[run.record.clone()])?;
+        if let Some(next) = run.next_key()? {
+            if *next < *key {
+                return Err(damaged().into());
+            }
+            next.clone_into(&mut key);
+            firsts.push(Reverse((key, number)));
         }
-        result.flush()?;
-        if checksum == self.checksum { Ok(written) } else { Err(damaged()) }
     }
+    Ok(())
 }
 
-fn read_record(run: &mut BufReader<Run>) -> io::Result<Option<Vec<u8>>> {
-    if run.fill_buf()?.is_empty() {
-        return Ok(None);
+impl<E: From<io::Error>, F: FnMut(Range<u64>, &mut Vec<u8>) -> Result<(), E>> Run<F> {
+    fn new(unread: Range<u64>, read: F) -> Self {
+        Self { read, unread, buffer: Vec::new(), record: 0..0 }
     }
-    let Run(_, unread) = run.get_ref();
-    let left = run.buffer().len() + (unread.end - unread.start) as usize;
-    let mut record = vec![0; HEAD_BYTES];
-    run.read_exact(&mut record)?;
-    let trace = trace_range(&record).filter(|trace| trace.end <= left).ok_or_else(damaged)?;
-    record.resize(trace.end, 0);
-    run.read_exact(&mut record[HEAD_BYTES..])?;
-    Ok(Some(record))
-}
 
-impl Read for Run<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self(file, left) = self;
-        let count = buffer.len().min((left.end - left.start) as usize);
-        file.read_exact_at(&mut buffer[..count], left.start)?;
-        left.start += count as u64;
-        Ok(count)
+    /// Moves to the next record, if there is one.
+    fn next_key(&mut self) -> Result<Option<&[u8]>, E> {
+        loop {
+            let (start, rest) = (self.record.end, &self.buffer[self.record.end..]);
+            if let Some(trace) = trace_range(rest).filter(|trace| trace.end <= rest.len()) {
+                self.record = start..start + trace.end;
+                return Ok(Some(parts_of(&self.buffer[self.record.clone()]).0));
+            }
+            if self.unread.is_empty() {
+                return if rest.is_empty() { Ok(None) } else { Err(damaged().into()) };
+            }
+            self.buffer.drain(..start);
+            self.record = 0..0;
+            let block = self.unread.start..self.unread.end.min(self.unread.start + BLOCK_BYTES);
+            self.unread.start = block.end;
+            (self.read)(block, &mut self.buffer)?;
+        }
     }
 }
 
@@ -175,26 +207,25 @@ mod tests {
 
     use super::*;
 
-    fn records(traces: &[([i64; 2], Vec<u8>)]) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        for (key, trace) in traces {
-            write_record(&mut bytes, key.iter().copied(), trace).unwrap();
-        }
-        bytes
+    fn sorter_of<'a>(
+        scratch: &'a File,
+        memory_bytes: usize,
+        traces: &[([i64; 2], Vec<u8>)],
+    ) -> Sorter<'a> {
+        let mut sorter = Sorter::new(scratch, memory_bytes);
+        traces.iter().for_each(|(key, trace)| sorter.add(key.iter().copied(), trace).unwrap());
+        sorter
     }
 
     proptest! {
         #[test]
-        fn it_is_a_stable_sort_however_the_records_are_cut(
+        fn it_is_a_stable_sort_however_many_runs_it_takes(
             mut traces in vec(([-2..2i64, i64::MIN..i64::MIN + 2], vec(any::<u8>(), 0..80)), 0..200),
             memory_bytes in 1..3000usize,
-            piece_bytes in 1..500usize,
         ) {
             let scratch = tempfile::tempfile().unwrap();
-            let mut sorter = Sorter::new(&scratch, memory_bytes);
-            records(&traces).chunks(piece_bytes).for_each(|piece| sorter.add(piece).unwrap());
             let mut result = Vec::new();
-            prop_assert_eq!(sorter.finish(&mut result).unwrap(), result.len() as u64);
+            sorter_of(&scratch, memory_bytes, &traces).finish(|record| result.write_all(trace_of(record))).unwrap();
             traces.sort_by_key(|&(key, _)| key);
             prop_assert_eq!(result, Vec::from_iter(traces.into_iter().flat_map(|(_, trace)| trace)));
         }
@@ -202,13 +233,12 @@ mod tests {
 
     #[test]
     fn damage_to_any_byte_of_a_run_is_found() {
-        let bytes = records(&[([2, 0], vec![7; 9]), ([1, 0], vec![8; 5])]);
-        for offset in 0..bytes.len() as u64 {
+        let traces = [([2, 0], vec![7; 9]), ([1, 0], vec![8; 5])];
+        for offset in 0..2 * (HEAD_BYTES as u64 + 16) + 9 + 5 {
             let scratch = tempfile::tempfile().unwrap();
-            let mut sorter = Sorter::new(&scratch, 1);
-            sorter.add(&bytes).unwrap();
+            let sorter = sorter_of(&scratch, 1, &traces);
             scratch.write_all_at(&[0x55], offset).unwrap();
-            assert!(sorter.finish(io::sink()).is_err(), "byte {offset}");
+            assert!(sorter.finish(|_| Ok(())).is_err(), "byte {offset}");
         }
     }
 }

@@ -46,7 +46,12 @@ impl<'a> Writer<'a> {
                 self.buffer.extend([0; WINDOW_HEADER_BYTES as usize]);
             }
         }
-        self.buffer.extend_from_slice(cells);
+        self.append_small(cells)
+    }
+
+    /// The bytes may stay in the buffer until the next [`flush`](Self::flush).
+    pub fn append_small(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.buffer.extend_from_slice(bytes);
         if self.buffer.len() >= BUFFER_BYTES { self.flush() } else { Ok(()) }
     }
 
@@ -74,7 +79,7 @@ impl<'a> Writer<'a> {
         }
     }
 
-    fn flush(&mut self) -> io::Result<()> {
+    pub fn flush(&mut self) -> io::Result<()> {
         self.close_window();
         let mut buffer = mem::take(&mut self.buffer);
         self.append(&buffer)?;

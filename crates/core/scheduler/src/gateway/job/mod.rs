@@ -140,6 +140,7 @@ impl SiteJob {
                 job,
                 user: owner,
                 parent: spec.parent,
+                step_of: spec.step_of,
                 needs,
                 is_allowed_here,
             },
@@ -297,6 +298,7 @@ impl SiteJob {
             saving_interval: self.saving_interval,
             least_chunks: self.least_early_chunks,
             finish_in: self.finish_in,
+            finale: &self.prefetcher.finale,
             loss_rate: cx.site.losses.rate(cx.site.now)
                 * chunk_time.unwrap_or_default().as_secs_f64(),
             // A new leader would take a single output's mirror for an output that has no digest.
@@ -381,6 +383,7 @@ impl SiteJob {
             dispatched: self.attempts.live_count() + self.runs.count(),
             charge: self.running,
             idle_slots: self.counts.idle,
+            has_second_host: self.counts.has_second_host,
             shortage: self.counts.shortage.clone(),
             has_files: self.hosts.any_ready(),
             given_up: self.attempts.given_up(&self.health),

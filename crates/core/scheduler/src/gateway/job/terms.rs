@@ -59,6 +59,11 @@ impl SiteJob {
     }
 
     fn explain_terms(&self, cx: &Context) -> String {
-        cx.node_table.quotas.tenancy.terms.explain(cx.site.me.site, cx.job, self.request.user)
+        let quotas = &cx.node_table.quotas;
+        quotas.tenancy.terms.explain(
+            cx.site.me.site,
+            quotas.judged_as(&self.request),
+            self.request.user,
+        )
     }
 }

@@ -12,6 +12,7 @@ pub struct ResourceRequest {
     pub user: User,
     /// The MPI job whose cores it may use too.
     pub parent: Option<JobId>,
+    pub step_of: Option<JobId>,
     pub needs: Needs,
     /// Whether `--sites` lets it run at this site.
     pub is_allowed_here: bool,

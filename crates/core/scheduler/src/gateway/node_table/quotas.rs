@@ -35,7 +35,15 @@ impl Quotas {
     /// The most that the chunks under the job's permit may take, if there is a limit. A job that
     /// ranks have submitted runs on their cores.
     pub fn limit(&self, request: &ResourceRequest) -> Option<Capacity> {
-        self.tenancy.limit(request.job, request.user, request.parent)
+        self.tenancy.limit(self.judged_as(request), request.user, request.parent)
+    }
+
+    /// The job's own number, unless it is a step of a lease that has been evicted.
+    pub fn judged_as(&self, request: &ResourceRequest) -> JobId {
+        request
+            .step_of
+            .filter(|lease| self.tenancy.terms.evicted.contains(lease))
+            .unwrap_or(request.job)
     }
 
     /// What those chunks have now.

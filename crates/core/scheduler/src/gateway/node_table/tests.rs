@@ -27,6 +27,7 @@ fn request(job: u64, user: &str, cpus: &str) -> ResourceRequest {
         job: JobId(job),
         user: format!("{user}@a").parse().unwrap(),
         parent: None,
+        step_of: None,
         needs,
         is_allowed_here: true,
     }

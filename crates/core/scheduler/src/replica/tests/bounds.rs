@@ -1,6 +1,6 @@
 //! Absurd figures from a peer.
 
-use gridspan_model::{Epoch, JobId, version::ProtocolVersion};
+use gridspan_model::{Epoch, JobId};
 
 use super::*;
 use crate::gateway::{self, Gateway};
@@ -45,12 +45,12 @@ fn an_order_for_an_impossible_job_does_not_stop_a_gateway() {
         ..JobDirective::default()
     };
     let message = Message::Directive(Directive {
+        policy_edition: None,
         serial: Serial { term: 1, count: 1 },
         leadership: Some(Leadership { gateway: me, epoch: Epoch(1) }),
         leaders: <_>::default(),
         reducers: <_>::default(),
         next_job: JobId(2),
-        version: ProtocolVersion::NEWEST,
         open: vec![JobId(1)],
         jobs: vec![order],
         gangs: Vec::new(),

@@ -64,6 +64,7 @@ pub fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         owner_revoked_before: <_>::default(),
         keep: None,
         is_lease: false,
+        step_of: None,
         submission: Default::default(),
         globs: Default::default(),
         programs: Default::default(),
@@ -86,6 +87,7 @@ fn empty_membership() -> Membership {
         pins: Vec::new(),
         retirements: Vec::new(),
         founder_joinings: Default::default(),
+        vouched: Default::default(),
     }
 }
 

@@ -231,7 +231,8 @@ impl Folder {
     ) -> Result<()> {
         let (mut folders, mut others) = (vec![(PathBuf::new(), top)], Vec::new());
         while let Some((name, inode)) = folders.pop() {
-            let entries = match self.entries(inode).await {
+            // Nothing shows what a rank looks for in its copy.
+            let entries = match self.browse(inode).await {
                 Err(Errno::EACCES) if inode != top => continue,
                 entries => entries.map_err(failure)?,
             };
@@ -440,7 +441,7 @@ impl Folder {
     async fn remove_bytecode(&self, rank: Rank, folder: InodeId) -> Result<(), Errno> {
         let at = Place { folder, name: RawPath::new(COMPILED) };
         let cache = self.look_up(at.clone()).await?.id;
-        for (name, inode, kind) in self.entries(cache).await? {
+        for (name, inode, kind) in self.entries(cache, false).await? {
             if kind == Kind::File && name.extension().is_some_and(|it| it == "pyc") {
                 self.record(rank, Change::Remove { inode, at: Place { folder: cache, name } });
             }

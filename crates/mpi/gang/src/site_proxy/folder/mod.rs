@@ -21,7 +21,7 @@ use std::{
 use gridspan_folder::{
     Arming, Change, Clock, Freed, InodeId, Logged, Mirror, Place, RestartFiles, Tree,
 };
-use gridspan_model::{NodeId, Peer, Priority, Route, mpi::Rank, version::Requires};
+use gridspan_model::{NodeId, Peer, Priority, Route, mpi::Rank};
 use gridspan_protocol::{
     call::Call,
     gang::{GangCall, Launch},
@@ -80,6 +80,7 @@ struct State {
     pending: HashMap<InodeId, VecDeque<(u64, Logged)>>,
     mounts: BTreeMap<NodeId, UnboundedSender<ToMount>>,
     missed: BTreeSet<Place>,
+    browsed: BTreeSet<InodeId>,
 }
 
 impl Folder {
@@ -89,9 +90,19 @@ impl Folder {
         let tree = Tree::new(&launch.work.directory, &shared.others(), shared.shared_paths());
         let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
         let (outbox, to_send) = mpsc::unbounded_channel();
-        let (waiting, pending, mounts, missed) = Default::default();
+        let (waiting, pending, mounts, missed, browsed) = Default::default();
         let (mirror, to_send) = (Mirror::new(tree, launch.checkpoint.number), Some(to_send));
-        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts, missed };
+        let state = State {
+            mirror,
+            tickets: 0,
+            outbox,
+            to_send,
+            waiting,
+            pending,
+            mounts,
+            missed,
+            browsed,
+        };
         // `mpirun` refuses a pattern that is invalid.
         let restart_files =
             RestartFiles::new(&launch.work.trigger, &launch.work.restart_files).ok().flatten();
@@ -127,6 +138,16 @@ impl Folder {
         }
     }
 
+    /// The same, for any new file in this folder.
+    fn note_listing(&self, folder: InodeId) {
+        let mut state = self.state();
+        let is_news = state.mirror.head().found(folder).is_some() && state.browsed.insert(folder);
+        drop(state);
+        if is_news {
+            self.submit(0, Submission::Record(Change::Browsed(folder)));
+        }
+    }
+
     /// Returns once the mirror has these tickets.
     pub async fn wait_for(&self, clock: &Clock) {
         let _ = self.applied.subscribe().wait_for(|applied| applied.covers(clock)).await;
@@ -148,8 +169,8 @@ impl Folder {
             state.pending.entry(inode).or_default().push_back((number, logged));
         }
         if submission.is_certain() {
-            // No rank can see a miss, so none need wait for it.
-            if !matches!(submission, Submission::Record(Change::Missed(_))) {
+            // No rank can see a miss or a listing, so none need wait for it.
+            if !matches!(submission, Submission::Record(Change::Missed(_) | Change::Browsed(_))) {
                 self.known.send_modify(|known| known.raise(self.site, number));
             }
             let _ = answering.send(Ok(Reply::Done));
@@ -214,7 +235,7 @@ impl SiteProxy {
         call: FolderCall,
     ) -> io::Result<Stream> {
         let mut stream = self.services.fabric().open(to, priority, Route::Any)?;
-        wire::write(&mut stream, &Call::Gang(self.gang, GangCall::Folder(Requires))).await?;
+        wire::write(&mut stream, &Call::Gang(self.gang, GangCall::Folder)).await?;
         wire::write(&mut stream, &call).await.map(|()| stream)
     }
 }

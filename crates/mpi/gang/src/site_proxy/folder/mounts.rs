@@ -99,7 +99,10 @@ impl Folder {
             Request::Describe { inode, from, stretches } => {
                 self.describe(inode, from, stretches).await
             }
-            Request::Entries { folder, after } => {
+            Request::Entries { folder, after, is_browsing } => {
+                if is_browsing {
+                    self.note_listing(folder);
+                }
                 let state = self.state();
                 let (tree, after) =
                     (state.mirror.head(), after.map_or(Bound::Unbounded, Bound::Excluded));

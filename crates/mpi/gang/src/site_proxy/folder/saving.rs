@@ -141,7 +141,7 @@ pub async fn list(
     file_set: FileSet,
     contents: &mut Contents,
 ) -> io::Result<SavedChanges> {
-    let mut scratch_sizes = std::mem::take(&mut *contents.scratch_sizes);
+    let mut scratch_sizes = std::mem::take(&mut contents.scratch_sizes);
     let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
     let mut tree = tree_of(proxy, folder, file_set).await;
     if file_set != FileSet::Outputs {
@@ -160,7 +160,7 @@ pub async fn list(
     pack(proxy, lacking, &mut packed).await?;
     // No node sees a file leave a rank's copy, so it may be any file in scratch, whatever its size now.
     let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
-    *contents.has_strays = proxy.launch.checkpoint.contents.tells_of_strays()
+    contents.has_strays = proxy.launch.checkpoint.contents.tells_of_strays()
         || tree.may_have_moved_away(&scratch_sizes)
         || is_copied && !scratch_sizes.is_empty() && tree.lacks_an_original();
     let has_strays = contents.tells_of_strays();

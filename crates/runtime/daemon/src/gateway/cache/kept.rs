@@ -3,11 +3,17 @@
 //! Each output ranks the cache hosts in an order of its own, and lies on the first that had room. So
 //! any gateway finds it at once, with no directory.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{
-    Peer, Role, User,
+    Digest, Peer, Role, User,
     job::{Blob, Keeping},
+    status::Outcome,
 };
 use gridspan_protocol::{
     cache::{Dataset, DatasetId, FileKey, Filter, Host, Key, Kind, Placement, Put},
@@ -16,8 +22,12 @@ use gridspan_protocol::{
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::time::sleep;
 
-use super::{Context, Sink, check, get, hosts, usage};
-use crate::{gateway::relay, get::Answer};
+use super::{Context, Sink, ask_each, check, chunks::list, get, hosts, usage};
+use crate::{
+    gateway::{held::Upkeep, relay},
+    get::Answer,
+    transfer::INTER_SITE_STALL,
+};
 
 /// The outputs of a removed job go within twice this time.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
@@ -102,37 +112,93 @@ pub async fn open(context: &Context, user: User, dataset: u64, output: Blob) -> 
     None
 }
 
-/// Clears the outputs of removed jobs. Each site polls, so one that was away finds out on its return.
-pub async fn follow_removals(context: Arc<Context>) {
+/// Whether the site has lost an output. That is not known while a gateway or a cache host is silent or
+/// sick.
+pub async fn lacks(context: &Context, user: User, dataset: u64, output: Blob) -> bool {
+    let site = context.fabric.peer().site;
+    let gateways = context.fabric.config().site(site).map_or(0, |site| site.gateways.len());
+    let expected = gateways + context.cache.nodes.lock().unwrap().len();
+    let ask = |host| check(context, host, key(user, dataset, output));
+    let answers = ask_each(hosts(context), INTER_SITE_STALL, ask).await;
+    let mut found = answers.iter().flat_map(|(_, version)| version);
+    answers.len() >= expected && found.all(|version| version.digest != output.digest)
+}
+
+/// The digests of a dataset's outputs that the hosts in reach have listed.
+pub async fn digests(context: &Context, user: User, dataset: u64) -> BTreeSet<Digest> {
+    let ask = |host| list(context, host, Some(vec![file_key(user, dataset)]));
+    let answers = ask_each(hosts(context), INTER_SITE_STALL, ask).await;
+    let entries = answers.into_iter().flat_map(|(_, (_, entries))| entries);
+    entries.map(|(_, version)| version.digest).collect()
+}
+
+/// Clears the outputs of removed jobs, and has each stage kept whole. Each site polls, so one that was
+/// away finds out on its return.
+pub async fn sweep(context: Arc<Context>) {
     let me = context.fabric.peer();
     let mut seen = BTreeMap::new();
+    let mut stages = BTreeMap::new();
     loop {
         sleep(SWEEP_INTERVAL).await;
         // These were seen a while ago, so the entries that accepted their jobs have been committed.
         for (id, dataset) in std::mem::take(&mut seen) {
-            if is_removed(&context, &dataset).await {
-                usage::here(&context, Some(Filter::Dataset(id))).await;
+            match look_up(&context, &dataset).await {
+                Fate::Removed => {
+                    stages.remove(&id);
+                    usage::here(&context, Some(Filter::Dataset(id))).await;
+                }
+                Fate::Stage(stage) => {
+                    stages.entry(id).or_insert_with(|| Upkeep::begin(&context, dataset, *stage));
+                }
+                Fate::Other => {}
             }
         }
-        if context.leader_of(me.site) == Some(me) {
-            let disks = usage::here(&context, None).await.disks;
-            let all = disks.into_iter().flat_map(|disk| disk.datasets).map(|usage| usage.dataset);
-            seen.extend(
-                all.filter(|dataset| dataset.kind == Kind::Kept)
-                    .map(|dataset| (dataset.id, dataset)),
-            );
+        // Another site's word clears nothing, and counts only if the log agrees.
+        let reminders = std::mem::take(&mut *context.cache.reminders.lock().unwrap());
+        for (id, dataset) in reminders {
+            if !stages.contains_key(&id)
+                && let Fate::Stage(stage) = look_up(&context, &dataset).await
+            {
+                stages.insert(id, Upkeep::begin(&context, dataset, *stage));
+            }
         }
+        if context.leader_of(me.site) != Some(me) {
+            stages.clear();
+            continue;
+        }
+        let disks = usage::here(&context, None).await.disks;
+        let all = disks.into_iter().flat_map(|disk| disk.datasets).map(|usage| usage.dataset);
+        let kept = all.filter(|dataset| dataset.kind == Kind::Kept);
+        let wanted = stages.values().map(|upkeep| upkeep.dataset.clone());
+        seen.extend(wanted.chain(kept).map(|dataset| (dataset.id, dataset)));
     }
 }
 
-async fn is_removed(context: &Context, dataset: &Dataset) -> bool {
+/// What the log says of a kept dataset.
+enum Fate {
+    Removed,
+    /// It is a finished stage that this site should hold.
+    Stage(Box<(Keeping, Blob)>),
+    Other,
+}
+
+async fn look_up(context: &Context, dataset: &Dataset) -> Fate {
     let owner = Peer { site: dataset.user.site, role: Role::User, name: dataset.user.name };
-    match relay::ask(context, owner, Request::Status(dataset.name.clone())).await {
-        Response::NoSuchJob => true,
-        Response::Job(status) => {
-            let keeping = status.spec.work.divisible().and_then(|work| work.chain.keeping.as_ref());
-            keeping.is_none_or(|keeping| dataset_id(dataset.user, keeping.dataset) != dataset.id)
+    let status = match relay::ask(context, owner, Request::Status(dataset.name.clone())).await {
+        Response::NoSuchJob => return Fate::Removed,
+        Response::Job(status) => status,
+        _ => return Fate::Other,
+    };
+    let keeping = status.spec.work.divisible().and_then(|work| work.chain.keeping.as_ref());
+    let Some(keeping) = keeping.filter(|it| dataset_id(dataset.user, it.dataset) == dataset.id)
+    else {
+        return Fate::Removed;
+    };
+    let here = context.fabric.peer().site;
+    match (&keeping.stage, &status.outcome) {
+        (Some(stage), &Some(Outcome::Saved(receipts))) if stage.holders.contains(&here) => {
+            Fate::Stage((keeping.clone(), receipts).into())
         }
-        _ => false,
+        _ => Fate::Other,
     }
 }

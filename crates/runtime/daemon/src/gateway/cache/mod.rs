@@ -12,7 +12,7 @@ mod usage;
 mod withdrawal;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     io,
     net::SocketAddr,
     sync::{Arc, Mutex, Weak},
@@ -65,6 +65,8 @@ pub struct SiteCache {
     in_use: Arc<Mutex<Vec<DatasetId>>>,
     /// Those of the jobs that are open, and of staging.
     directories: Mutex<Vec<(DatasetId, Weak<Mutex<Directory>>)>>,
+    /// The stages of which other holders have reminded this one since its last sweep.
+    reminders: Mutex<BTreeMap<DatasetId, Dataset>>,
     /// Bytes that wait to be written. What does not fit is not cached, so a slow disk slows no job.
     backlog: Arc<Semaphore>,
     backlog_bytes: u32,
@@ -80,8 +82,8 @@ impl SiteCache {
     pub fn new(here: Cache, memory: Memory) -> Self {
         let backlog_bytes = (memory.bytes / 4).clamp(1, u32::MAX.into()) as u32;
         let backlog = Arc::new(Semaphore::new(backlog_bytes as usize));
-        let (nodes, in_use, directories) = Default::default();
-        Self { here, nodes, in_use, directories, backlog, backlog_bytes }
+        let (nodes, in_use, directories, reminders) = Default::default();
+        Self { here, nodes, in_use, directories, reminders, backlog, backlog_bytes }
     }
 
     pub fn add_node(&self, id: SessionId, address: SocketAddr) {
@@ -90,6 +92,11 @@ impl SiteCache {
 
     pub fn remove_node(&self, id: SessionId) {
         self.nodes.lock().unwrap().remove(&id);
+    }
+
+    /// Answers [`Call::Remind`].
+    pub fn remind(&self, dataset: Dataset) {
+        self.reminders.lock().unwrap().insert(dataset.id, dataset);
     }
 
     fn new_directory(&self, survey: DatasetId) -> Arc<Mutex<Directory>> {

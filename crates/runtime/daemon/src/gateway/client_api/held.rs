@@ -41,8 +41,7 @@ pub async fn file(
     require_own(context, user, &earlier).await?;
     let chunk = ChunkLocation { range: 0..file.bytes, header_bytes: 0, file };
     let read = Read { chunk, access: Access::new(user.user(), &needs).into() };
-    let read = HeldInputs::new(&earlier).direct(&context.fabric, read).await;
-    one_chunk::export(context, read.map_err(one_chunk::refusal)?).await
+    one_chunk::from_any_holder(context, &HeldInputs::new(&earlier), read).await
 }
 
 /// The client has written the digests, and a digest is no secret.

@@ -54,12 +54,21 @@ pub async fn for_user(
         Inspection { split: Split::File, hashes_chunks: false, hashes_tiles: None, ..what.clone() };
     let reads_files =
         what.split != Split::File || what.hashes_chunks || what.hashes_tiles.is_some();
+    let parts = match what.split {
+        Split::Zarr(_) => gridspan_zarr::METADATA_FILES.map(|name| what.pattern.join(name)).into(),
+        _ => vec![what.pattern.clone()],
+    };
     let inspected = anywhere(context, what).await;
     let is_admitted = match &inspected {
         Ok(inspected) => inspected.rules.admits(user.user(), site),
         // Why a file cannot be divided tells of its contents, such as the values in its headers.
         Err(ApiError::Invalid(_)) if reads_files => {
-            anywhere(context, plain).await?.rules.admits(user.user(), site)
+            let mut rules = Rules::default();
+            for pattern in parts {
+                rules = rules
+                    .and(anywhere(context, Inspection { pattern, ..plain.clone() }).await?.rules);
+            }
+            rules.admits(user.user(), site)
         }
         Err(_) => return inspected,
     };
@@ -94,17 +103,11 @@ async fn anywhere(context: &Context, what: Inspection) -> Result<Inspected, ApiE
 }
 
 pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiError> {
-    let listing_merge = find(context, &what).await?;
-    let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
-    duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
-    let mut rules = listing_merge.rules.clone();
-    let (outer_exports, files) =
-        blocking(|| (listing_merge.outer_exports(), listing_merge.into_files())).await;
-    for (folder, host) in outer_exports {
-        let (question, own) = (HostQuery::Rules(folder.clone()), context.file_lister.rules(folder));
-        let outer = Box::pin(ask_any(context, &[host], question, own)).await?;
-        rules = outer.into_iter().fold(rules, Rules::and);
-    }
+    let (rules, files) = match &what.split {
+        _ if gridspan_objects::is_object(&what.pattern) => in_bucket(context, &what).await?,
+        Split::Zarr(axis) => Box::pin(in_array(context, &what, axis)).await?,
+        _ => on_disks(context, find(context, &what).await?).await?,
+    };
     let chunks = &AtomicU64::new(0);
     let are_too_many = || what.hashes_tiles.is_none() && chunks.load(Relaxed) > MAX_HASHED_CHUNKS;
     let divisions = files.enumerate().map(|(turn, (file, mut hosts))| {
@@ -134,6 +137,79 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     // Those of only some files would be taken for other chunks'.
     let digests = if are_too_many() { Vec::new() } else { digests };
     Ok(Inspected { listing: listing.finish(), digests, rules, keys, ..Inspected::default() })
+}
+
+/// Files, each with the hosts that see it.
+type Files = Box<dyn Iterator<Item = Found> + Send>;
+
+async fn on_disks(
+    context: &Context,
+    listing_merge: ListingMerge,
+) -> Result<(Rules, Files), ApiError> {
+    let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
+    duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
+    let mut rules = listing_merge.rules.clone();
+    let (outer_exports, files) =
+        blocking(|| (listing_merge.outer_exports(), listing_merge.into_files())).await;
+    for (folder, host) in outer_exports {
+        let (question, own) = (HostQuery::Rules(folder.clone()), context.file_lister.rules(folder));
+        let outer = Box::pin(ask_any(context, &[host], question, own)).await?;
+        rules = outer.into_iter().fold(rules, Rules::and);
+    }
+    Ok((rules, Box::new(files)))
+}
+
+/// Only gateways read buckets.
+async fn in_bucket(context: &Context, what: &Inspection) -> Result<(Rules, Files), ApiError> {
+    let lister = &context.file_lister;
+    let files = match &what.split {
+        Split::Zarr(axis) => lister.slabs(what.pattern.clone(), axis.clone()).await?,
+        _ => lister.objects(what.pattern.clone()).await?,
+    };
+    let rules = lister.rules(what.pattern.clone()).await?.expect("the bucket has been read");
+    Ok((rules, Box::new(files.into_iter().map(|file| (file, vec![None])))))
+}
+
+/// An array is at the hosts that see its metadata. Copies on different disks must have the same cells.
+async fn in_array(
+    context: &Context,
+    what: &Inspection,
+    axis: &str,
+) -> Result<(Rules, Files), ApiError> {
+    for name in gridspan_zarr::METADATA_FILES {
+        let metadata = Inspection { pattern: what.pattern.join(name), ..what.clone() };
+        let listing_merge = find(context, &metadata).await?;
+        let copies = Vec::from_iter(listing_merge.duplicates().flat_map(|(_, copies)| copies));
+        let (rules, mut found) = on_disks(context, listing_merge).await?;
+        let Some(taken) = found.next() else { continue };
+        let slabs = slabs_beside(context, &taken, axis).await?;
+        for copy in copies.iter().filter(|(copy, _)| copy.stamp != taken.0.stamp) {
+            let others = slabs_beside(context, copy, axis).await?;
+            let place = |(slab, _): &Found| slab.path.file_name().map(ToOwned::to_owned);
+            if slabs.iter().map(place).ne(others.iter().map(place)) {
+                let why = "two hosts have different arrays of this name: rename one";
+                return Err(ApiError::Invalid(format!("{}: {why}", what.pattern.display())));
+            }
+            let pairs =
+                slabs.iter().cloned().zip(others).map(|(own, other)| Ok((own, vec![other])));
+            let pairs = stream::iter(Vec::from_iter(pairs));
+            pairs.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
+        }
+        return Ok((rules, Box::new(slabs.into_iter())));
+    }
+    Err(ApiError::Invalid(format!("{}: {}", what.pattern.display(), gridspan_zarr::NO_ARRAY)))
+}
+
+/// The slabs of the array that has this file of metadata.
+async fn slabs_beside(
+    context: &Context,
+    (metadata, hosts): &Found,
+    axis: &str,
+) -> Result<Vec<Found>, ApiError> {
+    let array = metadata.path.parent().expect("it is a file").to_owned();
+    let question = HostQuery::Slabs(array.clone(), axis.into());
+    let slabs = ask_any(context, hosts, question, context.file_lister.slabs(array, axis.into()));
+    Ok(slabs.await?.into_iter().map(|slab| (slab, hosts.clone())).collect())
 }
 
 /// Refuses if a host that is down or silent, or a folder that has lost its files, could have had
@@ -239,6 +315,8 @@ async fn listing_merge(context: &Context, what: &Inspection) -> Result<ListingMe
             }
         }
         let could_differ = |host: &Host| match host {
+            // A host may mount a disk of its own inside an export, and half an array looks whole.
+            _ if matches!(what.split, Split::Zarr(_)) => true,
             Some(Machine::Node(address)) if let Some(exports) = node_exports.get(address) => {
                 listing_merge.could_differ(pattern, exports)
             }

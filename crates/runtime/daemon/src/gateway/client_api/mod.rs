@@ -88,7 +88,7 @@ pub async fn serve(
             let found = super::programs::ask_everywhere::<Present>(context, &call);
             heartbeat::answer_in_bulk(stream, async { Ok::<_, ApiError>(found.await) }).await
         }
-        ApiRequest::Thumbnail { job, grid, .. } => {
+        ApiRequest::Thumbnail { job, grid } => {
             heartbeat::answer_in_bulk(stream, unfinished::thumbnail(context, user, job, grid)).await
         }
         ApiRequest::Preview { job } => unfinished::preview(context, user, job, stream).await,

@@ -1,6 +1,6 @@
 //! Shows a user one chunk of their job: what it printed, and all that its kernel is given.
 
-use std::{io, ops::Range, path::PathBuf};
+use std::{collections::BTreeMap, io, ops::Range, path::PathBuf};
 
 use gridspan_model::{
     Chunk, Peer, Priority, Route,
@@ -20,7 +20,10 @@ use tokio::io::{AsyncWrite, AsyncWriteExt, BufReader};
 use super::{Context, unavailable, unfinished::look_up};
 use crate::{
     blob_store,
-    gateway::{accounts::queries, chunk_logs, manifest::ManifestReader, peers::gateway_of, relay},
+    gateway::{
+        accounts::queries, chunk_logs, held::HeldInputs, manifest::ManifestReader,
+        peers::gateway_of, relay,
+    },
     get::Answer,
     transfer::STEP_BYTES,
 };
@@ -59,7 +62,8 @@ pub async fn input(
 ) -> Result<Source<'_>, ApiError> {
     let (_, work, _) = look_up(context, user, &job).await?;
     let manifest = ManifestReader::new(&work.survey, access(context, user, &work));
-    export(context, manifest.locate(&context.fabric, chunk).await.map_err(refusal)?).await
+    let read = manifest.locate(&context.fabric, chunk).await.map_err(refusal)?;
+    from_any_holder(context, &manifest.held, read).await
 }
 
 pub async fn file(
@@ -90,7 +94,28 @@ fn access(context: &Context, user: Peer, work: &Divisible) -> Access {
     Access { sites, on_touch: OnTouch::Read, ..Access::new(user.user(), &work.needs) }
 }
 
-pub async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
+/// Asks each of the sites that should have the bytes, once.
+pub async fn from_any_holder<'a>(
+    context: &'a Context,
+    held: &HeldInputs,
+    read: Read,
+) -> Result<Source<'a>, ApiError> {
+    let mut refusals = BTreeMap::new();
+    loop {
+        let read = held.direct(&context.fabric, read.clone()).await.map_err(refusal)?;
+        let site = read.file.site;
+        if let Some(refusal) = refusals.remove(&site) {
+            return Err(refusal);
+        }
+        match export(context, read).await {
+            Err(refusal @ ApiError::Unavailable(_)) => refusals.insert(site, refusal),
+            outcome => return outcome,
+        };
+        held.note_failure(site);
+    }
+}
+
+async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
     let (site, path) = (read.file.site, read.file.path.clone());
     let place = format!("{site}:{}", path.display());
     let from =
@@ -109,7 +134,7 @@ pub async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiErro
     Ok(Source::Exported(path, Box::new(answer)))
 }
 
-pub fn refusal(fault: SourceFault) -> ApiError {
+fn refusal(fault: SourceFault) -> ApiError {
     match fault {
         SourceFault::Fatal(why) => ApiError::Forbidden(why),
         other => ApiError::Unavailable(io::Error::from(other).to_string()),

@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridspan_model::{
-    ChunkSet, JobId, Peer, Role, Site,
+    ChunkSet, JobId, Peer, Role, Site, User,
     export::Access,
     job::{Earlier, Malformed, Survey},
 };
@@ -23,7 +23,11 @@ use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::Fabric;
 use tokio::sync::OnceCell;
 
-use super::{fault_of, until_gone};
+use super::{
+    fault_of,
+    lost_stage::{Inquest, is_lost_everywhere},
+    until_gone,
+};
 use crate::{
     gateway::{Context, job::GatewayJob, peers::gateway_of, relay},
     held::{HeldFile, LOST_AFTER, Place, files_of, whole_at},
@@ -48,6 +52,7 @@ struct Source {
     again: Mutex<Option<(JobId, Vec<HeldFile>)>>,
     /// Hundreds of fetches fail together, and one of them asks the log.
     recovering: tokio::sync::Mutex<()>,
+    inquest: Mutex<Inquest>,
 }
 
 /// The chunks of a held input that this site has, besides those that its survey places here.
@@ -66,6 +71,7 @@ impl HeldInputs {
             files: OnceCell::new(),
             again: Mutex::default(),
             recovering: tokio::sync::Mutex::default(),
+            inquest: Mutex::default(),
         };
         Self { sources: all.iter().map(source).collect(), ..Self::default() }
     }
@@ -109,6 +115,10 @@ impl HeldInputs {
         })
     }
 
+    pub fn note_failure(&self, site: Site) {
+        self.failures.lock().unwrap().insert(site, Instant::now());
+    }
+
     /// Runs `fetch` on a gateway of the site that `read` names, for as long as that is in reach.
     pub async fn fetch<F: Future<Output = Result<(), SourceFault>>>(
         &self,
@@ -134,12 +144,18 @@ impl HeldInputs {
             self.missed.lock().unwrap().remove(&place);
             return outcome;
         };
-        self.failures.lock().unwrap().insert(site, Instant::now());
+        self.note_failure(site);
         let since = *self.missed.lock().unwrap().entry(place).or_insert_with(Instant::now);
-        let Source { earlier, recovering, .. } = &self.sources[place.earlier];
+        let source @ Source { earlier, recovering, .. } = &self.sources[place.earlier];
         let is_lost = earlier.keeping().is_some() && since.elapsed() >= LOST_AFTER;
         if is_lost && let Ok(_alone) = recovering.try_lock() {
             self.recover(context, job, place, site).await?;
+            if !earlier.is_intermediate() {
+                source.ask_holders(context, job.owner.user(), place.file).await;
+            }
+        }
+        if let Some(fault) = source.inquest.lock().unwrap().verdict(&earlier.job) {
+            return Err(fault);
         }
         if !is_lost || !earlier.is_intermediate() {
             return Err(SourceFault::OutOfReach(format!("{earlier}: {why}")));
@@ -194,6 +210,14 @@ impl HeldInputs {
 }
 
 impl Source {
+    async fn ask_holders(&self, context: &Context, user: User, missed: usize) {
+        let number = self.inquest.lock().unwrap().next_question(Instant::now(), missed);
+        if let Some(file) = number.and_then(|number| self.files.get()?.get(number)) {
+            let is_lost = is_lost_everywhere(context, user, file).await;
+            self.inquest.lock().unwrap().note_answer(is_lost);
+        }
+    }
+
     fn new_sites_of(&self, file: usize) -> Option<Vec<Site>> {
         let again = self.again.lock().unwrap();
         Some(again.as_ref()?.1.get(file)?.sites.clone())

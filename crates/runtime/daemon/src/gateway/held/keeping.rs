@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use futures::future::try_join_all;
 use gridspan_blob::Medium;
 use gridspan_model::{
-    Chunk, JobId, Priority, Route, Site, User,
+    Chunk, Digest, JobId, Priority, Route, Site, User,
     blocks::Blocks,
     job::{Blob, Keeping, MAX_CHUNK_BYTES, Receipt},
 };
@@ -29,6 +29,7 @@ type Buffered = std::sync::Arc<gridspan_blob::Blob>;
 pub async fn keep(
     context: &Context,
     (job, chunk): (JobId, Chunk),
+    input: Digest,
     output: Blob,
     mut stream: Stream,
 ) -> io::Result<()> {
@@ -51,6 +52,7 @@ pub async fn keep(
         try_join_all(Vec::from_iter(holders.into_iter().map(keep_at))).await?;
         Ok::<_, SourceFault>(Receipt {
             number: job.work.survey.number_of(chunk),
+            input,
             output,
             site,
             path,

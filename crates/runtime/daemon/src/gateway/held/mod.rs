@@ -5,7 +5,9 @@
 
 mod inputs;
 mod keeping;
+mod lost_stage;
 mod serving;
+mod upkeep;
 
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ pub use self::{
     inputs::{HeldInputs, chunks_at_home},
     keeping::{keep, keep_copy},
     serving::{divide, serve},
+    upkeep::Upkeep,
 };
 use super::Context;
 

@@ -3,6 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use gridspan_model::{
     Digest,
     job::{Blob, Held, Segment, Split},
@@ -14,17 +15,19 @@ use gridspan_protocol::{
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_storage::input;
 use gridspan_transport::{Fabric, Stream};
-use tokio::{io::AsyncReadExt, runtime::Handle};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    runtime::Handle,
+};
+use tokio_util::io::StreamReader;
 
 use crate::{
     gateway::{Context, buffer, cache::kept},
     get, held,
     reading::{fatal, out_of_reach, remote::RemoteFile},
     tasks::blocking,
+    transfer,
 };
-
-/// A file is read in pieces of this size, each of which may cost a round trip.
-const PIECE_BYTES: u64 = 4 << 20;
 
 /// A file of which any range can be read.
 #[derive(Clone)]
@@ -55,9 +58,13 @@ pub async fn serve(context: &Context, read: Read, stream: &mut Stream) -> io::Re
     };
     get::accept(stream, read.bytes(), None).await?;
     get::send_step(stream, &headers).await?;
-    for start in read.range.clone().step_by(PIECE_BYTES as usize) {
-        match opened.read(start..read.range.end.min(start + PIECE_BYTES)).await {
-            Ok(bytes) => get::send_step(stream, &bytes).await?,
+    // One load serves the whole range, since its replica may be a long round trip away.
+    let mut load = opened.load(read.range.clone());
+    let mut bytes = Vec::new();
+    for step in transfer::steps(read.range.clone()) {
+        bytes.resize((step.end - step.start) as usize, 0);
+        match load.read_exact(&mut bytes).await {
+            Ok(_) => get::send_step(stream, &bytes).await?,
             Err(error) => return get::send_fault(stream, &out_of_reach(&read.file, error)).await,
         }
     }
@@ -86,7 +93,7 @@ pub async fn divide(
             Ok((Divided::new(all.input, keys), digests))
         };
         let divided = divide().map_err(ApiError::Invalid);
-        file.trouble.map_or(divided, |trouble| Err(ApiError::Unavailable(trouble)))
+        file.trouble.map_or(divided, |trouble| Err(ApiError::Unavailable(trouble.to_string())))
     })
     .await
 }
@@ -112,28 +119,34 @@ impl Opened {
         }
     }
 
-    async fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
+    /// It ends early if the range reaches beyond the file.
+    fn load(&self, range: Range<u64>) -> Box<dyn AsyncRead + Send + Unpin> {
         match self.clone() {
             Self::Saved(fabric, blob, start) => {
                 let range = start.saturating_add(range.start)..start.saturating_add(range.end);
-                held::load(&fabric, blob, range).read_exact(&mut bytes).await?;
-                Ok(bytes.into())
+                Box::new(held::load(&fabric, blob, range))
             }
             Self::Copied(copy) => {
-                bytes.clear();
-                for block in copy.blocks().covering(&range).ok_or(io::ErrorKind::UnexpectedEof)? {
+                let blocks = stream::iter(Vec::from_iter(
+                    copy.blocks().covering(&range).into_iter().flatten(),
+                ));
+                let read = move |block| {
                     let part = get::overlap(&range, copy.blocks().range(block));
-                    bytes.extend_from_slice(&copy.read(block).await?[part]);
-                }
-                Ok(bytes.into())
+                    let copy = copy.clone();
+                    async move { copy.read(block).await.map(|bytes| bytes.slice(part)) }
+                };
+                Box::new(StreamReader::new(blocks.then(read).boxed()))
             }
         }
     }
 
     fn into_file(self, bytes: u64) -> RemoteFile<impl FnMut(Range<u64>) -> io::Result<Bytes>> {
         let runtime = Handle::current();
-        RemoteFile::new(bytes, move |range| runtime.block_on(self.read(range)))
+        RemoteFile::new(bytes, move |range| {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            runtime.block_on(self.load(range).read_exact(&mut bytes))?;
+            Ok(bytes.into())
+        })
     }
 
     /// What comes before the range in a chunk.

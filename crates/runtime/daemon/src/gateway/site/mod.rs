@@ -8,7 +8,10 @@ mod policy_file;
 
 use std::{
     io,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -16,7 +19,7 @@ use futures::future::join_all;
 use gridspan_model::{
     Peer, Role, Site,
     caps::LocalTime,
-    policy::Terms,
+    policy::{Basis, Terms},
     software::{Feature, Platform},
 };
 use gridspan_protocol::{
@@ -45,6 +48,9 @@ const SETTLING_TIME: Duration = Duration::from_millis(200);
 /// A gateway tells its partners of each edit. In case that was lost, they also ask this often.
 const COPYING_INTERVAL: Duration = Duration::from_secs(30);
 
+const NO_COPY: &str = "it has no copy of the site's policy as it was last edited, so nobody runs \
+    while it leads. Start another of the site's gateways, or edit policy.toml in this one's home";
+
 /// What a gateway knows of its site's policy.
 pub struct Governor {
     fabric: Fabric,
@@ -54,6 +60,8 @@ pub struct Governor {
     file: Mutex<PolicyFile>,
     standing: Mutex<Standing>,
     allocations: Mutex<Vec<gridspan_model::policy::Allocation>>,
+    /// The policy's last edition by the scheduler's word, or 0.
+    expected: AtomicU64,
 }
 
 impl Governor {
@@ -71,6 +79,7 @@ impl Governor {
             file: Mutex::new(PolicyFile::open(&std::path::absolute(home)?)),
             standing: Mutex::default(),
             allocations: Mutex::default(),
+            expected: AtomicU64::new(0),
         };
         governor.look_at_file();
         Ok(Arc::new(governor))
@@ -78,6 +87,14 @@ impl Governor {
 
     pub fn terms(&self) -> Arc<Terms> {
         self.standing.lock().unwrap().terms.clone()
+    }
+
+    pub fn expect_policy(&self, edition: u64) {
+        self.expected.store(edition, Ordering::Relaxed);
+    }
+
+    fn expected(&self) -> Option<u64> {
+        Some(self.expected.load(Ordering::Relaxed)).filter(|&edition| edition > 0)
     }
 
     pub fn standing(&self) -> Standing {
@@ -97,7 +114,7 @@ impl Governor {
             self.fabric.config().site(site).is_some()
                 || membership.as_ref().is_some_and(|known| known.has_dismissed(site))
         };
-        let is_new = file.edited() == edited && file.adopt(edited, is_member);
+        let is_new = file.edited() == edited && file.adopt(edited, self.expected(), is_member);
         self.publish(&file);
         is_new
     }
@@ -120,16 +137,22 @@ impl Governor {
             let most = kind.max.saturating_mul(kind.nodes.get());
             (Arc::new(kind.resources(self.platform.clone())), most)
         });
-        let terms = Terms {
+        let terms = Arc::new(Terms {
             permits: policy.permits(self.fabric.peer().site, time),
             evicted: decisions.evicted.clone(),
             on_demand: on_demand.collect(),
-        };
+            basis: decisions
+                .policy
+                .as_ref()
+                .map_or(Basis::Default, |&(edition, _)| Basis::Policy(edition)),
+        });
+        let terms = terms.given_edition(self.expected());
         self.allocations.lock().unwrap().clone_from(&policy.allocations);
         let mut standing = self.standing.lock().unwrap();
-        standing.mistake.clone_from(mistake);
-        if *standing.terms != terms {
-            standing.terms = Arc::new(terms);
+        standing.mistake =
+            mistake.clone().or_else(|| (terms.basis == Basis::Missing).then(|| NO_COPY.into()));
+        if standing.terms != terms {
+            standing.terms = terms;
         }
     }
 }
@@ -148,7 +171,9 @@ pub async fn govern(context: Arc<Context>) {
         loop {
             ticks.tick().await;
             let partners = context.partners();
-            let is_due = partners != copied.0 || copied.1.elapsed() > COPYING_INTERVAL;
+            let is_due = context.governor.terms().basis == Basis::Missing
+                || partners != copied.0
+                || copied.1.elapsed() > COPYING_INTERVAL;
             if is_due && copy_from_partners(&context).await {
                 copied = (partners, Instant::now());
             }

@@ -51,9 +51,11 @@ impl PolicyFile {
     }
 
     /// Puts what was [`edited`](Self::edited) in force, unless it has a mistake. Says whether it has.
+    /// It supersedes the `expected` edition too, whatever the clocks say.
     pub fn adopt(
         &mut self,
         edited: Result<Option<String>, String>,
+        expected: Option<u64>,
         is_member: impl Fn(Site) -> bool,
     ) -> bool {
         let parse = |text: String| Policy::parse(&text, is_member).map(|policy| (policy, text));
@@ -65,7 +67,8 @@ impl PolicyFile {
         }
         self.mistake = mistake;
         let Ok(Some((policy, text))) = parsed else { return false };
-        let after_last = self.decisions.policy.as_ref().map_or(0, |last| last.0.saturating_add(1));
+        let after_last = (self.decisions.policy.as_ref().map(|last| last.0).max(expected))
+            .map_or(0, |last| last.saturating_add(1));
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.decisions.policy = Some((now.max(after_last), text));
         self.policy = policy;
@@ -114,4 +117,4 @@ fn accepted(text: &str) -> Option<Policy> {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(policy_in_force, Versioned: Decisions);
+gridspan_schema::keep!(policy_in_force, Free: Decisions);
