@@ -27,7 +27,7 @@ pub use mirror::Mirror;
 pub use operation::{Operation, Refusal, TOO_LONG};
 pub use restart_files::{RestartFiles, Role};
 pub use saving::{Packed, Span};
-pub use steps::STEP_MARK;
+pub use steps::{STEP_MARK, without_step_mark};
 pub use tree::{Found, Freed, Inode, Tree, mount_points};
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     InodeId, Intent, Operation, Place, Refusal, STEP_MARK, Tree,
-    steps::{BLANK, StepName},
+    steps::{BLANK, StepName, without_step_mark},
 };
 
 /// What a file is to a restart.
@@ -43,7 +43,7 @@ struct Glob {
 
 impl Glob {
     fn new(text: &str) -> Result<Self, PatternError> {
-        let pattern = Pattern::new(&text.trim_start_matches("./").replace(STEP_MARK, "[0-9]*"))?;
+        let pattern = Pattern::new(&without_step_mark(text.trim_start_matches("./")))?;
         Ok(Self { pattern, is_anchored: text.starts_with("./") })
     }
 

@@ -6,6 +6,11 @@ use std::{collections::BTreeSet, ops::Range};
 /// Marks the part of a pattern that all files of one step have in common.
 pub const STEP_MARK: &str = "{step}";
 
+/// The plain glob that a pattern stands for.
+pub fn without_step_mark(pattern: &str) -> String {
+    pattern.replace(STEP_MARK, "[0-9]*")
+}
+
 /// Stands for the step in both a pattern and a path. No real path has it.
 pub(crate) const BLANK: &str = "\0";
 

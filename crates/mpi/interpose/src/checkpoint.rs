@@ -64,7 +64,7 @@ impl Watch {
         let name = path.file_name().and_then(|name| CString::new(name.as_bytes()).ok());
         // SAFETY: both are C strings.
         name.is_some_and(
-            |name| unsafe { libc::fnmatch(self.pattern.as_ptr(), name.as_ptr(), 0) } == 0,
+            |name| unsafe { libc::fnmatch(self.pattern.as_ptr(), name.as_ptr(), libc::FNM_NOESCAPE) } == 0,
         )
     }
 
@@ -94,6 +94,7 @@ unsafe extern "C" fn close(descriptor: c_int) -> c_int {
     if let Some(watch) = watch().filter(|watch| watch.is_written_through(descriptor)) {
         watch.prepare_to_finish();
     }
+    crate::locks::prepare_to_close(descriptor);
     // SAFETY: the signature is the C function's, and the argument is the caller's.
     unsafe { next!("close", unsafe extern "C" fn(c_int) -> c_int)(descriptor) }
 }

@@ -76,6 +76,7 @@ unsafe extern "C" fn on_load(_count: c_int, arguments: *const *const c_char) {
     // SAFETY: the loader passes `main`'s arguments, before any thread has started.
     unsafe { abi::start_again_if_mistaken(arguments) };
     checkpoint::initialize();
+    locks::initialize();
     pmi::initialize();
     waiting::initialize();
 }

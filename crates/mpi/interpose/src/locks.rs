@@ -1,9 +1,57 @@
 //! `flock` on a folder within the job's folder. Linux keeps such a lock to itself, so it would hold
 //! only on one node if the mount were not told as well.
 
-use std::{env, ffi::c_int, io, mem, ptr};
+use std::{
+    env,
+    ffi::c_int,
+    io, mem, ptr,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
-use gridspan_rank::protocol::{FOLDER_LOCK_MARK, FOLDER_VARIABLE, LOCK_FOLDER_IOCTL};
+use gridspan_rank::protocol::{
+    CLOSE_FOLDER_IOCTL, FOLDER_LOCK_MARK, FOLDER_VARIABLE, LOCK_FOLDER_IOCTL,
+};
+
+/// The job has a folder. Read once, since a signal's handler may close a descriptor.
+static HAS_FOLDER: AtomicBool = AtomicBool::new(false);
+
+pub fn initialize() {
+    HAS_FOLDER.store(env::var_os(FOLDER_VARIABLE).is_some(), Relaxed);
+}
+
+/// Closing a folder may end a lock on it, even one that another process has taken, as `flock 9`
+/// does for a shell.
+pub fn prepare_to_close(descriptor: c_int) {
+    if !HAS_FOLDER.load(Relaxed) {
+        return;
+    }
+    let error = last_error();
+    // SAFETY: all zeros is a valid record, `statx` writes only that, and the `ioctl` has no argument.
+    unsafe {
+        let mut file: libc::statx = mem::zeroed();
+        // With these flags Linux asks no file system.
+        let flags = libc::AT_EMPTY_PATH | libc::AT_STATX_DONT_SYNC;
+        if libc::statx(descriptor, c"".as_ptr(), flags, libc::STATX_TYPE, &mut file) == 0
+            && u32::from(file.stx_mode) & libc::S_IFMT == libc::S_IFDIR
+        {
+            libc::ioctl(descriptor, CLOSE_FOLDER_IOCTL as _, 0);
+        }
+    }
+    failure(error);
+}
+
+/// # Safety
+/// As for the C function of this name.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn closedir(folder: *mut libc::DIR) -> c_int {
+    // SAFETY: the caller passes null or an open folder, and the signature is the C function's.
+    unsafe {
+        if !folder.is_null() {
+            prepare_to_close(libc::dirfd(folder));
+        }
+        next!("closedir", unsafe extern "C" fn(*mut libc::DIR) -> c_int)(folder)
+    }
+}
 
 /// # Safety
 /// As for the C function of this name.

@@ -27,11 +27,14 @@ pub const ORIGINAL_STAMP_IOCTL: u32 = 0x8008_47e1;
 /// The `ioctl` that does `flock` across the job on a folder there, given `LOCK_SH`, `LOCK_EX` or
 /// `LOCK_UN`. It fails with EAGAIN if another's lock stays for a second. This is `_IOW('G', 0xe2, int)`.
 pub const LOCK_FOLDER_IOCTL: u32 = 0x4004_47e2;
+/// The `ioctl` that comes before the close of a folder's descriptor, of which Linux tells no mount
+/// in time. It returns once all that a lock on it may guard is published. This is `_IO('G', 0xe3)`.
+pub const CLOSE_FOLDER_IOCTL: u32 = 0x47e3;
 /// The third argument of a `flock` whose caller tells the mount of its locks on folders.
 pub const FOLDER_LOCK_MARK: i32 = 0x47e2_f10c;
-/// The pattern of `--checkpoint-each`.
+/// The pattern of `--checkpoint-each`, as a plain glob.
 pub const EACH_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_EACH";
-/// The pattern of `--checkpoint-on`.
+/// The pattern of `--checkpoint-on`, as a plain glob.
 pub const ON_VARIABLE: &str = "GRIDSPAN_CHECKPOINT_ON";
 
 /// Set if messages may reach the rank through shared memory or RDMA, which do not wake a sleeper.

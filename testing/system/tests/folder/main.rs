@@ -71,6 +71,25 @@ fn a_store_through_a_mapping_outlasts_another_nodes_write() {
     assert_eq!(across_sites(&lab, name, "").differences(&on_one_machine(name)), [""; 0]);
 }
 
+fn lab_of_two_slots_a_node() -> TestLab {
+    TestLab::up(BINARY, &THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 2"))
+}
+
+/// Two nodes have two ranks each.
+#[test]
+fn any_lock_guards_any_file_however_it_ends() {
+    let (lab, name) = (lab_of_two_slots_a_node(), "habits/locks");
+    let ours = across_sites(&lab, name, "--sites north -N 2");
+    assert_eq!(ours.differences(&on_one_machine(name)), [""; 0]);
+}
+
+#[test]
+fn ranks_of_one_node_see_each_others_writes_and_their_dates() {
+    let (lab, name) = (lab_of_two_slots_a_node(), "habits/one_node");
+    let ours = across_sites(&lab, name, "--sites north -N 2");
+    assert_eq!(ours.differences(&on_one_machine(name)), [""; 0]);
+}
+
 /// The file is too short for any node to be out of its parent's reach, however they are timed.
 #[test]
 fn a_sites_nodes_pass_a_file_on_to_each_other() {

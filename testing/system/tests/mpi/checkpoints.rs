@@ -299,6 +299,17 @@ for step in 2, 3:
 }
 
 #[test]
+fn buffers_are_flushed_also_if_the_pattern_marks_the_step() {
+    let user = &User::at("north");
+    let python = "table = open('table', 'w')\nprint(1, file=table)\n\
+                  for step in 1, 2: open(f'state.{step}', 'w').close()\n";
+    fs::write(user.path("rows.py"), python).unwrap();
+    let script = ["/usr/bin/python3 ../rows.py", "cat table"];
+    let job = across_restart((user, "marked"), "--checkpoint-on 'state.{step}'", script, (1, 0));
+    assert_eq!(job.output(), "1\n");
+}
+
+#[test]
 fn rows_in_a_cpp_file_stream_are_lost_just_as_in_a_crash_on_one_machine() {
     let user = &User::at("north");
     user.run(&format!("c++ -o solver {SOURCES}/file_stream.cpp && mkdir alone"));

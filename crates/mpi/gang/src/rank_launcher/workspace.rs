@@ -13,6 +13,7 @@ use gridspan_executor::{
     sandbox::{Command, Sandbox},
 };
 use gridspan_folder::Tree;
+use gridspan_folder::without_step_mark;
 use gridspan_model::{
     Capacity,
     folder::SharedFolder,
@@ -165,11 +166,11 @@ impl Workspace {
         let in_folder = work.directory.join(Tree::OWN_FOLDERS_NAME);
         match &work.trigger {
             Trigger::Each(pattern) => command
-                .env(EACH_VARIABLE, pattern)
+                .env(EACH_VARIABLE, without_step_mark(pattern))
                 .env(CHECKPOINT_VARIABLE, in_folder.join(rank.to_string())),
-            Trigger::On(pattern) => {
-                command.env(ON_VARIABLE, pattern).env(CHECKPOINT_VARIABLE, in_folder)
-            }
+            Trigger::On(pattern) => command
+                .env(ON_VARIABLE, without_step_mark(pattern))
+                .env(CHECKPOINT_VARIABLE, in_folder),
             Trigger::Call => command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank)),
         };
         command

@@ -306,6 +306,78 @@ static void guarding(void) {
     MUST(close(counter));
 }
 
+/* A seeded program of turns. In each, one rank takes one of several locks, reads and changes files that all keep open, and
+   ends the lock in one of several ways. So many pages take long to write back, and the last cell goes last. */
+static void random_turns(void) {
+    enum { BYTES = 1 << 18 };
+    int image = MUST(open("image", O_RDWR | O_CREAT, 0644)), written = MUST(open("image", O_WRONLY));
+    int archive = MUST(open("archive", O_WRONLY | O_CREAT | O_APPEND, 0644));
+    BY(0) MUST(ftruncate(image, BYTES)), put("guard", 0, "");
+    unsigned char *cells = (void *)MUST(mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, image, 0)), cell;
+    unsigned seed = 1;
+    for (int turn = 0; turn < 120; turn++) {
+        int who = rand_r(&seed), on = rand_r(&seed) % 4, is_flock = !on || rand_r(&seed) % 2;
+        int change = rand_r(&seed) % 4, unlocks = rand_r(&seed) % 3 == 0;
+        BY(who) {
+            int guard = MUST(open(((char *[]){"deep", "guard", "given", "image"})[on], is_flock ? O_RDONLY : O_RDWR));
+            MUST(is_flock ? flock(guard, LOCK_EX) : lock(guard, 0, 1, F_WRLCK, 0));
+            MUST(pread(image, &cell, 1, BYTES - 1)), fprintf(seen, "turn %d: %d\n", turn, cell++);
+            if (change == 0) MUST(pwrite(image, &cell, 1, BYTES - 1));
+            if (change == 1) MUST(pwrite(written, &cell, 1, BYTES - 1));
+            if (change == 2) for (int i = 0; i < BYTES; i++) cells[i]++;
+            if (change == 3) MUST(dprintf(archive, "%d\n", turn)), fprintf(seen, "at %ld\n", lseek(archive, 0, SEEK_CUR));
+            if (unlocks) MUST(is_flock ? flock(guard, LOCK_UN) : lock(guard, 0, 1, F_UNLCK, 0));
+            MUST(!on && turn % 2 ? closedir(fdopendir(guard)) : close(guard));
+        }
+    }
+    MUST(munmap(cells, BYTES)), MUST(close(image)), MUST(close(written)), MUST(close(archive));
+}
+
+/* Each rank ends its lock by closing the lock file, and takes it again at once. */
+static void retaking(void) {
+    enum { BYTES = 1 << 18 };
+    BY(0) put("image", 0, ""), MUST(truncate("image", BYTES));
+    int image = MUST(open("image", O_RDWR));
+    char *cells = (void *)MUST(mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, image, 0));
+    for (int turn = 0; turn < 8; turn++) {
+        int guard = MUST(open("guard", O_WRONLY | O_CREAT, 0644));
+        MUST(flock(guard, LOCK_EX));
+        for (int i = 0; i < BYTES; i++) cells[i]++;
+        MUST(close(guard));
+    }
+    meet(), MUST(munmap(cells, BYTES)), MUST(close(image));
+}
+
+/* One rank writes traces' headers, while the others store to their samples through a mapping. */
+static void writing_beside_a_mapping(void) {
+    enum { TRACE = 512, TRACES = 8, SHOTS = 2000, BYTES = TRACE * TRACES * SHOTS };
+    BY(0) put("gather", 0, ""), MUST(truncate("gather", BYTES));
+    int file = MUST(open("gather", rank ? O_RDWR : O_WRONLY));
+    volatile char *cells = rank ? (void *)MUST(mmap(NULL, BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0)) : NULL;
+    for (int shot = 0, is_over; shot < SHOTS; shot++) {
+        MPI_Request end;
+        for (int i = 0; !rank && i < TRACES; i++) MUST(pwrite(file, "H", 1, (shot * TRACES + i) * TRACE));
+        MPI_Ibarrier(MPI_COMM_WORLD, &end);
+        do {
+            for (int i = 0; rank && i < 1000; i++) cells[shot * TRACES * TRACE + 240 + i % 256] = 1;
+            MPI_Test(&end, &is_over, MPI_STATUS_IGNORE);
+        } while (!is_over);
+    }
+    if (rank) MUST(msync((void *)cells, BYTES, MS_SYNC)), MUST(munmap((void *)cells, BYTES));
+    MUST(close(file));
+}
+
+/* A file's date moves with a write, also if it is asked for before the close. */
+static void dating(void) {
+    struct stat about;
+    BY(0) {
+        MUST(utimensat(AT_FDCWD, "given", (struct timespec[2]){}, 0));
+        int file = MUST(open("given", O_WRONLY | O_APPEND));
+        MUST(write(file, "0\n", 2)), MUST(stat("given", &about)), fprintf(seen, "open: %d\n", about.st_mtime > 0);
+        MUST(close(file)), MUST(stat("given", &about)), fprintf(seen, "closed: %d\n", about.st_mtime > 0);
+    }
+}
+
 /* The ranks work in a folder that one of them moves, and then moves back. */
 static void following(void) {
     char *top = getcwd(NULL, 0), *there;
@@ -386,7 +458,8 @@ int main(int count, char **arguments) {
         HABIT(interleaving), HABIT(sparse), HABIT(linking), HABIT(mapping), HABIT(locking), HABIT(growing),
         HABIT(consuming), HABIT(handing_on), HABIT(mapping_written), HABIT(mapping_in_turns),
         HABIT(locking_folders), HABIT(guarding), HABIT(following), HABIT(making_sure),
-        HABIT(making_sure_while_busy), HABIT(following_unawares), HABIT(mapping_after_writes)};
+        HABIT(making_sure_while_busy), HABIT(following_unawares), HABIT(mapping_after_writes),
+        HABIT(random_turns), HABIT(retaking), HABIT(writing_beside_a_mapping), HABIT(dating)};
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     seen = fopen(named("seen", rank), "w");

@@ -8,4 +8,4 @@ for habit in ${HABITS:-$all}; do
     ln -s deep/er/given "$habit/link"
 done
 mpicc.openmpi -o posix "$SOURCES/habits/posix.c"
-mpirun -np 6 ./posix
+mpirun -np "${RANKS:-6}" ./posix

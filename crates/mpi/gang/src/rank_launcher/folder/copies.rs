@@ -564,7 +564,7 @@ impl Folder {
                 (from.clone(), vec![0; BLOCK_BYTES.min(length - start) as usize]);
             let bytes =
                 blocking(move || from.read_exact_at(&mut bytes, start).map(|()| bytes)).await?;
-            to.write(self, rank, Some(start), &bytes).await?;
+            to.fill(self, rank, start, &bytes).await?;
             offset = start + bytes.len() as u64;
         }
         Ok(is_open)

@@ -5,7 +5,7 @@ use std::{
     io,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::SystemTime,
 };
 
@@ -13,7 +13,7 @@ use fuser::*;
 use futures::FutureExt;
 use gridspan_folder::{InodeId, Intent, Lock, LockKind, Operation};
 use gridspan_model::folder::{Kind, RawPath};
-use gridspan_rank::protocol::{LOCK_FOLDER_IOCTL, ORIGINAL_STAMP_IOCTL};
+use gridspan_rank::protocol::{CLOSE_FOLDER_IOCTL, LOCK_FOLDER_IOCTL, ORIGINAL_STAMP_IOCTL};
 use tokio::runtime;
 use tokio_util::sync::CancellationToken;
 
@@ -43,7 +43,7 @@ pub fn serve(
     runtime: &runtime::Handle,
     ended: &CancellationToken,
 ) -> io::Result<()> {
-    let (kernel, drops_stale_pages, listings, aliases, waits) = Default::default();
+    let (kernel, listings, aliases, waits) = Default::default();
     let locked_folders = Default::default();
     let (folder, runtime, ended) = (folder.clone(), runtime.clone(), ended.clone());
     let mut config = Config::default();
@@ -54,7 +54,6 @@ pub fn serve(
         runtime,
         ended,
         kernel,
-        drops_stale_pages,
         listings,
         locked_folders,
         aliases,
@@ -138,7 +137,7 @@ impl Mount {
             self,
             reply,
             |it| {
-                let outcome = it.folder.lock(handle.0, lock, waiting).await;
+                let outcome = it.folder.lock_file(handle.0, lock, waiting).await;
                 super::lock(&it.waits).remove(&id);
                 outcome
             },
@@ -156,9 +155,7 @@ impl Filesystem for Mount {
             .add_capabilities(locks)
             .map_err(|_| io::Error::other("this Linux has no locks in FUSE"))?;
         let _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
-        // The dropping has no flag of its own. It came with this one, in Linux 6.6.
-        let drops = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
-        self.0.drops_stale_pages.store(drops, Relaxed);
+        let _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         Ok(())
     }
 
@@ -428,7 +425,7 @@ impl Filesystem for Mount {
         let offset = (flags.0 & libc::O_APPEND == 0).then_some(offset);
         // The usual write waits for nothing, so its bytes need no copy.
         let plain = handle.as_ref().ok().filter(|it| !it.is_uncached() && folder.restarts.permits(it));
-        let failure = match plain.and_then(|it| it.file.write_now(folder, it.rank, offset, bytes)) {
+        let failure = match plain.and_then(|it| it.file.write_now(folder, it, offset, bytes)) {
             Some(Ok(())) if folder.restarts.writes_through() => {
                 return answer!(self, reply, |it| {
                     handle?.file.publish(&it.folder, None).await;
@@ -628,9 +625,11 @@ impl Filesystem for Mount {
     }
 
     fn flock(
-        &self, request: &Request, inode: INodeNo, number: FileHandle, owner: LockOwner,
+        &self, request: &Request, inode: INodeNo, number: FileHandle, _: LockOwner,
         kind: LockType, _: u32, sleep: bool, reply: ReplyEmpty,
     ) {
+        // Linux names the owner after the open file's address, which the next `open` may get again.
+        let owner = LockOwner(number.0);
         self.set_lock(
             request,
             number,
@@ -653,6 +652,14 @@ impl Filesystem for Mount {
             };
             return answer!(self, reply, |it| it.lock_folder(inode, number, kind).await, |()| reply
                 .ioctl(0, &[]));
+        }
+        if command == CLOSE_FOLDER_IOCTL && flags.contains(IoctlFlags::FUSE_IOCTL_DIR) {
+            return answer!(self, reply, |it| {
+                if lock(&it.locked_folders).contains(&number.0) {
+                    it.folder.publish_guarded().await;
+                }
+                Ok(())
+            }, |()| reply.ioctl(0, &[]));
         }
         // Programs ask of every file whether it is a terminal.
         if command != ORIGINAL_STAMP_IOCTL {

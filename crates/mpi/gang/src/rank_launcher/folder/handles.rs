@@ -1,4 +1,4 @@
-//! The files that ranks have open on this node, and their locks.
+//! The files that ranks have open on this node.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -6,20 +6,14 @@ use std::{
 };
 
 use fuser::Errno;
-use futures::future::join_all;
-use gridspan_folder::{Freed, InodeId, Intent, Lock, LockKind, LockOwner, Refusal, Role, Stretch};
+use gridspan_folder::{Freed, InodeId, Intent, LockOwner, Refusal, Role, Stretch};
 use gridspan_model::mpi::Rank;
-use tokio_util::sync::CancellationToken;
 
 use super::{Folder, Outcome, open_file::OpenFile};
 use crate::{
-    folder_protocol::{Attributes, Recall, Request, Submission},
+    folder_protocol::{Attributes, Recall, Request},
     lock,
 };
-
-/// A file of at most this length is taken for a lock file, which guards other files. It may hold a
-/// process id and a host's name.
-const LOCK_FILE_BYTES: u64 = 256;
 
 /// A node's open files.
 #[derive(Default)]
@@ -58,6 +52,12 @@ impl Handle {
     pub fn is_uncached(&self) -> bool {
         self.flags & libc::O_DSYNC != 0
     }
+}
+
+/// Whether a file that is opened with these flags is read and written past Linux's cache. Linux
+/// cannot know where an append will land, nor what another node has just synced.
+pub fn bypasses_cache(flags: i32, is_alone: bool) -> bool {
+    flags & (libc::O_APPEND | libc::O_DSYNC) != 0 && !is_alone
 }
 
 /// The flags by which an open file is treated. One that no rank can change is never stale.
@@ -99,6 +99,17 @@ impl Handles {
         numbers
             .map(|number| &self.handles[number])
             .any(|it| it.rank == rank && it.flags & libc::O_ACCMODE != libc::O_RDONLY)
+    }
+
+    /// Whether any rank here has a handle through which it may change this file.
+    pub fn is_written(&self, id: InodeId) -> bool {
+        let mut numbers = self.files.get(&id).into_iter().flat_map(|file| &file.handles);
+        numbers.any(|number| self.handles[number].flags & libc::O_ACCMODE != libc::O_RDONLY)
+    }
+
+    /// Who may hold a lock on an open file, and through which handle.
+    pub fn lockers(&mut self, id: InodeId) -> Option<&mut BTreeMap<LockOwner, u64>> {
+        Some(&mut self.files.get_mut(&id)?.lockers)
     }
 
     /// Takes out what belongs to a removed file that is open here, until that is closed.
@@ -232,7 +243,7 @@ impl Folder {
         if role.is_some() && self.finish(&file, rank).await {
             lock(&self.handles).handles.entry(number).and_modify(|it| it.has_finished = true);
         }
-        self.unlock_where(file.id, |owner, _| owner.id == process && !owner.is_flock).await;
+        self.unlock_at_close(file.id, number, process).await;
         Ok(())
     }
 
@@ -245,7 +256,7 @@ impl Folder {
         if role.is_some() && is_only() {
             self.finish(&file, rank).await;
         }
-        self.unlock_where(file.id, |_, through| through == number).await;
+        self.unlock_at_release(file.id, number).await;
         let mut handles = lock(&self.handles);
         handles.handles.remove(&number);
         handles.files.entry(file.id).and_modify(|it| _ = it.handles.remove(&number));
@@ -253,92 +264,6 @@ impl Folder {
             let held_back = handles.files.remove(&file.id).map(|it| it.held_back);
             drop(handles);
             held_back.into_iter().filter(|it| !it.is_empty()).for_each(|it| self.free(it));
-        }
-    }
-
-    /// As on NFS, an unlock publishes what was written, and a lock takes in what others have.
-    pub(super) async fn lock(
-        &self,
-        number: u64,
-        lock: Lock,
-        waiting: Option<CancellationToken>,
-    ) -> Outcome<()> {
-        let Handle { file, rank, .. } = self.handle(number)?;
-        let is_taken = lock.kind.is_some();
-        if is_taken {
-            let mut handles = super::lock(&self.handles);
-            handles.files.entry(file.id).and_modify(|it| _ = it.lockers.insert(lock.owner, number));
-        }
-        self.publish_with_mappings(&file, rank).await;
-        if lock.kind != Some(LockKind::Exclusive) && file.bytes().await <= LOCK_FILE_BYTES {
-            self.publish_guarded(file.id).await;
-        }
-        // Linux reports the end of an `flock` only some time after the holder's `close` returns.
-        let waits = waiting.is_some() || lock.owner.is_flock;
-        loop {
-            match self
-                .proxy
-                .ask(Request::Submit(rank, Submission::Lock { lock: lock.clone(), waits }))
-                .await
-            {
-                Ok(_) if is_taken => {
-                    self.revalidate(&file).await?;
-                    if file.bytes().await <= LOCK_FILE_BYTES {
-                        self.revalidate_guarded(file.id).await;
-                    }
-                    return Ok(());
-                }
-                Ok(_) => return Ok(()),
-                Err(Refusal::Locked) if waiting.as_ref().is_some_and(|it| it.is_cancelled()) => {
-                    return Err(Errno::EINTR);
-                }
-                Err(Refusal::Locked) if waiting.is_some() => {}
-                Err(refusal) => return Err(self.errno(refusal)),
-            }
-        }
-    }
-
-    pub(super) async fn publish_with_mappings(&self, file: &OpenFile, rank: Rank) {
-        if lock(&self.handles).mappers(file.id).any(|it| it == rank) {
-            file.drop_pages().await;
-        }
-        file.publish(self, Some(rank)).await;
-    }
-
-    /// A lock on a folder or on a lock file is about to end, and may have guarded any other open file.
-    pub(super) async fn publish_guarded(&self, locked: InodeId) {
-        let others = self.open_files().into_iter().filter(|it| it.id != locked && !self.is_alone);
-        join_all(others.map(|file| async move {
-            if self.compares_pages_of(file.id) {
-                file.drop_pages().await;
-            }
-            file.publish(self, None).await;
-        }))
-        .await;
-    }
-
-    /// Such a lock has been taken.
-    pub(super) async fn revalidate_guarded(&self, locked: InodeId) {
-        let others = self.open_files().into_iter().filter(|it| it.id != locked && !self.is_alone);
-        let read = others.filter(|it| lock(&self.handles).readable_file(it.id).is_some());
-        // A file that has been removed says so when it is read.
-        join_all(read.map(|file| async move { _ = self.revalidate(&file).await })).await;
-    }
-
-    async fn unlock_where(&self, inode: InodeId, is_ended: impl Fn(&LockOwner, u64) -> bool) {
-        let ended = lock(&self.handles).files.get_mut(&inode).map(|file| {
-            Vec::from_iter(file.lockers.extract_if(.., |owner, through| is_ended(owner, *through)))
-        });
-        let (ended, file) = (ended.unwrap_or_default(), lock(&self.handles).file(inode));
-        if let Some(file) = file.filter(|_| !ended.is_empty())
-            && file.bytes().await <= LOCK_FILE_BYTES
-        {
-            self.publish_guarded(inode).await;
-        }
-        for (owner, _) in ended {
-            let lock = Lock { inode, owner, range: 0..u64::MAX, kind: None };
-            let _ =
-                self.proxy.ask(Request::Submit(0, Submission::Lock { lock, waits: false })).await;
         }
     }
 

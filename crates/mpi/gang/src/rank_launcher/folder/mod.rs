@@ -9,6 +9,7 @@ mod copies;
 mod fuse;
 mod handles;
 mod links;
+mod locks;
 mod moves;
 mod names;
 mod open_file;

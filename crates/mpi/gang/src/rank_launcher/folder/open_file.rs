@@ -7,6 +7,7 @@ use std::{
     ops::Range,
     slice,
     sync::{Arc, OnceLock},
+    time::SystemTime,
 };
 
 use fuser::{Errno, INodeNo, Notifier};
@@ -19,10 +20,13 @@ use gridspan_model::{base, folder::Modified, mpi::Rank};
 use rangemap::RangeMap;
 use tokio::sync::{Mutex, RwLock, watch};
 
-use super::{Folder, Outcome};
+use super::{
+    Folder, Outcome,
+    handles::{Handle, bypasses_cache},
+};
 use crate::{
     folder_protocol::{
-        Attributes, BLOCK_BYTES, PAGE, Recall, Reply, Request, Submission, blocks_of,
+        Attributes, BLOCK_BYTES, PAGE, Recall, Reply, Request, Submission, blocks_of, nanoseconds,
     },
     lock,
 };
@@ -67,6 +71,8 @@ struct State {
     /// How many separate runs of bytes those stores have changed.
     stores: usize,
     drafts: BTreeMap<Rank, Draft>,
+    /// When one of those was last written.
+    drafted: Modified,
     /// Linux surely knows that the file is at least this long.
     known_bytes: u64,
 }
@@ -167,25 +173,32 @@ impl OpenFile {
     pub fn write_now(
         &self,
         folder: &Folder,
-        rank: Rank,
+        handle: &Handle,
         offset: Option<u64>,
         bytes: &[u8],
     ) -> Option<io::Result<()>> {
-        let mut state = self.state.try_lock().ok()?;
-        state.note_written(offset.map(|start| start..start + bytes.len() as u64));
-        Some(state.write(folder, self.id, rank, offset, bytes))
+        Some(self.state.try_lock().ok()?.write_through(folder, handle, offset, bytes))
+    }
+
+    /// For a file that no rank has open.
+    pub async fn fill(
+        &self,
+        folder: &Folder,
+        rank: Rank,
+        offset: u64,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        self.state.lock().await.write(folder, self.id, rank, Some(offset), bytes, false)
     }
 
     pub async fn write(
         &self,
         folder: &Folder,
-        rank: Rank,
+        handle: &Handle,
         offset: Option<u64>,
         bytes: &[u8],
     ) -> io::Result<()> {
-        let mut state = self.state.lock().await;
-        state.note_written(offset.map(|start| start..start + bytes.len() as u64));
-        state.write(folder, self.id, rank, offset, bytes)
+        self.state.lock().await.write_through(folder, handle, offset, bytes)
     }
 
     /// Writes back whole pages of a mapping. Ranks elsewhere may have written other bytes of them,
@@ -228,7 +241,7 @@ impl OpenFile {
         }
         let write = |state: &mut State, run: &Range<u64>| {
             let bytes = &pages[(run.start - offset) as usize..(run.end - offset) as usize];
-            state.write(folder, self.id, rank, Some(run.start), bytes)
+            state.write(folder, self.id, rank, Some(run.start), bytes, true)
         };
         let written = changed.iter().try_for_each(|run| write(&mut state, run));
         Ok(written.and_then(|()| {
@@ -515,7 +528,13 @@ impl State {
         let known = self.attributes.clone().ok_or(Errno::ESTALE)?;
         let stored_bytes =
             known.stored_bytes + self.drafts.values().map(|it| it.bytes).sum::<u64>();
-        Ok(Attributes { bytes: self.bytes, stored_bytes: stored_bytes.min(self.bytes), ..known })
+        let modified = if self.drafts.is_empty() { known.modified } else { self.drafted };
+        Ok(Attributes {
+            modified,
+            bytes: self.bytes,
+            stored_bytes: stored_bytes.min(self.bytes),
+            ..known
+        })
     }
 
     async fn refresh(&mut self, folder: &Folder, inode: InodeId) -> Outcome<()> {
@@ -575,6 +594,19 @@ impl State {
         Ok(clipped(&self.layout, range).collect())
     }
 
+    fn write_through(
+        &mut self,
+        folder: &Folder,
+        handle: &Handle,
+        offset: Option<u64>,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        self.note_written(offset.map(|start| start..start + bytes.len() as u64));
+        let is_in_pages = !bypasses_cache(handle.flags, folder.is_alone);
+        self.write(folder, handle.file.id, handle.rank, offset, bytes, is_in_pages)
+    }
+
+    /// Unless the write `is_in_pages`, a mapped page keeps the old bytes, which are then no store.
     fn write(
         &mut self,
         folder: &Folder,
@@ -582,6 +614,7 @@ impl State {
         rank: Rank,
         offset: Option<u64>,
         bytes: &[u8],
+        is_in_pages: bool,
     ) -> io::Result<()> {
         let (start, is_append) = (offset.unwrap_or(self.bytes), offset.is_none());
         let range = start..start + bytes.len() as u64;
@@ -615,14 +648,15 @@ impl State {
             let bytes = &bytes[(part.start - start) as usize..(part.end - start) as usize];
             folder.pieces.write(draft.piece, &draft.file, source.locate(&part).start, bytes)?;
             // Linux keeps what is written through its cache, and may map those pages later.
-            if may_be_mapped {
+            if is_in_pages && (may_be_mapped || !self.served.is_empty()) {
                 self.served.insert(part.clone(), Some(source));
             }
-            self.put(part, Some(source));
+            self.layout.insert(part, Some(source));
         }
         self.bytes = self.bytes.max(range.end);
         self.known_bytes = self.known_bytes.max(if is_append { 0 } else { range.end });
         self.drafts.insert(rank, draft);
+        self.drafted = nanoseconds(SystemTime::now());
         Ok(())
     }
 

@@ -2,10 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::{
-        Arc, Mutex, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -18,10 +15,10 @@ use tokio_util::sync::CancellationToken;
 use super::{
     Folder, Outcome,
     aliases::Aliases,
-    handles::{Handle, effective},
+    handles::{Handle, bypasses_cache, effective},
 };
 use crate::{
-    folder_protocol::{self, Attributes, Reply, Submission},
+    folder_protocol::{Attributes, Reply},
     lock,
 };
 
@@ -41,8 +38,6 @@ pub struct Server {
     /// has one open.
     pub ended: CancellationToken,
     pub kernel: OnceLock<Notifier>,
-    /// Whether a write that bypasses Linux's cache drops the pages that it makes stale.
-    pub drops_stale_pages: AtomicBool,
     /// The folders that are being read, each as it was at the first read.
     pub listings: Mutex<(u64, HashMap<u64, Entries>)>,
     /// The open folders through which a lock may be held.
@@ -69,7 +64,9 @@ impl Server {
     /// For how long Linux may keep an inode's name and attributes. Nothing else would tell it of
     /// another node's change in time, since messages within a site do not pass the gateway.
     pub fn lease(&self, inode: &Attributes) -> Duration {
-        if self.folder.is_alone || !inode.is_writable { FOREVER } else { Duration::ZERO }
+        // A file's date moves when its writes are published, which Linux does not see.
+        let is_settled = self.folder.is_alone && !lock(&self.folder.handles).is_written(inode.id);
+        if is_settled || !inode.is_writable { FOREVER } else { Duration::ZERO }
     }
 
     /// A `stat` never shows an alias, since a folder that has one has no lease.
@@ -127,8 +124,7 @@ impl Server {
             is_cached && (folder.is_alone || access != libc::O_RDWR),
         );
         let flags = effective(flags, &attributes);
-        let is_direct =
-            bypasses_cache(flags, folder.is_alone, self.drops_stale_pages.load(Relaxed));
+        let is_direct = bypasses_cache(flags, folder.is_alone);
         how.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         let shared = lock(&folder.handles).shared_file(id).filter(|_| !is_direct);
         if let Some(file) = shared {
@@ -154,7 +150,7 @@ impl Server {
         }
         let written = match offset.filter(|_| is_mapped) {
             Some(offset) => file.write_pages(folder, rank, offset, bytes).await?,
-            None => file.write(folder, rank, offset, bytes).await,
+            None => file.write(folder, &handle, offset, bytes).await,
         };
         if let Err(error) = written {
             return folder.halt(error, true).await;
@@ -195,17 +191,7 @@ impl Server {
         }
         lock(&self.locked_folders).insert(handle.0);
         let lock = self.lock_on(inode, LockOwner(handle.0), true, (0, u64::MAX), kind);
-        let (id, kind) = (lock.inode, lock.kind);
-        if kind != Some(LockKind::Exclusive) {
-            self.folder.publish_guarded(id).await;
-        }
-        // As for a file, the end of another's lock may be reported late.
-        let request = folder_protocol::Request::Submit(0, Submission::Lock { lock, waits: true });
-        self.folder.proxy.ask(request).await.map_err(|it| self.folder.errno(it))?;
-        if kind.is_some() {
-            self.folder.revalidate_guarded(id).await;
-        }
-        Ok(())
+        self.folder.set_lock(lock, None).await
     }
 
     pub fn lock_on(
@@ -225,15 +211,6 @@ impl Server {
         };
         Lock { inode: self.id(inode), owner, range: start..last.saturating_add(1), kind }
     }
-}
-
-/// Whether a file that is opened with these flags is read and written past Linux's cache.
-fn bypasses_cache(flags: i32, is_alone: bool, drops_stale_pages: bool) -> bool {
-    // Linux cannot know where an append will land, nor what another node has just synced.
-    let is_needed = flags & (libc::O_APPEND | libc::O_DSYNC) != 0 && !is_alone;
-    // It saves a copy, but a later reader on this node must not find the old pages.
-    let is_faster = flags & libc::O_ACCMODE == libc::O_WRONLY && drops_stale_pages;
-    is_needed || is_faster
 }
 
 /// The file may have been removed as soon as it was made.
@@ -287,7 +264,7 @@ mod tests {
     fn no_write_of_a_job_on_one_node_bypasses_a_cache_that_would_stay_stale() {
         for access in [libc::O_WRONLY, libc::O_RDWR] {
             for more in [0, libc::O_APPEND, libc::O_DSYNC] {
-                assert!(!bypasses_cache(access | more, true, false));
+                assert!(!bypasses_cache(access | more, true));
             }
         }
     }
