@@ -18,7 +18,6 @@ nav:
       - What Gridspan is: README.md
       - Ten-minute tutorial: docs/tutorial.md
       - Promises: docs/promises.md
-      - Known issues: docs/known-issues.md
       - Changelog: CHANGELOG.md
   - Guides:
       - Using:
