@@ -24,7 +24,7 @@ pub use trace::random_value;
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// No release before this one is talked to or rolled back to, so its bytes need only be readable.
-const BREAK: u8 = 5;
+const BREAK: u8 = 6;
 
 /// Makes the tests write this release's records.
 const RECORD_VARIABLE: &str = "GRIDSPAN_RECORD_SCHEMAS";

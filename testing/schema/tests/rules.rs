@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 const NEXT: u8 = ProtocolVersion::NEWEST.0 + 1;
 
 /// What the tests call the earlier release. No record has this number.
-const EARLIER: &str = "0.5.999";
+const EARLIER: &str = "0.6.999";
 
 fn group<T: Serialize + DeserializeOwned + 'static>(growth: Growth) -> Group {
     let mut group = Group::new(growth);

@@ -101,7 +101,7 @@ pub enum Kind {
 pub struct SavedChanges {
     /// An encoded [`ChangeSet`]. An earlier build's checkpoint has none if it rests on the user's files.
     pub manifest: Option<Blob>,
-    /// Only in a checkpoint: the folder from which ranks restart.
+    /// In a checkpoint, the folder from which ranks restart. A result has it only in place of a manifest.
     pub tree: Option<Blob>,
     /// The blobs that those name. Each holds parts of many files.
     pub packs: std::collections::BTreeSet<Blob>,
@@ -192,6 +192,11 @@ pub struct Extent {
 }
 
 impl SavedChanges {
+    /// The blob that says what has changed.
+    pub fn list(&self) -> Option<Blob> {
+        self.manifest.or(self.tree)
+    }
+
     pub fn blobs(&self) -> impl Iterator<Item = Blob> {
         self.manifest.iter().chain(&self.tree).chain(&self.packs).copied()
     }

@@ -19,9 +19,9 @@ impl ProtocolVersion {
     /// The first whose records can grow. Nothing of release 0.1.0 can be read.
     pub const FIRST: Self = Self(2);
 
-    /// The oldest with which this build can talk. Release 0.5 changed the messages, so it reads
+    /// The oldest with which this build can talk. Release 0.6 changed the messages, so it reads
     /// only what earlier releases left on disk.
-    pub const OLDEST_PEER: Self = Self(5);
+    pub const OLDEST_PEER: Self = Self(6);
 
     /// The newest that this build understands.
     pub const NEWEST: Self = match u8::from_str_radix(env!("CARGO_PKG_VERSION_MINOR"), 10) {

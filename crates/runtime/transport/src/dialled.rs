@@ -92,7 +92,7 @@ fn admit(me: Peer, other: Peer) -> Admission {
 const NO_COMMON_VERSION: &str = concat!(
     "it has no version of the protocol in common with Gridspan ",
     env!("CARGO_PKG_VERSION"),
-    ". Release 0.5 works beside no earlier one: upgrade all hosts and clients together"
+    ". Release 0.6 works beside no earlier one: upgrade all hosts and clients together"
 );
 
 fn explain(address: &str, error: io::Error) -> io::Error {

@@ -14,6 +14,20 @@ const MOVED_FROM: &str = "c/user/mia";
 
 const JOB: &str = "-i a:input --split bytes:999 --reduce concat";
 
+/// Leaves a job running whose checkpoint rests on a file of the user's, as a continued run's does.
+const LEAVE_A_CHECKPOINT: &str = "mkdir export/case; cd export/case; echo yesterday >run.log; \
+    gridspan mpirun --id open -n 1 --mpi mpich --checkpoint-on 'restart.*' sh -c \
+    'echo today >>run.log; seq 99999 >rows; for step in 1 2 3; do echo >restart.$step; sleep 1; done; \
+    sleep 600' </dev/null >/dev/null 2>&1 & \
+    until gridspan status open | grep 'checkpoint [1-9] saved'; do sleep 0.2; done; kill -9 $!";
+
+fn the_checkpoints_files_come_back(world: &World) {
+    world.fails(USER, "cd export/case; gridspan wait open", "upgraded to Gridspan 0.6");
+    // What the job appended comes back beside the log, and is in it too if `mpirun` had followed it.
+    let log = world.run(USER, "cd export/case; seq 99999 | cmp - rows; sort -u run.log*");
+    assert_eq!(log, "today\nyesterday\n");
+}
+
 /// Makes `gridspan` that release for the rest of a script.
 pub fn with_release(version: &str) -> String {
     let mut build = Command::new(format!("{ROOT}/scripts/build-release"));
@@ -47,6 +61,7 @@ fn results_owners_members_and_revocations_of_0_3_survive_the_break() {
     );
     as_before(BOB, "gridspan run --id image --tasks 1 --reduce concat -o out -- echo bob");
     as_before(MOVED_FROM, "gridspan run --id hers --tasks 1 --reduce concat -o out -- echo mia");
+    as_before(USER, LEAVE_A_CHECKPOINT);
     as_before(BOB, &format!("gridspan submit --id unfinished {JOB} -- sleep 600"));
     admit(MOVED);
     for order in ["revoke c/user/eve", "revoke c/user/mia", "queue allow bob --max-priority 3"] {
@@ -74,7 +89,8 @@ fn results_owners_members_and_revocations_of_0_3_survive_the_break() {
     let fetch = |user, id| world.run(user, &format!("gridspan fetch {id} -o out; cat out"));
     assert_eq!([fetch(BOB, "image"), fetch(MOVED, "hers")], ["bob\n", "mia\n"]);
     world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
-    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.5");
+    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.6");
+    the_checkpoints_files_come_back(world);
     for revoked in [EVE, MOVED_FROM] {
         world.fails(revoked, "gridspan status", "revoked");
     }
@@ -108,13 +124,23 @@ fn results_owners_members_and_revocations_of_0_3_survive_the_break() {
 
 #[test]
 fn results_owners_members_and_revocations_of_0_4_survive_the_break() {
-    let old = with_release("0.4.0");
+    upgrade_from("0.4.0");
+}
+
+#[test]
+fn results_stages_owners_members_and_revocations_of_0_5_survive_the_break() {
+    upgrade_from("0.5.0");
+}
+
+fn upgrade_from(release: &str) {
+    let has_stages = release != "0.4.0";
+    let old = with_release(release);
     let mut hosts = Hosts(World::empty(), Vec::new());
     let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
     let (world, third) = (&hosts.0, hosts.host("c"));
     fs::write(world.path("consortium.toml"), file).unwrap();
     let as_before = |who: &str, script: &str| world.run(who, &format!("{old} {script}"));
-    assert_eq!(as_before("", "gridspan --version"), "gridspan 0.4.0\n");
+    assert_eq!(as_before("", "gridspan --version"), format!("gridspan {release}\n"));
     as_before("", "gridspan init --folder offline consortium.toml; mv offline/secrets .");
     hosts.on_all(|site, host| format!("{old} {} --node", hosts.command(site, host)));
     for user in [USER, BOB, EVE] {
@@ -133,6 +159,12 @@ fn results_owners_members_and_revocations_of_0_4_survive_the_break() {
         "mkdir ranks; cd ranks; gridspan mpirun --id ranks -n 1 --mpi mpich sh -c 'echo hello >said'",
     );
     as_before(BOB, "gridspan run --id image --tasks 1 --reduce concat -o out -- echo bob");
+    if has_stages {
+        let stage = "gridspan stage --name raw -i a:survey --split bytes:999";
+        as_before(USER, &format!("cp export/input export/survey; {stage}; rm export/survey"));
+        as_before(USER, &format!("gridspan run --id kept --intermediate {JOB} -- cat"));
+    }
+    as_before(USER, LEAVE_A_CHECKPOINT);
     as_before(BOB, &format!("gridspan submit --id unfinished {JOB} -- sleep 600"));
     as_before("", &hosts.order("c", "revoke c/user/eve"));
 
@@ -145,9 +177,18 @@ fn results_owners_members_and_revocations_of_0_4_survive_the_break() {
     assert_eq!(world.run(USER, "gridspan fetch ranks -o fetched >&2; cat fetched/said"), "hello\n");
     assert_eq!(world.run(BOB, "gridspan fetch image -o out; cat out"), "bob\n");
     world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
-    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.5");
+    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.6");
+    the_checkpoints_files_come_back(world);
+    for input in ["stage:raw", "job:kept --split bytes:999"].into_iter().filter(|_| has_stages) {
+        let copy = format!("gridspan run -i {input} --reduce concat -o copy -- cat");
+        world.run(USER, &format!("{copy}; cmp copy export/input; rm copy"));
+    }
     let rerun = "gridspan run --id image --tasks 1 --reduce concat -o out -- echo bob";
-    world.fails(BOB, rerun, "`gridspan fetch image`");
+    match release {
+        // Nothing says what its kernels read on the nodes.
+        "0.4.0" => world.fails(BOB, rerun, "`gridspan fetch image`"),
+        _ => assert!(world.run(BOB, &format!("{rerun} 2>&1")).contains("attached to it")),
+    }
     world.fails(EVE, "gridspan status", "revoked");
     let old_client = format!("{old} gridspan status --home old-user");
     world.fails(USER, &old_client, "no version of the protocol in common");

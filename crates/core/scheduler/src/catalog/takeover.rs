@@ -7,11 +7,23 @@ use gridspan_model::{
     status::Outcome,
     version::{InForce, ProtocolVersion},
 };
+use gridspan_protocol::gang::Record;
 
 use super::{Catalog, Ending};
 
 /// From this version on, a user's name includes the site.
 const NAMES_HAVE_SITES: ProtocolVersion = ProtocolVersion(4);
+
+/// From this version on, a checkpoint without a manifest becomes its job's result. An earlier
+/// takeover has dropped its blobs, and must not name them again when the log is replayed.
+const BARE_TREES_ARE_DELIVERED: ProtocolVersion = ProtocolVersion(6);
+
+fn keep_bare_tree(record: &mut Record) {
+    let checkpointed = &record.checkpoint.contents.changes;
+    if record.changes.list().is_none() && checkpointed.manifest.is_none() {
+        record.changes = checkpointed.clone();
+    }
+}
 
 impl Catalog {
     /// False in the log of an earlier release, until [`super::Command::TakeOverAt`].
@@ -32,6 +44,9 @@ impl Catalog {
              and submit it again"
         ));
         for job in Vec::from_iter(self.open_jobs().map(|(job, _)| job)) {
+            if version >= BARE_TREES_ARE_DELIVERED {
+                self.change(job, |entry| keep_bare_tree(&mut entry.gang));
+            }
             self.end(job, Ending { outcome: outcome.clone(), job_record: Arc::default() });
         }
         self.jobs.values_mut().for_each(|entry| entry.kept.is_salvaging = false);

@@ -10,7 +10,7 @@ use std::{
 
 use gridspan_model::{
     codec,
-    folder::{ChangeSet, Content, Entry, Extent, SavedChanges},
+    folder::{ChangeSet, Content, Entry, Extent, Kind, SavedChanges},
     job::Blob,
 };
 use gridspan_protocol::client_api::ApiRequest;
@@ -21,16 +21,33 @@ use crate::{Client, Error, gateways::Connection};
 /// Each pack's extents by their place in it, with the number of the change that each belongs to.
 type Packs = BTreeMap<Blob, Vec<(Extent, usize)>>;
 
+/// Releases 0.3 and 0.4 saved only the folder of a checkpoint that rests on the user's files. It
+/// does not say what the job made of which, so every file that it has replaced or removed is kept.
+fn changes_of_old_checkpoint(tree: gridspan_folder::Tree) -> ChangeSet {
+    let (mut changes, _) = tree.change_set();
+    for change in &mut changes.changes {
+        let content = change.now.as_ref().map(|entry| &entry.content);
+        if !matches!(content, Some(Content::Patch { .. } | Content::Unchanged)) {
+            change.was.take_if(|was| was.kind == Kind::File);
+        }
+    }
+    changes
+}
+
 impl Client {
     /// `None` if the job has ended without saving its changes.
     pub(in crate::mpi) async fn change_set(&self, id: &str) -> Result<Option<ChangeSet>, Error> {
         let attempt = async || {
             let (mut connection, saved) = self.ask_for_changes(id, None).await?;
-            let (Some(manifest), mut bytes) = (saved.manifest, Vec::new()) else { return Ok(None) };
+            let (Some(list), mut bytes) = (saved.list(), Vec::new()) else { return Ok(None) };
             let take = |_, step: &[u8]| bytes.write_all(step).map_err(Error::unwritable);
-            connection.receive_blob(manifest, "their list", take).await?;
+            connection.receive_blob(list, "their list", take).await?;
             let unreadable = |error| Error::Invalid(format!("their list cannot be read: {error}"));
-            codec::decode(&bytes).map(Some).map_err(unreadable)
+            let changes = match saved.manifest {
+                Some(_) => codec::decode(&bytes),
+                None => codec::decode(&bytes).map(changes_of_old_checkpoint),
+            };
+            changes.map(Some).map_err(unreadable)
         };
         self.retry_from_start(attempt).await
     }

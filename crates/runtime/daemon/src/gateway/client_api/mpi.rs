@@ -93,7 +93,7 @@ pub async fn changes(
         other => Err(no_result(other, &job)),
     };
     wire::write(client, &Some(&saved)).await?;
-    let blobs = saved.map(|saved| packs.unwrap_or_else(|| saved.manifest.into_iter().collect()));
+    let blobs = saved.map(|saved| packs.unwrap_or_else(|| saved.list().into_iter().collect()));
     send_blobs(context, blobs.unwrap_or_default(), client).await
 }
 
