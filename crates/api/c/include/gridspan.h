@@ -27,7 +27,8 @@ const char *gridspan_error(void);
  *
  * Under `gridspan mpirun` a rank acts for its job's owner, and its job may use the nodes that the
  * ranks hold. Elsewhere the user is the one in $GRIDSPAN_HOME. The calls block, are not collective,
- * and may be made from any thread.
+ * and may be made from any thread, or from an atexit handler. The result of an --intermediate job
+ * has no bytes.
  *
  * `options` are the words that would follow `gridspan submit`, and then NULL. Give an --id: a
  * program that is restarted then attaches to its job, which has carried on, and gets the same bits.

@@ -3,12 +3,15 @@
 use std::{
     ffi::{CStr, c_char, c_int},
     io::{self, Write},
-    ptr, slice,
+    ptr, slice, thread,
 };
 
 use gridspan_client::{Client, Error, JobOptions, JobStatus, ResumeOptions, ValidJob, find_result};
 
 use crate::{code, failed, null, sigpipe};
+
+/// As much as a program's main thread usually has. Its own thread-local values come out of this too.
+const STACK_BYTES: usize = 8 << 20;
 
 /// # Safety
 /// The pointers are as `gridspan.h` says.
@@ -28,6 +31,9 @@ pub unsafe extern "C" fn gridspan_run(
         }
         submit(&client, &job).await?;
         let status = wait(&client, &job.id, result_bytes).await?;
+        if status.job_record.progress.is_kept {
+            return Client::result_of(&status).map(drop);
+        }
         // SAFETY: as above.
         unsafe { collect(&client, &status, result, capacity) }.await
     })
@@ -183,15 +189,16 @@ pub unsafe extern "C" fn gridspan_cancel(id: *const c_char) -> c_int {
     with_client(async |client| client.cancel(&unsafe { text(id) }?).await.map(drop))
 }
 
-/// Waits until the job has a saved result, which may lack chunks.
+/// Waits until the job has a saved result, which may lack chunks, or has kept its outputs.
 async fn wait(client: &Client, id: &str, bytes: Option<&mut u64>) -> Result<JobStatus, Error> {
     let status = client.watch(id, |_| {}).await?;
-    let saved = Client::output_of(&status)?;
+    let is_kept = status.job_record.progress.is_kept;
+    let saved_bytes = if is_kept { 0 } else { Client::output_of(&status)?.bytes };
     if let Some(text) = status.job_record.progress.warning() {
         // `eprintln!` would abort the program if its standard error cannot be written.
         let _ = writeln!(io::stderr(), "gridspan: job {id}: {text}");
     }
-    bytes.into_iter().for_each(|bytes| *bytes = saved.bytes);
+    bytes.into_iter().for_each(|bytes| *bytes = saved_bytes);
     Ok(status)
 }
 
@@ -210,10 +217,29 @@ async unsafe fn collect(
     Client::result_of(status).map(drop)
 }
 
+/// A call, which holds the caller's pointers.
+struct Call<F>(F);
+
+// SAFETY: it holds only numbers and pointers to plain memory, and the caller waits until it has ended.
+unsafe impl<F> Send for Call<F> {}
+
+impl<F: AsyncFnOnce(Client) -> Result<(), Error>> Call<F> {
+    fn make(self) -> Result<(), Error> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let call = async { self.0(Client::from_environment()?).await };
+        sigpipe::suppressed(|| runtime.map_err(failed)?.block_on(call))
+    }
+}
+
+/// Makes the call on a thread of its own. The caller's may have a small stack, or be in `exit`, where
+/// its thread-local values are gone.
 fn with_client(call: impl AsyncFnOnce(Client) -> Result<(), Error>) -> c_int {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let call = async { call(Client::from_environment()?).await };
-    code(sigpipe::suppressed(|| runtime.map_err(failed)?.block_on(call)))
+    let call = Call(call);
+    code(thread::scope(|scope| {
+        let thread = thread::Builder::new().stack_size(STACK_BYTES);
+        let running = thread.spawn_scoped(scope, || call.make()).map_err(failed)?;
+        running.join().expect("a panic ends the process")
+    }))
 }
 
 /// # Safety

@@ -7,23 +7,25 @@ mod sigpipe;
 use std::{
     cell::RefCell,
     ffi::{CString, c_char, c_int},
+    mem::ManuallyDrop,
 };
 
 use gridspan_client::{ChunkSet, Error};
 
+// Never dropped, since `exit` would do that before it runs handlers that may still make calls.
 thread_local! {
-    static LAST_ERROR: RefCell<CString> = RefCell::default();
-    static LAST_MISSING: RefCell<ChunkSet> = RefCell::default();
+    static LAST_ERROR: ManuallyDrop<RefCell<CString>> = ManuallyDrop::default();
+    static LAST_MISSING: ManuallyDrop<RefCell<ChunkSet>> = ManuallyDrop::default();
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn gridspan_error() -> *const c_char {
-    LAST_ERROR.with_borrow(|error| error.as_ptr())
+    LAST_ERROR.with(|error| error.borrow().as_ptr())
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn gridspan_next_missing(from: u64) -> i64 {
-    let next = LAST_MISSING.with_borrow(|missing| missing.within(from..u64::MAX).next());
+    let next = LAST_MISSING.with(|missing| missing.borrow().within(from..u64::MAX).next());
     next.map_or(-1, |range| range.start as i64)
 }
 
@@ -35,9 +37,10 @@ pub extern "C" fn gridspan_checkpoint() -> c_int {
 
 fn code(outcome: Result<(), Error>) -> c_int {
     let Err(error) = outcome else { return 0 };
-    LAST_ERROR.set(CString::new(error.to_string().replace('\0', " ")).unwrap_or_default());
+    let text = CString::new(error.to_string().replace('\0', " ")).unwrap_or_default();
+    LAST_ERROR.with(|last| last.replace(text));
     if let Error::Incomplete { missing, .. } = &error {
-        LAST_MISSING.set(missing.clone());
+        LAST_MISSING.with(|last| last.replace(missing.clone()));
     }
     error.exit_code().into()
 }

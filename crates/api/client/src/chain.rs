@@ -14,6 +14,7 @@ const LOOKUPS_AT_ONCE: usize = 32;
 impl Client {
     /// The job, with all that is known so far of the jobs that it reads.
     pub(crate) async fn linked(&self, job: &ValidJob) -> Result<ValidJob, Error> {
+        self.spare_earlier_jobs(job).await?;
         let mut job = job.clone();
         let made = job.inputs.iter().filter(|input| input.job().is_some()).count();
         if made != 0 && made != job.inputs.len() {
@@ -119,6 +120,7 @@ impl Client {
         job: &mut ValidJob,
         folder: &Path,
     ) -> Result<(), Error> {
+        self.spare_earlier_jobs(job).await?;
         let mut count = 0;
         // Kernels are told the last part of an input's path.
         let mut place = |name: &Path| {

@@ -27,6 +27,10 @@ use crate::{
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
 const INSPECTIONS_AT_ONCE: usize = 32;
 
+/// Lists a job file or a file of costs among a job's own files, so that no later output replaces it.
+/// No file that is sent can have this name.
+const OPTION_FILE: &str = "=options";
+
 /// A job's description, and what was learnt in making it.
 pub(crate) struct Described {
     pub work: Divisible,
@@ -36,7 +40,8 @@ pub(crate) struct Described {
     pub rules: Rules,
     /// For the user to read.
     pub warnings: Vec<String>,
-    /// Where its uploads came from, with an environment that is sent unasked.
+    /// Where its uploads came from, with an environment that is sent unasked, and the files
+    /// of its options.
     pub own_files: Vec<(String, std::path::PathBuf)>,
     pub programs: OwnPrograms,
 }
@@ -132,13 +137,15 @@ impl Client {
             true => OwnPrograms::new(),
             false => own_programs(&work, own_files).await,
         };
+        let options = job.option_files.iter().flat_map(|path| path.canonicalize());
+        let options = options.map(|path| (OPTION_FILE.into(), path));
         Ok(Described {
             programs,
             work,
             listing,
             rules,
             warnings: warnings.clone(),
-            own_files: own_files.clone(),
+            own_files: own_files.iter().cloned().chain(options).collect(),
         })
     }
 

@@ -5,7 +5,7 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, Seek, Write},
     os::{
-        fd::{FromRawFd, RawFd},
+        fd::{AsRawFd, FromRawFd, RawFd},
         unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     },
     path::{Path, PathBuf},
@@ -52,13 +52,7 @@ impl OutputFile {
         }
         let (target, kind) = resolve(path).map_err(|error| failed(&error.kind()))?;
         let folder = target.parent().filter(|_| matches!(kind, Kind::Ordinary));
-        // The draft of a private file must be private too.
-        let mode = if target.exists() { 0o600 } else { 0o666 };
-        let draft = tempfile::Builder::new()
-            .prefix(".gridspan-")
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(folder.map_or_else(std::env::temp_dir, Path::to_owned))
-            .map_err(|error| failed(&error.kind()))?;
+        let draft = new_draft(&target, folder).map_err(|error| failed(&error.kind()))?;
         let output = Self { path: target, draft, kind };
         output.inherit_rights();
         Ok(output)
@@ -68,10 +62,42 @@ impl OutputFile {
         &self.draft
     }
 
+    /// Opens the draft itself, whatever has its name by now.
+    pub(crate) fn reader(&self) -> io::Result<File> {
+        File::open(format!("/proc/self/fd/{}", self.draft.as_raw_fd()))
+    }
+
+    /// Leaves the synced draft under a name that no other command uses. A rename goes by name, and
+    /// the draft's may have been removed, or be another command's part file by now.
+    fn secure_draft(&mut self) -> io::Result<()> {
+        let own = self.draft.as_file().metadata()?;
+        let is_own = |path: &Path| {
+            let named = path.symlink_metadata();
+            named.is_ok_and(|named| (named.dev(), named.ino()) == (own.dev(), own.ino()))
+        };
+        if self.draft.path() == self.part_path() && is_own(self.draft.path()) {
+            let private = new_draft(&self.path, self.path.parent())?.into_temp_path();
+            fs::rename(self.draft.path(), &private)?;
+            self.draft = NamedTempFile::from_parts(self.draft.as_file().try_clone()?, private);
+        }
+        if is_own(self.draft.path()) {
+            return Ok(());
+        }
+        let mut written = self.reader()?;
+        self.draft = new_draft(&self.path, self.path.parent())?;
+        self.inherit_rights();
+        io::copy(&mut written, self.draft.as_file_mut())?;
+        self.draft.as_file().sync_all()
+    }
+
+    fn part_path(&self) -> PathBuf {
+        self.path.with_added_extension("gridspan-part")
+    }
+
     /// Changes the empty draft for `PATH.gridspan-part`, which outlasts this process and may have an
     /// earlier one's bytes. It does nothing if that file is in use, or is not this account's own.
     pub(crate) fn make_resumable(&mut self) {
-        let path = self.path.with_added_extension("gridspan-part");
+        let path = self.part_path();
         let open = || {
             let fresh = self.draft.as_file().metadata().ok().filter(|_| !self.is_special())?;
             let mut options = File::options();
@@ -120,12 +146,13 @@ impl OutputFile {
     /// As [`keep`](Self::keep), for files that belong together. No rename replaces several files at
     /// once, so the old ones go before the first new one appears, and only when all the new ones
     /// are on the disk. A kill can then leave some missing, but never old beside new.
-    pub(crate) fn keep_together(outputs: Vec<Self>) -> Result<(), Error> {
-        let ordinary = || outputs.iter().filter(|output| !output.is_special());
-        for output in ordinary() {
+    pub(crate) fn keep_together(mut outputs: Vec<Self>) -> Result<(), Error> {
+        for output in outputs.iter_mut().filter(|output| !output.is_special()) {
             output.inherit_rights();
-            output.draft.as_file().sync_all().map_err(|it| Error::in_file(&output.path, it))?;
+            let secured = output.draft.as_file().sync_all().and_then(|()| output.secure_draft());
+            secured.map_err(|error| Error::in_file(&output.path, error))?;
         }
+        let ordinary = || outputs.iter().filter(|output| !output.is_special());
         let folders = ordinary().filter_map(|output| output.path.parent().map(Path::to_owned));
         let folders = BTreeSet::from_iter(folders);
         let sync_folders = || {
@@ -175,6 +202,16 @@ impl OutputFile {
         self.draft.rewind()?;
         io::copy(&mut self.draft, &mut target).map(drop)
     }
+}
+
+/// An empty file with a random name, in `folder` or else among the temporary files.
+fn new_draft(target: &Path, folder: Option<&Path>) -> io::Result<NamedTempFile> {
+    // The draft of a private file must be private too.
+    let mode = if target.exists() { 0o600 } else { 0o666 };
+    tempfile::Builder::new()
+        .prefix(".gridspan-")
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(folder.map_or_else(std::env::temp_dir, Path::to_owned))
 }
 
 /// Gives `new` the access control list of `old`, or none if that has none.
@@ -245,6 +282,26 @@ impl Write for OutputFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_output_gets_its_own_bytes_though_another_has_taken_the_name_of_its_part_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("image");
+        let begin = |text: &str| {
+            let mut output = OutputFile::create(&path).unwrap();
+            output.make_resumable();
+            output.write_all(text.as_bytes()).unwrap();
+            output
+        };
+        let first = begin("first");
+        fs::remove_file(folder.path().join("image.gridspan-part")).unwrap();
+        let second = begin("second");
+        for (output, text) in [(first, "first"), (second, "second")] {
+            output.keep().unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), text);
+        }
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 1);
+    }
 
     #[test]
     fn an_output_keeps_the_access_list_of_the_file_that_it_replaces() {

@@ -1,6 +1,7 @@
 //! Keeps an output from replacing a file that its job reads, by whatever name either is given.
 
 use std::{
+    collections::BTreeSet,
     fs::Metadata,
     os::unix::fs::MetadataExt,
     path::Path,
@@ -15,7 +16,9 @@ use gridspan_protocol::client_api::Inspection;
 use gridspan_storage::input::{self, FileSource};
 use walkdir::{DirEntry, WalkDir};
 
-use crate::{Client, Error, JobStatus, OutputFile, environment::parts, output_kind};
+use crate::{
+    Client, Error, JobStatus, Location, OutputFile, ValidJob, environment::parts, output_kind,
+};
 
 /// The files that exist already, and that writing a job's results to some path would replace.
 #[derive(Clone, Default)]
@@ -100,7 +103,7 @@ impl Replaced {
     }
 
     fn refuse_if(&self, is_read: impl Fn(&SiteFile, &Metadata) -> bool) -> Result<(), Error> {
-        let why = "the job reads this file, and --output would replace it: name another";
+        let why = "the job, or one that it builds on, reads this file, and --output would replace it: name another";
         let found = self.0.iter().find(|(file, metadata)| is_read(file, metadata));
         found.map_or(Ok(()), |(file, _)| Err(Error::in_file(&file.path, why)))
     }
@@ -108,13 +111,52 @@ impl Replaced {
 
 impl Client {
     /// Refuses a `path` for the job's result or report that is at another site, or is one of the
-    /// job's files: an input, a broadcast file, the kernel or its software.
+    /// job's files: an input, a broadcast file, the kernel, its software or a file of options. The
+    /// files of the jobs and stages that it reads count as its own.
     pub async fn check_output_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
         OutputFile::require_here(path)?;
         let replaced = Replaced::by(path, output_kind(status), self.site);
         if replaced.0.is_empty() {
             return Ok(());
         }
+        self.spare_chain(vec![status.clone()], &replaced).await
+    }
+
+    /// As [`check_output_path`](Self::check_output_path), for the jobs and stages that a new job reads.
+    pub(crate) async fn spare_earlier_jobs(&self, job: &ValidJob) -> Result<(), Error> {
+        let replaced = job.wanted_input(self.site).replaced;
+        if replaced.0.is_empty() {
+            return Ok(());
+        }
+        let read = job.inputs.iter().chain(job.files.iter().map(|(_, location)| location));
+        let ids = BTreeSet::from_iter(read.filter_map(Location::job).map(|(id, _)| id));
+        let mut jobs = Vec::new();
+        for id in ids {
+            jobs.extend(self.find(&id).await?);
+        }
+        self.spare_chain(jobs, &replaced).await
+    }
+
+    /// Spares the files of these jobs, and of all that they were made from. A removed job has none.
+    async fn spare_chain(
+        &self,
+        mut jobs: Vec<JobStatus>,
+        replaced: &Replaced,
+    ) -> Result<(), Error> {
+        let mut seen = BTreeSet::new();
+        while let Some(status) = jobs.pop() {
+            self.spare_job(&status, replaced).await?;
+            let Some(work) = status.spec.work.divisible() else { continue };
+            for earlier in work.survey.earlier.iter().chain(work.chain.files.values()) {
+                if seen.insert(earlier.job.clone()) {
+                    jobs.extend(self.find(&earlier.job).await?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn spare_job(&self, status: &JobStatus, replaced: &Replaced) -> Result<(), Error> {
         let older = replaced.existing_at(status.spec.submitted_at);
         for (_, original) in &status.spec.uploaded_from {
             replaced.spare_file(original)?;
@@ -128,7 +170,7 @@ impl Client {
                     }
                 }
                 older.spare_named(&work.kernel)?;
-                self.spare_inputs(&status.spec.name, work, &replaced, &older).await
+                self.spare_inputs(&status.spec.name, work, replaced, &older).await
             }
             Work::Mpi(work) => {
                 let mut words = work.command.iter().map(Path::new);
@@ -146,6 +188,10 @@ impl Client {
         replaced: &Replaced,
         older: &Replaced,
     ) -> Result<(), Error> {
+        // What other jobs hold is listed under names that are no paths.
+        if !work.survey.is_exported() {
+            return Ok(());
+        }
         let (listing, selection) = match self.manifest(id, work).await {
             Ok(listed) => listed,
             Err(why) => return replaced.spare_unlisted(id, &why),

@@ -8,6 +8,7 @@ use std::{
 };
 
 use gridspan_model::job::{Output, Work};
+use gridspan_storage::create_synced_folder;
 
 use crate::{Error, JobStatus, OutputFile};
 
@@ -21,6 +22,8 @@ pub struct Splitter<W> {
 /// What `--output PATH` writes: that file, or for named results a folder with a file for each.
 pub struct ResultFiles {
     files: Splitter<OutputFile>,
+    /// That of named results.
+    folder: Option<PathBuf>,
     /// Dropped after the files' drafts.
     _made: Option<NewFolder>,
 }
@@ -77,7 +80,7 @@ impl ResultFiles {
         OutputFile::require_here(path)?;
         if output.named().is_empty() || OutputFile::is_stream(path) {
             let files = Splitter::of(0..u64::MAX, OutputFile::create(path)?);
-            return Ok(Self { files, _made: None });
+            return Ok(Self { files, folder: None, _made: None });
         }
         let make = || fs::create_dir(path).map(|()| NewFolder(path.into()));
         let made = (!path.is_dir()).then(make).transpose().map_err(|error| {
@@ -85,7 +88,7 @@ impl ResultFiles {
             Error::in_file(path, format!("{}: {advice}", error.kind()))
         })?;
         let file = |name: Option<&str>| OutputFile::create(&path.join(name.unwrap_or_default()));
-        Ok(Self { files: Splitter::new(output, file)?, _made: made })
+        Ok(Self { files: Splitter::new(output, file)?, folder: Some(path.into()), _made: made })
     }
 
     pub fn is_special(&self) -> bool {
@@ -108,7 +111,18 @@ impl ResultFiles {
 
     /// Syncs the files and gives them their names.
     pub fn keep(self) -> Result<(), Error> {
-        OutputFile::keep_together(self.files.into_sinks().collect())
+        OutputFile::keep_together(self.files.into_sinks().collect())?;
+        // It may have been made just now, or by a command that was killed.
+        self.folder.iter().try_for_each(|folder| {
+            create_synced_folder(folder).map_err(|error| Error::in_file(folder, error))
+        })
+    }
+
+    /// As [`keep`](Self::keep). Returns these very files for reading, whatever takes their names next.
+    pub fn keep_and_open(self) -> Result<Vec<fs::File>, Error> {
+        let readers = self.files.parts.iter().map(|(_, output)| output.reader());
+        let readers = readers.collect::<io::Result<_>>().map_err(Error::unwritable)?;
+        self.keep().map(|()| readers)
     }
 }
 

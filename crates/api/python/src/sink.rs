@@ -4,7 +4,7 @@ use std::{
     fs::File,
     io::{self, Write},
     os::fd::{IntoRawFd, RawFd},
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use gridspan_client::{Blob, Client, Error, Output, ResultFiles, Splitter};
@@ -21,7 +21,7 @@ pub struct Sink {
 
 enum Files {
     /// The user's `output=`.
-    Named(ResultFiles, PathBuf),
+    Named(ResultFiles),
     /// Files with no name, each of which lasts as long as its array.
     Temporary(Splitter<File>),
 }
@@ -37,7 +37,7 @@ impl Sink {
                     let why = format!("output={}: name an ordinary file", path.display());
                     return Err(Error::Invalid(why));
                 }
-                files => Files::Named(files, path.to_owned()),
+                files => Files::Named(files),
             },
         };
         Ok(Self { files, output: output.clone() })
@@ -45,22 +45,15 @@ impl Sink {
 
     pub async fn collect(&mut self, client: &Client, id: &str, result: Blob) -> Result<(), Error> {
         match &mut self.files {
-            Files::Named(files, _) => client.collect_files(id, result, files).await,
+            Files::Named(files) => client.collect_files(id, result, files).await,
             _ => client.collect(id, result, self).await,
         }
     }
 
     pub fn finish(self) -> Result<Vec<ResultFile>, Error> {
         let files = match self.files {
-            Files::Temporary(files) => files,
-            Files::Named(files, path) => {
-                files.keep()?;
-                Splitter::new(&self.output, |name| {
-                    let path = name.map_or(path.clone(), |name| path.join(name));
-                    File::open(&path)
-                        .map_err(|it| Error::Invalid(format!("{}: {it}", path.display())))
-                })?
-            }
+            Files::Temporary(files) => files.into_sinks().collect(),
+            Files::Named(files) => files.keep_and_open()?,
         };
         let only = if let Output::Cells { cell, .. } = self.output { Some(cell) } else { None };
         let mut named = self.output.named().into_iter().map(|(result, _)| result);
@@ -69,14 +62,14 @@ impl Sink {
             let cell = result.map(|it| it.cell).or(only).map(|it| format!("{it:?}").to_lowercase());
             (file.into_raw_fd(), cell, result.map(|it| (it.name.clone(), it.shape.clone())))
         };
-        Ok(files.into_sinks().map(describe).collect())
+        Ok(files.into_iter().map(describe).collect())
     }
 }
 
 impl Write for Sink {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match &mut self.files {
-            Files::Named(files, _) => files.write(bytes),
+            Files::Named(files) => files.write(bytes),
             Files::Temporary(files) => files.write(bytes).map_err(no_room),
         }
     }

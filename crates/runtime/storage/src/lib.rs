@@ -19,13 +19,15 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-/// Creates a folder, and makes its name durable, and that of the folder above it.
+/// Creates a folder, and makes its name durable, and those of the folder above it and of any other
+/// that it has made.
 pub fn create_synced_folder(folder: &Path) -> io::Result<()> {
+    let missing = folder.ancestors().take_while(|above| !above.exists()).count();
     std::fs::create_dir_all(folder)?;
     let folder = folder.canonicalize()?;
     // A folder that may not be read was not made here, so it is durable already.
     let readable = folder.ancestors().map_while(|above| File::open(above).ok());
-    readable.take(3).try_for_each(|above| above.sync_all())
+    readable.take(missing.max(2) + 1).try_for_each(|above| above.sync_all())
 }
 
 pub fn seismic_format(format: TraceFormat) -> Format {

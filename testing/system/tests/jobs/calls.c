@@ -2,7 +2,13 @@
 
 #include <assert.h>
 #include <gridspan.h>
+#include <stdlib.h>
 #include <string.h>
+
+static void tidy(void) {
+    assert(gridspan_cancel("kept") == GRIDSPAN_OK);
+    assert(gridspan_cancel("unknown") == GRIDSPAN_INVALID && strstr(gridspan_error(), "unknown"));
+}
 
 static int kernel(void) {
     gridspan_chunk chunk;
@@ -59,6 +65,11 @@ int main(int argc, char **argv) {
     const char *to_file[] = {"--tasks=1", "--reduce=concat", "--output=out", "--", "true", NULL};
     assert(gridspan_run(to_file, cells, sizeof cells, NULL) == GRIDSPAN_INVALID);
     assert(strstr(gridspan_error(), "--output"));
+
+    const char *kept[] = {"--id=kept", "--tasks=1", "--reduce=concat", "--intermediate", "--", "echo", NULL};
+    assert(gridspan_run(kept, NULL, 0, &bytes) == GRIDSPAN_OK && bytes == 0);
+    assert(gridspan_wait("kept", NULL) == GRIDSPAN_OK);
+    atexit(tidy);
 
     job[0] = "--nonsense";
     assert(gridspan_run(job, cells, sizeof cells, NULL) == GRIDSPAN_INVALID);

@@ -34,6 +34,39 @@ fn fetch_and_report_spare_every_file_of_their_job_under_any_name() {
 }
 
 #[test]
+fn an_output_spares_the_files_behind_a_chain_and_those_of_its_options() {
+    let workstation = Workstation::new();
+    let each = "--split file --reduce concat";
+    workstation.run(&format!(
+        "echo raw | tee survey >staged; echo 1 >costs; : >job.toml
+         gridspan stage --name kept -i staged --split file &&
+         gridspan run job.toml --costs costs --id first -i survey {each} --intermediate -- cat &&
+         gridspan run --id second -i job:first --split file --result sum=sum:u32 -- cat &&
+         gridspan run --id third -i job:second/sum {each} -- cat"
+    ));
+    for command in [
+        format!("run -i stage:kept {each} -o staged -- cat"),
+        format!("run -i job:third {each} -o survey -- cat"),
+        format!("run --local -b m=job:third {ONE} -o survey -- echo"),
+        "fetch third -o survey".into(),
+        "fetch third -o job.toml".into(),
+        "report first -o costs".into(),
+    ] {
+        workstation.fails(&format!("gridspan {command}"), 2, &["would replace it"]);
+    }
+    assert_eq!(workstation.run("echo old >sum; gridspan fetch third -o sum && cat sum"), "raw\n");
+}
+
+#[test]
+fn the_name_of_a_new_folder_of_results_is_synced() {
+    let workstation = Workstation::new();
+    workstation.run(
+        "gridspan run --id step --tasks 1 --result a=sum:u32 -- printf 1234 && mkdir above &&
+         strace -f -y -e trace=fsync -o syncs gridspan fetch step -o above/step && grep '/above>' syncs",
+    );
+}
+
+#[test]
 fn fetch_replaces_no_file_once_the_list_of_its_jobs_inputs_is_lost() {
     let workstation = Workstation::new();
     // So many that the list is a file on the replicas.
@@ -332,4 +365,15 @@ fn a_typed_file_that_could_mean_something_else_is_refused_with_the_cause() {
     let meant = r#"printf 'env = { chunks = "7" }' >j.toml"#;
     let job = "j.toml --tasks 1 -o /dev/stdout -- printenv chunks";
     assert_eq!(alone(&format!("{meant}; run {job}")), "7\n");
+}
+
+#[test]
+fn a_followed_file_that_cannot_be_synced_is_replaced_by_its_durable_draft() {
+    let table = Workstation::new().run(
+        "mkdir work; cd work; echo mine >table
+         { until grep -q step table; do sleep 0.1; done; echo; } |
+             strace -f -o /dev/null -P $PWD/table -e trace=fsync -e inject=fsync:error=EIO \
+             gridspan mpirun -n 1 sh -c 'echo step >>table; read line' && cat table",
+    );
+    assert_eq!(table, "mine\nstep\n");
 }

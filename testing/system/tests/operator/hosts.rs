@@ -26,6 +26,14 @@ fn a_node_keeps_files_in_memory_only_if_its_chunks_leave_room_and_finds_an_expor
 }
 
 #[test]
+fn the_new_folders_of_a_users_key_are_synced() {
+    let world = World::whole("");
+    let join = format!("gridspan join --home above/new/home {}", world.invite("a/user/new"));
+    let traced = format!("mkdir above && strace -f -y -e trace=fsync -o syncs {join}");
+    world.run("", &format!("{traced} && grep '/above>' syncs && grep '/above/new>' syncs"));
+}
+
+#[test]
 fn a_replica_whose_file_system_has_no_locks_says_so() {
     let mut world = World::founded("");
     let who = "a/replica/r0";

@@ -146,6 +146,9 @@ impl Init {
             write!(file, "{secret}")?;
             file.sync_all()?;
         }
+        for made in [secrets.clone(), secrets.join("..")] {
+            fs::File::open(made)?.sync_all()?;
+        }
         let secrets = secrets.display();
         match self.new_root {
             true => println!(

@@ -10,13 +10,14 @@ use std::{
 
 use gridspan_model::mpi::{File, Folder, stays_inside};
 use gridspan_protocol::client_api::ApiRequest;
+use gridspan_storage::create_synced_folder;
 
 use crate::{Client, Error, OutputFile, gateways::Connection};
 
 impl Client {
     /// Each file appears in `folder` once it is whole and checked.
     pub async fn fetch_folder(&self, id: &str, folder: &Path) -> Result<(), Error> {
-        fs::create_dir_all(folder).map_err(|error| Error::in_file(folder, error))?;
+        create_synced_folder(folder).map_err(|error| Error::in_file(folder, error))?;
         let done = AtomicUsize::new(0);
         self.retry_while_changing(|| self.fetch_rest(id, folder, &done), || done.load(Relaxed))
             .await
@@ -41,7 +42,10 @@ impl Client {
 
 async fn receive(connection: &mut Connection, file: File, path: &Path) -> Result<(), Error> {
     let unwritable = |error| Error::in_file(path, error);
-    path.parent().map_or(Ok(()), fs::create_dir_all).map_err(unwritable)?;
+    path.parent()
+        .filter(|folder| !folder.is_dir())
+        .map_or(Ok(()), create_synced_folder)
+        .map_err(unwritable)?;
     let mut output = OutputFile::create(path)?;
     let take = |_, step: &[u8]| output.write_all(step).map_err(Error::unwritable);
     connection.receive_blob(file.blob, path.display(), take).await?;

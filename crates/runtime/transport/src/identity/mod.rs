@@ -12,7 +12,7 @@ mod settings;
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -93,7 +93,13 @@ fn write_file(
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;
-        fs::File::open(folder)?.sync_all()
+        // Any folder on the way may be new. One that cannot be read, or is on another disk, is not.
+        let disk = folder.metadata()?.dev();
+        let real = folder.canonicalize()?;
+        let above = real.ancestors().skip(1).map_while(|above| fs::File::open(above).ok());
+        let above =
+            above.take_while(|above| above.metadata().is_ok_and(|about| about.dev() == disk));
+        [fs::File::open(folder)?].into_iter().chain(above).try_for_each(|folder| folder.sync_all())
     };
     write().inspect_err(|_| drop(fs::remove_file(&draft))).map_err(|e| IdentityError::at(&path, e))
 }

@@ -34,7 +34,7 @@ use super::{
     files::{Heritage, Identity, Writers, rename_to_new},
     inherit::Admission,
     shelf::Shelf,
-    target::step,
+    target::{id_in_names, step},
 };
 use crate::Error;
 
@@ -225,7 +225,7 @@ impl<'a> Commit<'a> {
         let name = path.file_name().unwrap_or_default().as_bytes();
         let folder = self.target.folder(path.parent().unwrap_or(path))?;
         for number in 0.. {
-            let suffix = format!(".{word}-{}{}", self.id, "~".repeat(number));
+            let suffix = format!(".{word}-{}{}", id_in_names(self.id), "~".repeat(number));
             let kept = name.len().min(MAX_NAME_BYTES.saturating_sub(suffix.len()));
             let name = [&name[..kept], suffix.as_bytes()].concat();
             let name = OsStr::from_bytes(&name);

@@ -16,7 +16,7 @@ use gridspan_model::folder::Entry;
 use gridspan_storage::exports;
 use rustix::{
     fs::{
-        Access, AtFlags, CWD, FallocateFlags, RenameFlags, SeekFrom, Timespec, Timestamps,
+        Access, Advice, AtFlags, CWD, FallocateFlags, RenameFlags, SeekFrom, Timespec, Timestamps,
         UTIME_OMIT, XattrFlags,
     },
     io::Errno,
@@ -168,6 +168,13 @@ pub fn begins_with(long: &Path, short: &Path, length: u64) -> bool {
         start.and_then(|it| Ok(blake3::Hasher::new().update_reader(it)?.finalize())).ok()
     };
     hash(long).is_some_and(|it| Some(it) == hash(short))
+}
+
+/// Writes a file out and drops it from memory, so that the next read shows what the disk has. Linux
+/// reports a failed write only to the first sync, and goes on showing the lost bytes as if they were saved.
+pub fn sync_and_evict(file: &File) -> io::Result<()> {
+    file.sync_all()?;
+    Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
 }
 
 /// Fails with `AlreadyExists` instead of replacing anything.

@@ -150,7 +150,7 @@ impl Client {
 
     /// Makes in `folder` the changes that an MPI job made in its own. That may be any folder.
     pub async fn fetch_changes(&self, job: &JobStatus, folder: &Path) -> Result<(), Error> {
-        let folder = fs::create_dir_all(folder)
+        let folder = gridspan_storage::create_synced_folder(folder)
             .and_then(|()| folder.canonicalize())
             .map_err(|error| Error::in_file(folder, error))?;
         let is_own = self.own_folder(job).is_some_and(|(work, _)| work.directory == folder);

@@ -58,8 +58,14 @@ impl From<PathBuf> for Place {
     }
 }
 
+/// A job's id as part of a file's name. That of a colleague's job has a slash.
+pub fn id_in_names(id: &str) -> String {
+    id.replace('/', "+")
+}
+
 impl Target {
     pub fn new(root: &Path, id: &str, secrets: Secrets) -> Self {
+        let id = id_in_names(id);
         let state = Working::of(root, Some(&format!("{STATE_PREFIX}{id}"))).state;
         Self {
             root: root.into(),

@@ -18,7 +18,9 @@ use gridspan_storage::exports;
 
 use super::{
     super::{
-        files::{Identity, Pinned, begins_with, copy_with_holes, identity, identity_at},
+        files::{
+            Identity, Pinned, begins_with, copy_with_holes, identity, identity_at, sync_and_evict,
+        },
         inherit::{Admission, pass_group_on},
         shelf::Fingerprint,
         target::make_private_folder,
@@ -293,6 +295,8 @@ impl Commit<'_> {
         if !stays
             || !is_as_seen
             || there.bytes > *bytes
+            // Only the draft is known to be durable, and the user's original is about to go.
+            || File::open(&file.path).and_then(|kept| sync_and_evict(&kept)).is_err()
             || !begins_with(&draft, &file.path, there.bytes)
         {
             return Ok(false);

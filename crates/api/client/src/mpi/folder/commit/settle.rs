@@ -161,7 +161,12 @@ impl Commit<'_> {
     }
 
     fn sync_folders(&self, folders: BTreeSet<&Path>) -> io::Result<()> {
-        let mut opened = folders.into_iter().flat_map(|it| File::open(self.target.root.join(it)));
-        opened.try_for_each(|it| it.sync_all())
+        // The job may have removed or replaced a folder, or closed it to its owner.
+        const NOT_TO_BE_OPENED: [i32; 5] =
+            [libc::ENOENT, libc::ENOTDIR, libc::ELOOP, libc::ENAMETOOLONG, libc::EACCES];
+        folders.into_iter().try_for_each(|folder| match File::open(self.target.root.join(folder)) {
+            Err(error) if NOT_TO_BE_OPENED.contains(&error.raw_os_error().unwrap_or(0)) => Ok(()),
+            opened => opened?.sync_all(),
+        })
     }
 }

@@ -467,3 +467,17 @@ fn an_old_log_in_a_private_folder_is_followed_and_its_original_is_as_well_hidden
     assert_eq!(names.map(|it| scene.text(it)), ["old job", "old"]);
     assert!(!scene.target().has_state());
 }
+
+#[test]
+fn a_file_that_a_colleagues_job_displaces_is_kept_beside_it() {
+    let mut scene = Scene::new(&["other"]);
+    scene.write("table", "job");
+    fs::write(scene.at("table"), "mine").unwrap();
+    let id = "ada@north/j";
+    let target = Target::new(&scene.target().root, id, Secrets::default());
+    target.make_shelf().unwrap();
+    fs::write(target.draft(0), "job").unwrap();
+    let changes = ChangeSet { changes: vec![scene.last().clone()], ..ChangeSet::default() };
+    commit(&target, (Some(&changes), Box::new(|_| Ok(()))), id, false, None).unwrap();
+    assert_eq!(["table", "table.before-ada@north+j"].map(|name| scene.text(name)), ["job", "mine"]);
+}
