@@ -3,7 +3,8 @@
 A function that never uses the value gives what a direct call gives. One that does is refused, by the value's name.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from types import CodeType, FunctionType
 from typing import Any, NoReturn
 
@@ -32,6 +33,16 @@ def refuse(why: str) -> NoReturn:
     """Fails the chunk, even if the user's code catches the exception."""
     _refusals.append(why)
     raise UnsentState(why)
+
+
+@contextmanager
+def unnoted() -> Iterator[None]:
+    """For a look at the user's modules that is Gridspan's own, and no use of what they lack."""
+    count = len(_refusals)
+    try:
+        yield
+    finally:
+        del _refusals[count:]
 
 
 def check() -> None:

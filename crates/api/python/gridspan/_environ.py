@@ -3,21 +3,34 @@
 Variables often hold secrets, so only `env=` sends one.
 """
 
+import dis
 import functools
 import hashlib
+import importlib
 import os
 import re
 import sys
-from collections.abc import Collection, Iterable, Mapping
+import threading
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
-from types import FrameType
-from typing import Any
+from types import CodeType, FrameType
+from typing import Any, NamedTuple
 
 from . import _absent
 
-Unsent = Mapping[str, bytes | None]
-"""By name: a short digest of a value that the program has set, or `None` if it was started with that value."""
+
+class Unsent(NamedTuple):
+    """The program's variables, without their values."""
+
+    changed: dict[str, bytes]
+    """Those that it has set or removed, each with a short digest of its value."""
+    set_by_user: list[str]
+    """Those of them that the user's own code names. No installed package may miss these."""
+    named: list[str]
+    """Those that it was started with, and that the user's code names."""
+    others: list[str]
+
 
 _READ = type(os.environ).__getitem__
 _LIST = type(os.environ).__iter__
@@ -31,11 +44,23 @@ _OF_THE_PROCESS = re.compile(
     r"TERM|LINES|COLUMNS|LC_CTYPE|CLICOLOR(_FORCE)?|FORCE_COLOR|(GIT_)?PAGER|MPLBACKEND|TMPDIR"
     r"|(JPY|PYDEVD|PYTEST|QT|KMP)_\w+|\w+_(NUM_THREADS|VISIBLE_DEVICES)"
 )
+# These come and go with the way in which a user has logged in.
+_OF_A_LOGIN = re.compile(
+    r"_|OLDPWD|SHLVL|DISPLAY|STY|WINDOW\w*|TMUX\w*|COLORTERM|(SSH|XDG|DBUS|TERM|LC|SUDO|SLURM|PBS|VSCODE)_\w+"
+)
+# Packages read these to find their way about a machine, and a node has its own.
+_OF_THE_MACHINE = "PATH", "HOME", "LD_LIBRARY_PATH", "PYTHONPATH"
+_STANDARD = sys.stdlib_module_names
+_READERS = frozenset({"environ", "getenv"})
+# The steps that follow one of those if it is given a constant name, with at most a constant default.
+_BY_CONSTANT = re.compile(r"(LOAD_METHOD |LOAD_ATTR |PUSH_NULL )?(LOAD_CONST ){1,2}(\w+_SUBSCR|PRECALL|CALL)")
 
 # In a kernel: what it has in place of each of the program's variables, and those of them that the program has set.
 _wrong: dict[str, str | None] = {}
 _set_by_program: list[str] = []
 _own: set[str] = set()
+_unsent: list[Unsent] = []
+_has_started = threading.Event()
 
 
 def names_in(constants: Iterable[object]) -> set[str]:
@@ -43,30 +68,65 @@ def names_in(constants: Iterable[object]) -> set[str]:
     return {name for text in constants if isinstance(text, str) for name in (text, *_CAPITALS.findall(text))}
 
 
-def unsent(strings: Collection[str], sent: Collection[str]) -> Unsent:
-    """The variables that this program has set or removed, and those whose names are among the user's `strings`."""
+def may_read_any(code: object) -> bool:
+    """Whether this is code that uses the environment otherwise than by a name that it writes out."""
+    if type(code) is not CodeType:
+        return False
+    if _READERS.intersection(code.co_names):
+        steps = list(dis.get_instructions(code))
+        for place, step in enumerate(steps):
+            if step.opcode in dis.hasname and step.argval in _READERS and step.opname != "STORE_NAME":
+                around = " ".join(other.opname for other in steps[place + 1 : place + 6])
+                is_imported = step.opname == "IMPORT_FROM" and steps[place + 1].argval == step.argval
+                if not is_imported and not _BY_CONSTANT.match(around):
+                    return True
+    return any(map(may_read_any, code.co_consts))
+
+
+def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool) -> Unsent:
+    """`strings` are those of the user's code. Other inherited names go only to code that `reads_any`.
+
+    They are part of the job, so a retry from a shell with other names would be another one.
+    """
     first: dict[str, str] = {}
     with suppress(OSError):
         entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
         first.update(entry.partition("=")[::2] for entry in entries if "=" in entry)
     changed = {name for name, _ in first.items() ^ dict(os.environ).items()}
-    return {
-        name: _digest(os.environ.get(name)) if name in changed else None
+    names = [
+        name
         for name in sorted({*first, *os.environ})
-        if name in strings or name in changed and not _OF_THE_PROCESS.fullmatch(name)
+        if name in strings or not _OF_THE_PROCESS.fullmatch(name)
         if name not in sent and not name.startswith("GRIDSPAN_")
-    }
+    ]
+    inherited = [name for name in names if name not in changed]
+    settings = [name for name in names if name in changed and not _OF_THE_PROCESS.fullmatch(name)]
+    # Packages set variables too as they are imported, and do so again on a node.
+    written = {*strings, *names_in([_script()])} if settings else set()
+    return Unsent(
+        changed={name: _digest(os.environ.get(name)) for name in names if name in changed},
+        set_by_user=[name for name in settings if name in written and name not in _OF_THE_MACHINE],
+        named=[name for name in inherited if name in strings],
+        others=[name for name in inherited if reads_any and name not in strings and not _OF_A_LOGIN.fullmatch(name)],
+    )
+
+
+def _script() -> str:
+    with suppress(OSError, TypeError):
+        return Path(getattr(sys.modules["__main__"], "__file__", "")).read_text(errors="replace")
+    return ""
 
 
 def guard(variables: Unsent, own: Collection[str]) -> None:
     """In a kernel. A variable such as `HOME`, which the node has and the program has left alone, is the node's."""
     _wrong.clear()
     _own.update(own)
-    for name, digest in variables.items():
-        held = os.environ.get(name)
-        if held is None if digest is None else digest != _digest(held):
-            _wrong[name] = held
-    _set_by_program[:] = [name for name in _wrong if variables[name] and not _OF_THE_PROCESS.fullmatch(name)]
+    held = {name: os.environ.get(name) for name in (*variables.changed, *variables.named, *variables.others)}
+    for name, value in held.items():
+        if variables.changed[name] != _digest(value) if name in variables.changed else value is None:
+            _wrong[name] = value
+    _set_by_program[:] = [name for name in variables.changed if name in _wrong and not _OF_THE_PROCESS.fullmatch(name)]
+    _unsent[:] = [variables]
     if _wrong:
         _watch()
 
@@ -76,17 +136,39 @@ def _watch() -> None:
     setattr(type(os.environ), "__getitem__", _read)
     setattr(type(os.environ), "__iter__", _list)
     sys.addaudithook(_check_start)
+    popen = importlib.import_module("subprocess").Popen
+    start = popen.__init__
+
+    @functools.wraps(start)
+    def start_without_stand_ins(*arguments: Any, **options: Any) -> None:
+        if isinstance(given := options.get("env"), dict):
+            options["env"] = {name: value for name, value in given.items() if type(value) is not _absent.AbsentValue}
+        start(*arguments, **options)
+
+    popen.__init__ = start_without_stand_ins
+
+
+class _Listed(str):
+    """The name of an inherited variable, from a listing. To copy it is no use of its value."""
 
 
 def _read(environ: Any, name: str) -> Any:
     if name in _wrong:
-        _check([name], environ._data)
+        if type(name) is _Listed and os.fsencode(name) not in environ._data:
+            return _absent.AbsentValue(_refusal([name]))
+        if name in _unsent[0].set_by_user:
+            _check([name], environ._data, _is_asked_by_user_or_package)
+        else:
+            _check([name], environ._data, _is_asked_directly if name in _unsent[0].others else _is_asked_by_user)
     return _READ(environ, name)
 
 
 def _list(environ: Any) -> Any:
-    _check(_set_by_program, environ._data)
-    return _LIST(environ)
+    _check(_set_by_program, environ._data, _is_asked_by_user)
+    names = list(_LIST(environ))
+    if environ is os.environ and _is_asked_directly():
+        names += [_Listed(name) for name in _wrong if name not in _unsent[0].changed and name not in names]
+    return iter(names)
 
 
 def _check_start(event: str, arguments: tuple[Any, ...]) -> None:
@@ -95,31 +177,55 @@ def _check_start(event: str, arguments: tuple[Any, ...]) -> None:
         place = _STARTS[event]
         given = getattr(os.environ, "_data") if place is None or arguments[place] is None else arguments[place]
         named = _wrong.keys() & names_in([str(arguments[:2])])
-        _check(sorted({*_set_by_program, *named}), _encoded_all(given))
+        _check(sorted({*_set_by_program, *named}), _encoded_all(given), _is_asked_by_user)
 
 
-def _check(names: Collection[str], present: Mapping[bytes, bytes]) -> None:
+def _check(names: Collection[str], present: Mapping[bytes, bytes], counts: Callable[[], bool]) -> None:
     # The kernel may have set one since.
     lacking = [name for name in names if present.get(os.fsencode(name)) == _encoded(_wrong[name])]
-    if lacking and _is_asked_by_user():
-        given = ", ".join(f"{name!r}: ..." for name in lacking)
-        _absent.refuse(
-            f"the variable {lacking[0]} is not sent to the nodes: pass `env={{{given}}}` or an argument, "
-            "or set it in an `initializer=`"
-        )
+    if lacking and counts():
+        _absent.refuse(_refusal(lacking))
+
+
+def _refusal(lacking: list[str]) -> str:
+    given = ", ".join(f"{name!r}: ..." for name in lacking)
+    return (
+        f"the variable {lacking[0]} is not sent to the nodes: pass `env={{{given}}}` or an argument, "
+        "or set it in an `initializer=`"
+    )
+
+
+def _callers() -> Iterator[str]:
+    """Their packages, from the nearest."""
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        if (module := str(frame.f_globals.get("__name__"))) != __name__:
+            yield module.partition(".")[0]
+        frame = frame.f_back
+
+
+def _asker() -> str | None:
+    """The nearest caller outside the standard library. There is none in a pool's thread."""
+    return next((name for name in _callers() if name in _own or name in _INQUIRERS or name not in _STANDARD), None)
 
 
 def _is_asked_by_user() -> bool:
-    """Whether the nearest caller outside the standard library is the user's own code, or may have been."""
-    frame: FrameType | None = sys._getframe()
-    while frame:
-        module = str(frame.f_globals.get("__name__"))
-        package = module.partition(".")[0]
-        if package in _own or package in _INQUIRERS or module != __name__ and package not in sys.stdlib_module_names:
-            return package in _own
-        frame = frame.f_back
-    # As in a pool's thread.
-    return True
+    """Or it may have been. What the user's modules read as a kernel starts is made up for by their edits."""
+    return _has_started.is_set() and _asker() in (None, *_own)
+
+
+def _is_asked_by_user_or_package() -> bool:
+    return _is_asked_by_user() or _asker() not in (None, *_own, *_INQUIRERS, "gridspan")
+
+
+def _is_asked_directly() -> bool:
+    asker = next((name for name in _callers() if name not in ("os", "collections", "_collections_abc")), None)
+    return _has_started.is_set() and asker in _own
+
+
+def start_job() -> None:
+    """In a kernel, whose modules have got their values."""
+    _has_started.set()
 
 
 def _encoded(value: str | None) -> bytes | None:

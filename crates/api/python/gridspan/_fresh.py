@@ -2,7 +2,8 @@
 
 Two new interpreters do so, with as little of the user's variables and files as a node has. What differs
 between those two, such as a process id, cannot be sent: see `_changes`. If the modules ask for a variable or a file
-that was hidden, two more are shown everything, and what that changes is always sent.
+that was hidden, two more are shown everything, and what that changes is always sent. None of them can change the
+user's files: modules that need to are imported once more, with an empty home of their own, as on a node.
 """
 
 import errno
@@ -16,10 +17,10 @@ import tempfile
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
-from types import FrameType, FunctionType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
-from . import _restore
+from . import _read_only, _restore
 from ._errors import InvalidJob
 from ._graph import Atom, Reader, Vertex, Way
 
@@ -64,13 +65,22 @@ def _import(modules: Sequence[str], own: set[str], copies: Path, env: Mapping[st
             best = other
         elif other and best.has_missed:
             _mark_unsure(best.vertices, other.vertices)
+    if best is None or best.failures:
+        other = _import_twice(modules, own, copies, env, False, has_own_home=True)
+        if best is None or other and len(other.failures) < len(best.failures):
+            best = other
     if best is None:
         raise InvalidJob(f"Python ends when it imports {', '.join(sorted(own) or modules)} afresh, as a node would")
     return best
 
 
 def _import_twice(
-    modules: Sequence[str], own: set[str], copies: Path, env: Mapping[str, str], is_like_a_node: bool
+    modules: Sequence[str],
+    own: set[str],
+    copies: Path,
+    env: Mapping[str, str],
+    is_like_a_node: bool,
+    has_own_home: bool = False,
 ) -> Import | None:
     variables = {name: it for name, it in os.environ.items() if name in _KEPT_VARIABLES or not is_like_a_node}
     variables.update({"PYTHONHASHSEED": "0", **{name: str(value) for name, value in env.items()}})
@@ -81,7 +91,9 @@ def _import_twice(
         code = "import sys, gridspan._fresh as fresh; fresh._report(sys.argv.pop())"
         for output in outputs:
             output.write_bytes(pickle.dumps((modules, own, str(copies), is_like_a_node, hidden)))
-        children = [
+        # Numba fails an import for which it can write no cache.
+        variables.update(NUMBA_CACHE_DIR=folder, **({"HOME": folder} if has_own_home else {}))
+        children = (
             subprocess.Popen(
                 [sys.executable, "-B", "-c", code, output],
                 cwd=folder,
@@ -91,8 +103,9 @@ def _import_twice(
                 stderr=subprocess.DEVNULL,
             )
             for output in outputs
-        ]
-        codes = [child.wait() for child in children]
+        )
+        # Two that prepare the same home must take turns.
+        codes = [child.wait() for child in (children if has_own_home else list(children))]
         if any(codes):
             return None
         first, second = (pickle.loads(output.read_bytes()) for output in outputs)
@@ -144,6 +157,7 @@ def _report(output: str) -> None:
     """In a new interpreter: writes what the modules hold."""
     modules, own, copies, is_like_a_node, hidden = pickle.loads(Path(output).read_bytes())
     missed: list[str] = []
+    _read_only.outside([os.getcwd(), copies])
     if is_like_a_node:
         _hide_files(copies, missed)
         _watch_variables(copies, hidden, missed)
@@ -178,19 +192,11 @@ def _keeps_a_package_s_state(value: Any, reader: Reader) -> bool:
     return callable(value) and not reader.is_own(package) and package not in sys.stdlib_module_names
 
 
-def _is_asked_by_the_user(copies: str) -> bool:
-    """Whether the module that is being imported is one of the user's."""
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_code.co_name != "<module>" and "importlib._" not in frame.f_code.co_filename:
-        frame = frame.f_back
-    return frame is not None and frame.f_code.co_filename.startswith(copies)
-
-
 def _watch_variables(copies: str, hidden: set[str], missed: list[str]) -> None:
     read = type(os.environ).__getitem__
 
     def watched(variables: Any, name: str) -> Any:
-        if name in hidden and _is_asked_by_the_user(copies):
+        if name in hidden and _read_only.is_asked_by_the_user(copies):
             missed.append(name)
         return read(variables, name)
 
@@ -208,7 +214,7 @@ def _hide_files(copies: str, missed: list[str]) -> None:
         full = os.path.abspath(os.fsdecode(path)).rstrip("/") + "/"
         if full.startswith(folders) or any(it.startswith(full) for it in folders):
             return
-        if _is_asked_by_the_user(copies):
+        if _read_only.is_asked_by_the_user(copies):
             if os.access(path, os.F_OK):
                 missed.append(full)
             raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)

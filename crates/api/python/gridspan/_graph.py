@@ -24,13 +24,14 @@ from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from pathlib import PurePath
-from types import CellType, CodeType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
 from typing import Any, Literal
 
 import cloudpickle
 import numpy
 
 from . import _caches
+from ._absent import Absent
 from ._compiled import digest, is_closed_file, is_open_file, state_of
 
 Way = tuple[Any, ...]
@@ -159,6 +160,8 @@ class Reader:
     def open(self, value: Any) -> tuple[object, Form, dict[Any, Any]]:
         """An object's kind, form and parts. Two of one kind whose parts are the same are the same."""
         kind = type(value)
+        if issubclass(kind, Absent):
+            return "absent", "whole", {}
         if issubclass(kind, ModuleType):
             parts = _attributes(value)
             if not self.is_own(value.__name__):
@@ -306,8 +309,9 @@ def _open_instance(value: Any, reader: Reader) -> tuple[object, Form, dict[Any, 
         is_plain = all(getattr(kind, it, None) is getattr(object, it, None) for it in hooks)
         if is_plain and not reducer and len(reduced[1]) == 1 and items is pairs is None:
             return name, "attributes", _instance(value)
-        # NumPy leaves the attributes of a subclass out of its pickle.
-        left_out = _instance(value) if issubclass(kind, numpy.ndarray) and reader.is_own(kind.__module__) else {}
+        # NumPy and the standard library leave the attributes of a subclass out of its pickle.
+        is_heir = reader.is_own(kind.__module__) and (issubclass(kind, numpy.ndarray) or pickling_parent(kind))
+        left_out = _instance(value) if is_heir else {}
         pickled = [make, arguments, state, list(items or ()), list(pairs or ())]
         return name, "whole", {**dict(enumerate(pickled)), **left_out}
     parts = _instance(value)
@@ -370,6 +374,29 @@ def left_out_of_pickle(array: Any) -> dict[str, Any]:
     if any(getattr(kind, it) is not getattr(parent, it) for it in hooks):
         return {}
     return {name: it for name, it in _instance(array).items() if name not in pickled}
+
+
+def pickling_parent(kind: type) -> type | None:
+    """Its nearest parent in the standard library, if that alone decides how its objects are pickled."""
+    hooks = {"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__getnewargs__", "__getnewargs_ex__"}
+    standard = [parent for parent in kind.__mro__ if str(parent.__module__).partition(".")[0] in sys.stdlib_module_names]
+    owner = next(parent for parent in kind.__mro__ if hooks & vars(parent).keys())
+    if owner is object or owner not in standard or issubclass(kind, enum.Enum):
+        return None
+    return next(parent for parent in standard if owner in parent.__mro__)
+
+
+def own_attributes(value: Any) -> dict[str, Any]:
+    return {name: part for name, part in _instance(value).items() if name != "__class__"}
+
+
+def is_compiled(kind: type) -> bool:
+    """Whether compiled code of this very class makes its objects."""
+    return type(vars(kind).get("__new__")) is BuiltinFunctionType
+
+
+def names_in(code: CodeType) -> set[str]:
+    return set(code.co_names).union(*(names_in(inner) for inner in code.co_consts if type(inner) is CodeType))
 
 
 def plain_view(array: Any) -> Any:

@@ -13,10 +13,10 @@ from typing import Any, Literal
 import numpy
 from numpy.typing import DTypeLike, NDArray
 
-from . import _crop, _future, _native, _pickling
+from . import _cells, _crop, _future, _native, _pickling
 from ._errors import InvalidJob, argument
 from ._future import Future
-from ._kernel import MODULES, TASK, Chunk, Task, is_masked
+from ._kernel import MODULES, TASK, Chunk, Task
 from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
 
@@ -33,6 +33,7 @@ _UNSTEADY = (
     "`cache_clear()` before each job. `gridspan.attach` gives the earlier job as it is"
 )
 _MOST_NAMED = 20
+_OfTraces = Literal["concat:su", "concat:segy", "sum:su", "sum:segy", "min:su", "min:segy", "max:su", "max:segy"]
 
 # Set while a lease submits a job that is not to be saved.
 unsaved_on: ContextVar[_native.Lease | None] = ContextVar("unsaved_on", default=None)
@@ -48,7 +49,7 @@ def submit(
     results: Mapping[str, Result | tuple[Any, ...] | DTypeLike] | None = None,
     dtype: DTypeLike | None = None,
     shape: Shape | None = None,
-    reduce: Literal["sum", "min", "max", "concat", "concat:su", "concat:segy"] = "sum",
+    reduce: Literal["sum", "min", "max", "concat"] | _OfTraces = "sum",
     regroup: str | Iterable[str] = (),
     windows: bool = False,
     intermediate: bool = False,
@@ -160,9 +161,8 @@ def submit(
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gridspan-")))
         crop_options, cropped = _crop.describe(crop or {}, values, folder)
         options += crop_options
-        files, arrays = _broadcast_files(values, cropped, folder)
-        whole = tuple(name for name in arrays if name not in cropped)
-        task = Task(function, arrays_out, windows, whole, cropped, reduce.startswith("concat"), initializer)
+        files, arrays, whole = _broadcast_files(values, cropped, folder)
+        task = Task(function, arrays_out, windows, whole, cropped, _takes_bytes(reduce), initializer)
         code, changed = _code_files(task, _words("modules", modules), env or {}, folder, id is not None)
         temporary = {**arrays, **code}
         files.update(temporary)
@@ -262,7 +262,7 @@ def fetch_range(
         end = None if stop is None else operator.index(stop) * cell.itemsize
         if not all(0 <= bound < 2**64 for bound in (first, end or 0)):
             raise ValueError("one is out of range")
-    return numpy.frombuffer(connect(home).part(_id(id), name, first, end), cell)
+    return Layout(cell, None, None).part(*connect(home).part(_id(id), name, first, end))
 
 
 def remove(id: str, *more: str, home: PathName | Lab | None = None) -> None:
@@ -310,24 +310,25 @@ def _software(software: PathName | bool | None) -> str | None:
 
 def _broadcast_files(
     broadcast: Mapping[str, PathName | NDArray[Any]], cropped: Mapping[str, str], folder: Path
-) -> tuple[dict[str, str], dict[str, str]]:
-    """The paths of the user's files, and those of the arrays, which are written to `folder`."""
-    files, arrays = {}, {}
+) -> tuple[dict[str, str], dict[str, str], dict[str, type[NDArray[Any]]]]:
+    """The paths of the user's files; those of the arrays, which are written to `folder`; and whole arrays' classes."""
+    files, arrays, classes = {}, {}, {}
     with argument("broadcast", "give a dictionary of names, each with a path or an array"):
         for number, (name, value) in enumerate(broadcast.items()):
             if name in (TASK, MODULES) or "=" in name:
                 raise ValueError(f"`{name}` cannot be a name")
             if isinstance(value, (str, os.PathLike)):
                 files[name] = os.fspath(value)
-            elif isinstance(value, numpy.ma.MaskedArray) or is_masked(value):
-                raise TypeError(f"`{name}` would lose its mask")
-            elif name in cropped:
+                continue
+            kind = _cells.class_to_broadcast(name, value, name in cropped)
+            if name in cropped:
                 arrays[name] = str(folder / f"{number}.cells")
                 numpy.asarray(value).tofile(arrays[name])
             else:
                 arrays[name] = str(folder / f"{number}.npy")
                 numpy.save(arrays[name], value, allow_pickle=False)
-    return files, arrays
+                classes[name] = kind
+    return files, arrays, classes
 
 
 def _code_files(
@@ -343,6 +344,11 @@ def _code_files(
     return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}, changed
 
 
+def _takes_bytes(reduce: str) -> bool:
+    """Whether outputs have any length, and the dtype only says how to show the result's bytes."""
+    return reduce == "concat" or str(reduce).endswith((":su", ":segy"))
+
+
 def _outputs(
     results: Mapping[str, Any] | None, reduce: str, layout: Layout
 ) -> tuple[list[str], dict[str | None, tuple[DTypeLike, tuple[int, ...]]]]:
@@ -350,7 +356,7 @@ def _outputs(
     if not results:
         if layout.dtype is None:
             raise InvalidJob("dtype: give the result's dtype and shape, or name several with results=")
-        if reduce in ("concat", "concat:su", "concat:segy"):
+        if _takes_bytes(reduce):
             return [f"--reduce={reduce}"], {None: (layout.dtype, layout.shape or ())}
         options = [f"--reduce={layout.reduced_by(reduce)}", f"--cells={layout.cells()}"]
         return options, {None: (layout.dtype, layout.shape or ())}

@@ -7,7 +7,9 @@ import operator
 import os
 import struct
 import sys
-from collections.abc import Callable, Iterator, Mapping, Sequence
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import closing
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
@@ -15,7 +17,7 @@ from typing import Any, BinaryIO, Literal
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _absent, _boxes, _crop, _environ, _native, _restore
+from . import _absent, _boxes, _cells, _chunk_file, _crop, _environ, _native, _restore, _subclasses, _undo
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -41,14 +43,15 @@ class Chunk:
     arrays: Mapping[str, NDArray[Any]] = field(repr=False)
     """The job's broadcast arrays, by name. They are read-only, and a host's kernels share them.
     Of one that is cropped, this is only the chunk's box."""
-    _input: int = field(repr=False)
+    _input: _chunk_file.ChunkFile = field(repr=False)
     _output: BinaryIO = field(repr=False)
-    _byte_order: Literal["<", ">"] = field(default="<", repr=False)
+    _byte_order: Literal["<", ">", "|"] = field(default="<", repr=False)
+    """That of the cells that it writes. With `|` it is their dtype's own."""
 
     @property
     def path(self) -> str:
         """A file with its bytes, for libraries and programs that want one. Only read it."""
-        return f"/proc/{os.readlink('/proc/self')}/fd/{self._input}"
+        return self._input.path()
 
     def box(self, name: str) -> tuple[slice, ...]:
         """Where this chunk's part of a cropped array lies in the whole: a slice for each axis."""
@@ -69,19 +72,20 @@ class Chunk:
         self._output.flush()
 
     def _converted(self, cells: ArrayLike, dtype: DTypeLike) -> NDArray[Any]:
-        array, wanted = _plain(cells), numpy.dtype(dtype).newbyteorder(self._byte_order)
-        if array.size and array.dtype.kind not in {"c": "biufc", "f": "biuf"}.get(wanted.kind, "biu"):
-            raise TypeError(f"the cells are {array.dtype}, and the job's are {wanted}")
-        if array.size and wanted.kind in "iu" and not numpy.can_cast(array.dtype, wanted):
-            low, high, room = int(array.min()), int(array.max()), numpy.iinfo(wanted.name)
-            if low < room.min or high > room.max:
-                raise ValueError(f"cells from {low} to {high} do not fit in {wanted}: use a wider dtype")
-        return numpy.asarray(array, wanted, order="C")
+        return _cells.converted(cells, numpy.dtype(dtype).newbyteorder(self._byte_order))
 
     def write_window(self, first_cell: int, cells: ArrayLike, dtype: DTypeLike) -> None:
         """Appends one window, for a job with windows. They ascend and do not overlap."""
         self._output.write(struct.pack("<QQ", first_cell, numpy.size(cells)))
         self.write(cells, dtype)
+
+
+class _WatchedChunk(Chunk):
+    """Notes the threads that use it."""
+
+    def __getattribute__(self, name: str) -> Any:
+        object.__getattribute__(self, "__dict__").setdefault("_users", set()).add(threading.get_ident())
+        return object.__getattribute__(self, name)
 
 
 _source = functools.cache(_native.Chunks)
@@ -108,7 +112,24 @@ def next_job() -> bool:
 def chunks(
     files: Mapping[str, Path] | None = None, arrays: Mapping[str, NDArray[Any]] | None = None
 ) -> Iterator[Chunk]:
-    """For a script that is a kernel of `gridspan run --long-lived`: each chunk that it is given."""
+    """For a script that is a kernel of `gridspan run --long-lived`: each chunk that it is given.
+
+    To ask for a chunk declares that the last one's output is complete.
+    """
+    for chunk in _chunks(_WatchedChunk, files, arrays):
+        state = object.__getattribute__(chunk, "__dict__")
+        yield chunk
+        users = state.get("_users", ())
+        if threading.get_ident() not in users and not (users and os.fstat(state["_output"].fileno()).st_size):
+            raise RuntimeError(
+                f"chunk {chunk.number} has not been used, and asking for the next would save its output as empty: "
+                "finish each chunk within the loop, with `chunk.write([], dtype)` if it has no output"
+            )
+
+
+def _chunks(
+    kind: type[Chunk], files: Mapping[str, Path] | None, arrays: Mapping[str, NDArray[Any]] | None
+) -> Iterator[Chunk]:
     source, site = _source(), os.environ["GRIDSPAN_SITE"]
     while taken := source.take():
         number, count, input, output, variables = taken
@@ -122,8 +143,8 @@ def chunks(
             del os.environ["GRIDSPAN_CHUNKS"]
         has_data = os.fstat(input).st_size > 0
         data = memoryview(mmap.mmap(input, 0, access=mmap.ACCESS_READ) if has_data else b"")
-        with open(output, "wb", closefd=False) as sink:
-            yield Chunk(number, count, site, data, files or {}, arrays or {}, input, sink)
+        with open(output, "wb", closefd=False) as sink, closing(_chunk_file.ChunkFile(input, data)) as file:
+            yield kind(number, count, site, data, files or {}, arrays or {}, file, sink)
 
 
 @dataclass(frozen=True)
@@ -134,25 +155,34 @@ class Task:
     results: Mapping[str | None, tuple[DTypeLike, tuple[int, ...]]]
     """The type and shape of each named result, or under `None` of the only one."""
     windows: bool
-    arrays: tuple[str, ...]
-    """The names of the broadcast files that hold arrays."""
+    arrays: Mapping[str, type[NDArray[Any]]]
+    """The names of the broadcast files that hold arrays, and the arrays' classes."""
     cropped: Mapping[str, str]
     """The names and the dtypes of those that are cropped."""
     is_concatenated: bool = False
     initializer: Callable[[], object] | None = None
     argv: tuple[str, ...] | None = None
     """The program's `sys.argv`, if the user's code can read it."""
-    variables: _environ.Unsent = field(default_factory=dict)
+    script_names: tuple[str, ...] = ()
+    """The names of the script's globals, if the user's code can look at `__main__`."""
+    subclasses: _subclasses.Families = ()
 
-    def serve(self, files: Mapping[str, Path]) -> None:
+    def serve(self, files: Mapping[str, Path]) -> _undo.Edits | None:
+        """Returns what takes the initializer back, or `None` if this kernel cannot serve another job."""
         sys.argv[:] = self.argv or sys.argv[:1]
-        _environ.guard(self.variables, _restore.own)
-        if self.initializer is not None:
-            self.initializer()
-        arrays = {name: numpy.asarray(numpy.load(files[name], "r")) for name in self.arrays}
-        for chunk in chunks(files, arrays):
-            if self.is_concatenated and _is_big_endian(self.results[None][0]):
-                chunk = replace(chunk, _byte_order=">")
+        _environ.start_job()
+        _subclasses.arrange(self.subclasses)
+        _restore.script_names[:] = self.script_names
+        edits = [] if self.initializer is None else _undo.call(self.initializer)
+        self._compute(files)
+        return edits
+
+    def _compute(self, files: Mapping[str, Path]) -> None:
+        arrays = {name: numpy.load(files[name], "r").view(kind) for name, kind in self.arrays.items()}
+        for chunk in _chunks(Chunk, files, arrays):
+            if self.is_concatenated:
+                joined = numpy.dtype(self.results[None][0])
+                chunk = replace(chunk, _byte_order="|" if joined.kind == "V" else ">" if _is_big_endian(joined) else "<")
             boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
             output = self.function(replace(chunk, arrays={**arrays, **boxes}))
             _absent.check()
@@ -167,7 +197,7 @@ class Task:
                     if self.is_concatenated:
                         _check_concatenated(numpy.shape(output), shape)
                     else:
-                        _shaped("result", _plain(output).squeeze(), tuple(it for it in shape if it > 1))
+                        _shaped("result", _cells.plain(output).squeeze(), tuple(it for it in shape if it > 1))
                 self._write(chunk, output, dtype, shape, 0)
             else:
                 self._write_named(chunk, output)
@@ -199,7 +229,7 @@ class Task:
                 chunk.write_window(first_cell + first, cells, dtype)
             chunk._output.writelines(records.data for records in _boxes.in_order(boxes))
             chunk._output.flush()
-        elif isinstance(output, (bytes, bytearray, memoryview)):
+        elif _cells.are_bytes(output):
             if _is_big_endian(dtype) and not self.is_concatenated:
                 raise TypeError("bytes are reduced as little-endian cells, and the dtype is not: return an array")
             chunk.write(numpy.frombuffer(output, "u1"), "u1")
@@ -209,19 +239,6 @@ class Task:
 
 def _is_big_endian(dtype: DTypeLike) -> bool:
     return numpy.dtype(dtype).str.startswith(">")
-
-
-def is_masked(value: Any) -> bool:
-    # Importing `numpy.ma` would slow every kernel's start.
-    if isinstance(value, Sequence) and not isinstance(value, (str, bytes, bytearray, memoryview)):
-        return "numpy.ma" in sys.modules and any(map(is_masked, value))
-    return isinstance(value, numpy.ndarray) and bool(numpy.any(getattr(value, "mask", False)))
-
-
-def _plain(value: Any) -> NDArray[Any]:
-    if is_masked(value):
-        raise TypeError("the cells would lose their mask: return `array.filled(value)`")
-    return numpy.asarray(value)
 
 
 def _axes(shape: tuple[int, ...]) -> int:
@@ -237,7 +254,10 @@ def _steps(shape: tuple[int, ...], below: int) -> set[int]:
 def _check_concatenated(given: tuple[int, ...], shape: tuple[int, ...]) -> None:
     """The result's shape may join axes of a chunk's array, or split them, but not cut across them."""
     ours, theirs = _steps(given, math.prod(given)), _steps(shape, math.prod(given))
-    if not (ours <= theirs or theirs <= ours):
+    cuts_outputs = any(step % math.prod(given) for step in _steps(shape, sys.maxsize) - theirs) if all(given) else False
+    # Such as (samples, traces) for (samples, all traces), whatever the number of chunks.
+    is_column = len(given) == len(shape) and given[0] == shape[0] > 1 and given[1:] != shape[1:]
+    if cuts_outputs or is_column and all(given) or not (ours <= theirs or theirs <= ours):
         raise ValueError(f"the output has the shape {given}, which is no part of {shape}: transpose it, or ravel it")
 
 
@@ -271,7 +291,7 @@ def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...]) ->
 
 
 def _shaped(name: str | None, value: Any, shape: tuple[int, ...]) -> NDArray[Any]:
-    array = _plain(value)
+    array = _cells.plain(value)
     if array.shape != shape and (array.ndim > 1 or array.size != math.prod(shape)):
         raise ValueError(f"`{name}` has the shape {array.shape}: return one of {shape}, as the job says")
     return array

@@ -3,6 +3,7 @@
 import copyreg
 import dataclasses
 import dis
+import enum
 import importlib
 import inspect
 import io
@@ -22,7 +23,21 @@ from typing import Any
 import cloudpickle
 import numpy
 
-from . import _absent, _caches, _changes, _compiled, _environ, _fresh, _graph, _restore, _sources, _views
+from . import (
+    _absent,
+    _caches,
+    _changes,
+    _compiled,
+    _environ,
+    _fresh,
+    _graph,
+    _installed,
+    _reducers,
+    _restore,
+    _sources,
+    _subclasses,
+    _views,
+)
 from ._errors import InvalidJob, argument
 from ._kernel import CHANGES, MODULES, TASK, Task
 
@@ -76,12 +91,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.calls: dict[int, tuple[Any, _Call]] = {}
         self.arrays: dict[int, Any] = {}
         """Those that were pickled with their cells, by their ids."""
+        self.code: list[Any] = []
+        """The classes, functions and other callable objects in the pickle, and its code objects."""
+        self.generators = _installed.calls_for_generators()
 
     def sequel(self) -> "_Pickler":
         """For a second pickle, which refers to this one's objects in place of copying them."""
         sequel, memo = _Pickler(self.reader, self.changes), self.memo.copy()
         sequel.modules, sequel.names, sequel.globals_ref = self.modules, self.names, self.globals_ref
         sequel.arrays, sequel.strings = self.arrays, self.strings
+        sequel.code = self.code
         stood_for = {id(call): value for value, call in self.calls.values()}
         for number, pickled in memo.values():
             value = stood_for.get(id(pickled), pickled)
@@ -105,12 +124,53 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 call = _set_in_order(value)
             elif type(value) is dict and (name := _graph.name_in_process(value)) and self.reader.is_own(name[0]):
                 call = _Call(_restore.attribute, *name)
+            elif by_place := self._by_place(value):
+                call = by_place
             else:
                 return None
             self.calls[id(value)] = value, call
         return self.calls[id(value)][1]
 
+    def _by_place(self, value: Any) -> _Call | None:
+        """For what belongs to an installed package."""
+        if id(value) in self.generators:
+            return _Call(*self.generators[id(value)])
+        if (decimal := sys.modules.get("decimal")) and type(value) is decimal.Context and value is decimal.getcontext():
+            return _Call(_installed.decimal_context, value.copy())
+        may_be_table = type(value) is list or hasattr(type(value), "keys")
+        if may_be_table and (place := _installed.place_of_table(value)) and not self.reader.is_own(place[0]):
+            copy = _Call(None)
+            copy.reduced = value.__reduce_ex__(self.proto)
+            if copy.reduced[0] is getattr(copyreg, "__newobj__"):
+                copy.reduced = _restore.blank, *copy.reduced[1:]
+            return _Call(_installed.table, place, copy)
+        return None
+
+    def is_users(self, kind: type) -> bool:
+        """Also if its module is not sent, as for a class that a function there has made."""
+        module = str(kind.__module__)
+        if module == "__main__" or self.reader.is_own(module):
+            return True
+        return module.partition(".")[0] not in sys.stdlib_module_names and _installed.is_elsewhere(module)
+
+    def _exactly(self, value: Any) -> Any:
+        """In place of a way to be pickled that approximates."""
+        kind = type(value)
+        if kind is numpy.ndarray:
+            return _reducers.of_array_with_gaps(value)
+        if kind is numpy.void:
+            return _reducers.of_record(value)
+        if kind is io.TextIOWrapper:
+            return _reducers.of_text_file(value, self.dispatch_table[kind](value))
+        if not self.is_users(kind) or kind in self.dispatch_table:
+            return _reducers.of_view(value)
+        if issubclass(kind, enum.Enum) and id(kind) not in self.changes.ways:
+            return _reducers.of_member(value)
+        return _reducers.of_heir(value, self.proto)
+
     def reducer_override(self, value: Any) -> Any:
+        if callable(value) or type(value) is CodeType:
+            self.code.append(value)
         if isinstance(value, ModuleType):
             self.modules.add(value.__name__)
         elif isinstance(value, CodeType):
@@ -139,16 +199,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.arrays[id(value)] = value
         if self._would_lose_attributes(value):
             make, arguments, cells = value.__reduce__()
-            return make, arguments, (cells, _graph.left_out_of_pickle(value)), None, None, _restore.fill_array
-        reduced = self._by_value(value) or super().reducer_override(value)
+            return make, arguments, (cells, _graph.left_out_of_pickle(value)), None, None, _restore.fill_heir
+        reduced = self._exactly(value) or self._by_value(value) or super().reducer_override(value)
         if reduced is NotImplemented:
             # What is pickled by its name is imported from its module. That includes callable objects
             # such as those of `functools.cache`.
             if callable(value) and isinstance(module := getattr(value, "__module__", None), str):
                 self.modules.add(module)
             return reduced
+        if type(value) is FunctionType and reduced[0] is not _restore.function:
+            return _reducers.of_function(value, reduced)
         if not isinstance(value, type):
             return reduced
+        if self.is_users(value):
+            reduced = _reducers.of_class(value, reduced)
         # Without the random tag that cloudpickle gives a script's classes, a retry is the same job.
         make, arguments, *rest = reduced
         untagged = (None if isinstance(it, str) and _TAG.fullmatch(it) else it for it in arguments)
@@ -160,8 +224,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Whether it is an array of a class of the user's, of which NumPy would pickle only the cells."""
         kind: Any = type(value)
         is_array = issubclass(kind, numpy.ndarray) and not issubclass(kind, numpy.memmap)
-        is_users = is_array and (kind.__module__ == "__main__" or self.reader.is_own(kind.__module__))
-        return is_users and bool(_graph.left_out_of_pickle(value))
+        return is_array and self.is_users(kind) and bool(_graph.left_out_of_pickle(value))
 
     def _has_hooks(self, kind: type) -> bool:
         """Whether the user's own code runs as the class is made."""
@@ -332,10 +395,8 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
         edits, pickler = _pickle(task, reader, changes)
         with argument("modules", "make its files readable"):
             has_grown = copies.add(pickler.modules)
-        reads_arguments = copies.reads_arguments or any(map(_sources.ARGUMENT_READERS.fullmatch, pickler.names))
-        variables = _environ.unsent(copies.strings | pickler.strings, env)
-        if reads_arguments and task.argv is None or not variables.keys() <= task.variables.keys():
-            task = dataclasses.replace(task, argv=tuple(sys.argv) if reads_arguments else None, variables=variables)
+        if lacking := _lacking(task, pickler, copies):
+            task = dataclasses.replace(task, **lacking)
         elif not has_grown and (pickler.names <= names or not loaded):
             break
         names |= pickler.names
@@ -356,20 +417,45 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
             "if it is run again: use `zeros` in place of `empty`, a seed, or an `initializer=`",
             stacklevel=4,
         )
-    (folder / TASK).write_bytes(pickler.file.getvalue())
+    for value in *pickler.code, *(value for value, _ in changes.ways.values()):
+        if name := _compiled.changed_since_compiled(value):
+            raise InvalidJob(
+                f"`{name}` has changed since Numba compiled {value.__name__}, which goes on using the old value here "
+                f"and would not on the nodes: call `{value.__name__}.recompile()`, or pass it as an argument"
+            )
+    reads_any = copies.reads_any_variable or any(map(_environ.may_read_any, pickler.code))
+    variables = _environ.unsent(copies.strings | pickler.strings, env, reads_any)
+    (folder / TASK).write_bytes(pickle.dumps(variables) + pickler.file.getvalue())
     if task.initializer is not None:
         alone = _Pickler(reader, changes)
         alone.dump(task.initializer)
         copies.folder.mkdir(exist_ok=True)
         _write_undated(copies.folder / _INITIALIZER, _compiled.digest(alone.file.getvalue()))
     edited = {edit.way[0] for edit in changes.edits}
-    if imported := [name for name in loaded if reader.is_own(name) or name in edited]:
+    imported = [name for name in loaded if reader.is_own(name) or name in edited]
+    if imported or copies.own:
         copies.folder.mkdir(exist_ok=True)
-        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected)
+        finds_files = copies.unsent or {"__file__", "__path__", "__spec__"} & (copies.names | pickler.names)
+        unsent_files = sorted(copies.unsent) if finds_files else None
+        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected, unsent_files)
         _write_undated(copies.folder / CHANGES, pickle.dumps(modules))
     changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]
-    changed += [("os.environ", name) for name, digest in task.variables.items() if digest]
+    changed += [("os.environ", name) for name in variables.changed]
     return [*dict.fromkeys(map(_graph.name_of, changed)), *(["sys.argv"] if task.argv else [])]
+
+
+def _lacking(task: Task, pickler: _Pickler, copies: _sources.Copies) -> dict[str, Any]:
+    """The task's fields for what its code can find without referring to it, where they are not filled in yet."""
+    names = copies.names | pickler.names
+    wanted: dict[str, Any] = {}
+    if any(map(_sources.ARGUMENT_READERS.fullmatch, names)):
+        wanted["argv"] = tuple(sys.argv)
+    if names & {"__main__", "modules", "import_module"}:
+        wanted["script_names"] = tuple(sorted(name for name in vars(sys.modules["__main__"]) if name[:2] != "__"))
+    if "__subclasses__" in names:
+        held = (value for value, _ in pickler.changes.ways.values())
+        wanted["subclasses"] = _subclasses.of([*pickler.code, *held], pickler.is_users)
+    return {field: value for field, value in wanted.items() if getattr(task, field) != value}
 
 
 def _write_undated(file: Path, contents: bytes) -> None:

@@ -9,12 +9,20 @@ from collections.abc import Iterable
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from pathlib import Path
-from types import CellType, CodeType, FunctionType, GetSetDescriptorType, MemberDescriptorType
-from typing import Any, NamedTuple
+from types import (
+    CellType,
+    CodeType,
+    FunctionType,
+    GetSetDescriptorType,
+    MappingProxyType,
+    MemberDescriptorType,
+    ModuleType,
+)
+from typing import Any, BinaryIO, NamedTuple
 
 import numpy
 
-from . import _absent, _caches, _expected
+from . import _absent, _caches, _expected, _read_only, _unsent_files
 from ._expected import Edit
 from ._graph import REGISTERED, Reader, Way, name_of
 
@@ -29,12 +37,15 @@ class Modules(NamedTuple):
     edits: bytes
     """A pickle that makes the edits as it is loaded, and to whose objects the job's task may refer."""
     expected: _expected.Expected
+    unsent_files: list[str] | None
+    """Those that the user's packages lack. `None` if no code of theirs can look for any file among the modules."""
 
 
 _METACLASS_HOOKS = "__prepare__", "__new__", "__init__"
 
 _objects: dict[Way, Any] = {}
 own = {"__main__"}
+script_names: list[str] = []
 _sent: dict[int, Any] = {}
 _failures: dict[str, BaseException] = {}
 
@@ -57,14 +68,18 @@ class _Refuser(NamedTuple):
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> None:
         if name in self.reasons:
-            raise RuntimeError(f"`{name}` cannot be imported from the files that the nodes get: {self.reasons[name]}")
+            _absent.refuse(f"`{name}` cannot be imported from the files that the nodes get: {self.reasons[name]}")
 
 
 def start(modules: Modules, folder: Path) -> None:
     """Notes where every object is before any is edited. A module that fails matters only if it is used."""
     sys.meta_path.insert(0, _Refuser(modules.unknown))
-    _failures.update(import_all(modules.names))
+    with _absent.unnoted(), _read_only.while_importing(str(folder)):
+        _failures.update(import_all(modules.names))
     own.update(modules.own)
+    for name, error in _failures.items():
+        if name.partition(".")[0] in own:
+            modules.unknown.setdefault(name, f"{type(error).__name__}: {error}")
     imported = [name for name in modules.names if name not in _failures]
     found = list(Reader(modules.own, [str(folder), str(folder.resolve())]).walk(imported))
     _objects.update((vertex.way, value) for value, vertex in found)
@@ -76,6 +91,8 @@ def start(modules: Modules, folder: Path) -> None:
     unpickler = _Unpickler(io.BytesIO(modules.edits))
     unpickler.load()
     _sent.update(getattr(unpickler, "memo").copy())
+    if modules.unsent_files is not None:
+        _unsent_files.guard(folder, set(modules.unsent_files), own)
 
 
 class _Unpickler(pickle.Unpickler):
@@ -97,15 +114,16 @@ def _has_own_globals(function: FunctionType) -> bool:
     return name.partition(".")[0] in own or getattr(sys.modules.get(name), "__dict__", None) is not function.__globals__
 
 
-def load(task: Path) -> Any:
-    with task.open("rb") as file:
-        return _Unpickler(file).load()
+def load(task: BinaryIO) -> Any:
+    return _Unpickler(task).load()
 
 
 def apply(edit: Edit) -> None:
-    if edit.way[0] in _failures:
-        return
-    holder = at(edit.way)
+    if edit.way[0] not in _failures:
+        change(at(edit.way), edit)
+
+
+def change(holder: Any, edit: Edit) -> None:
     if edit.form == "file":
         holder.seek(edit.new["contents"])
     elif edit.form in ("list", "cells"):
@@ -217,12 +235,6 @@ def fill_view(array: Any, attributes: dict[str, Any]) -> None:
     vars(array).update(attributes)
 
 
-def fill_array(array: Any, state: tuple[Any, dict[str, Any]]) -> None:
-    array.__setstate__(state[0])
-    for name, value in state[1].items():
-        _set(array, name, value)
-
-
 def cell() -> CellType:
     return CellType()
 
@@ -230,3 +242,71 @@ def cell() -> CellType:
 def fill(holder: Any, attributes: dict[str, Any]) -> None:
     for name, value in attributes.items():
         setattr(holder, name, value)
+
+
+def fill_function(function: FunctionType, state: tuple[Any, Any, dict[str, object]]) -> None:
+    fill_named, named, unnamed = state
+    fill_named(function, named)
+    for name, value in unnamed.items():
+        if name not in function.__globals__:
+            function.__globals__[name] = _absent.AbsentCallableValue(_unsent_global(name)) if value is ... else value
+
+
+def script() -> ModuleType:
+    """What a kernel has in place of the program's `__main__`."""
+
+    def look_up(name: str) -> Any:
+        if name in script_names:
+            _absent.refuse(_unsent_global(name))
+        raise AttributeError(f"module '__main__' has no attribute {name!r}")
+
+    module = ModuleType("__main__")
+    special = {name: value for name, value in vars(sys.modules["__main__"]).items() if name.startswith("__")}
+    vars(module).update(special, __getattr__=look_up)
+    return module
+
+
+def _unsent_global(name: str) -> str:
+    return f"your script's `{name}` is looked up by its name, and so is not sent: refer to it, or put it in a module"
+
+
+def fill_enumeration(kind: type, attributes: dict[str, Any]) -> None:
+    for name, value in attributes.items():
+        if name != "_abc_impl":
+            type.__setattr__(kind, name, value)
+
+
+def member(kind: type, base: Any, arguments: tuple[Any, ...], name: str) -> Any:
+    made = base.__new__(kind, *arguments)
+    # Its hash is that of its name.
+    vars(made)["_name_"] = name
+    return made
+
+
+def heir(kind: type, parent: Any, *arguments: Any) -> Any:
+    made = parent.__new__(kind, *arguments)
+    if parent.__init__ is not object.__init__:
+        parent.__init__(made, *arguments)
+    return made
+
+
+def fill_heir(value: Any, state: tuple[Any, dict[str, Any]]) -> None:
+    if state[0] is not None:
+        value.__setstate__(state[0])
+    for name, part in state[1].items():
+        _set(value, name, part)
+
+
+def read_only(table: Any) -> Any:
+    return MappingProxyType(table)
+
+
+def memory(owner: Any, format: Any, shape: tuple[int, ...], is_read_only: bool) -> memoryview:
+    shown = memoryview(owner)
+    if (shown.format, shown.shape) != (format, shape):
+        shown = shown.cast("B").cast(format, shape)
+    return shown.toreadonly() if is_read_only else shown
+
+
+def blank(kind: Any, *arguments: Any) -> Any:
+    return kind.__new__(kind, *arguments)

@@ -20,6 +20,9 @@ Shape = int | Sequence[int]
 # A mapping holds a descriptor, so the many small results of a loop are read instead.
 MAPPED_FROM_BYTES = 64 << 20
 
+# Without this Linux refuses a private mapping that is larger than its memory.
+_MAP_NORESERVE = 0x4000
+
 _REDUCIBLE = ("f4", "f8", "i4", "i8", "u4", "u8", "c8", "c16")
 
 
@@ -79,15 +82,18 @@ class Layout:
         files, shortfall = output
         named = {}
         for data, cell, about in [(self._bytes(descriptor), cell, about) for descriptor, cell, about in files]:
-            saved = numpy.dtype(f"<{cell[0]}{int(cell[1:]) // 8}") if cell else None
+            saved = _saved_dtype(cell)
             if about is None:
                 return self._array(data, saved, shortfall is not None)
             name, shape = about
             named[name] = numpy.frombuffer(data, saved).reshape(shape)
         return named
 
+    def part(self, data: bytes, cell: str | None) -> NDArray[Any]:
+        return self._array(data, _saved_dtype(cell), False)
+
     def _array(
-        self, data: bytearray | mmap.mmap, saved: numpy.dtype[Any] | None, shortfall: bool
+        self, data: bytes | bytearray | mmap.mmap, saved: numpy.dtype[Any] | None, shortfall: bool
     ) -> NDArray[Any]:
         if self.dtype is None:
             raise InvalidJob("dtype: the job has a single result, with no name; give its dtype and shape")
@@ -112,9 +118,16 @@ class Layout:
             size = os.fstat(descriptor).st_size
             if size >= MAPPED_FROM_BYTES:
                 # Changing the array must not change the file that the user has asked to keep.
-                access = mmap.ACCESS_READ if self.output else mmap.ACCESS_WRITE
-                return mmap.mmap(descriptor, 0, access=access)
+                if self.output:
+                    return mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ)
+                # A shared mapping would let a forked worker change its parent's array.
+                return mmap.mmap(descriptor, 0, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE)
             data = bytearray(size)
             file.seek(0)
             file.readinto(data)
             return data
+
+
+def _saved_dtype(cell: str | None) -> numpy.dtype[Any] | None:
+    """From such as `f32`."""
+    return numpy.dtype(f"<{cell[0]}{int(cell[1:]) // 8}") if cell else None

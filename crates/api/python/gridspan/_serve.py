@@ -5,8 +5,26 @@ import pickle
 import sys
 from pathlib import Path
 
-from . import _restore
+from . import _environ, _restore, _undo
 from ._kernel import CHANGES, MODULES, TASK, next_job, set_output_aside
+
+
+def _serve_jobs(task: Path, modules: Path | None, files: dict[str, Path]) -> None:
+    """Returns when no job follows, or when the next could not begin with the values that were sent."""
+    unstarted = pickle.loads((modules / CHANGES).read_bytes()) if modules and (modules / CHANGES).exists() else None
+    own = {"__main__", *(unstarted.own if unstarted else ())}
+    while True:
+        with task.open("rb") as file:
+            # First, since a package may read a variable as it is imported.
+            _environ.guard(pickle.load(file), own)
+            if modules and unstarted:
+                _restore.start(unstarted, modules)
+                unstarted = None
+            edits = _restore.load(file).serve(files)
+        if edits is None or not next_job():
+            return
+        _undo.apply(edits)
+
 
 if __name__ == "__main__":
     own = "{}.{}".format(*sys.version_info)
@@ -24,11 +42,7 @@ if __name__ == "__main__":
     # The user's code must not take these words for its script's arguments.
     del sys.argv[1:]
     set_output_aside()
+    sys.modules["__main__"] = _restore.script()
     if modules:
         sys.path.insert(0, str(modules))
-        if (modules / CHANGES).exists():
-            _restore.start(pickle.loads((modules / CHANGES).read_bytes()), modules)
-    task, has_job = files.pop(TASK), True
-    while has_job:
-        _restore.load(task).serve(files)
-        has_job = next_job()
+    _serve_jobs(files.pop(TASK), modules, files)

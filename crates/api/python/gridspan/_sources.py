@@ -1,6 +1,7 @@
 """Finds the modules that a job's function needs, and copies those that the nodes lack."""
 
 import ast
+import functools
 import importlib.util
 import os
 import re
@@ -10,9 +11,11 @@ import sys
 import sysconfig
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from importlib.machinery import PathFinder
 from pathlib import Path
+from types import CodeType, ModuleType
 
-from ._environ import names_in
+from ._environ import may_read_any, names_in
 from ._errors import InvalidJob
 
 # The date of a source file is part of its archive, and touching it must not make another job.
@@ -31,8 +34,11 @@ class Copies:
         self.own: set[str] = set()
         self.installed: set[str] = set()
         self.roots: set[str] = set()
-        self.reads_arguments = False
-        """Whether the user's own files can read `sys.argv`."""
+        self.unsent: set[str] = set()
+        """The files that are left out of the user's own packages, but for hidden ones."""
+        self.reads_any_variable = False
+        self.names: set[str] = set()
+        """The attributes, imports and special names that the user's own files mention."""
         self.strings: set[str] = set()
         """Those that they hold, such as the names of variables."""
         self._named = sorted({name.partition(".")[0] for name in named})
@@ -46,7 +52,7 @@ class Copies:
     def add(self, needed: Iterable[str]) -> bool:
         """Copies those that the nodes lack, and those that these import. Returns whether any has state."""
         known, pending = len(self.own) + len(self.installed), [*needed, *self._named]
-        while pending:
+        while pending or self.installed and (pending := self._in_place_of_the_nodes_own()):
             name = pending.pop().partition(".")[0]
             if name in self._seen:
                 continue
@@ -58,7 +64,7 @@ class Copies:
                 if name in self._named or not (place.parent in self._library or _is_installed(place)):
                     self.own.add(name)
                     self.roots.update([str(place.parent), str(place.parent.resolve())])
-                    pending += self._copy(_files(place, _LARGEST_DATA_BYTES))
+                    pending += self._copy(_files(place, self.unsent))
                 elif place.parent.resolve() not in self._on_nodes:
                     # Beside a package lie its libraries and the record of its version.
                     beside = [*place.parent.glob(f"{name}.libs"), *place.parent.glob(f"{name}-*.dist-info")]
@@ -67,6 +73,19 @@ class Copies:
             if name not in self.own and name not in {*sys.stdlib_module_names, "numpy", "cloudpickle"}:
                 self.installed.add(name)
         return len(self.own) + len(self.installed) > known
+
+    def _in_place_of_the_nodes_own(self) -> list[str]:
+        """The loaded modules that hide one of the environment's. An installed package may import any of them."""
+        here = [entry for entry in sys.path if Path(entry).resolve() not in self._on_nodes]
+        folders = tuple(f"{os.path.abspath(entry)}/" for entry in here)
+        there = [str(folder) for folder in self._on_nodes - self._library]
+        return [
+            name
+            for name, module in list(sys.modules.items())
+            if "." not in name and name not in self._seen and type(module) is ModuleType
+            if str(vars(module).get("__file__")).startswith(tuple(f"{folder}{name}" for folder in folders))
+            if getattr(PathFinder.find_spec(name, there), "origin", None)
+        ]
 
     def _copy(self, files: Iterable[tuple[Path, Path]]) -> Iterator[str]:
         """Yields what the files import."""
@@ -78,7 +97,9 @@ class Copies:
                 os.utime(copy, (FIXED_DATE_S, FIXED_DATE_S))
                 nodes = list(_syntax(copy))
                 if relative.parts[0].removesuffix(".py") in self.own:
-                    self.reads_arguments |= any(map(_reads_arguments, nodes))
+                    self.names.update(map(_name_in, nodes))
+                    with suppress(SyntaxError, ValueError):
+                        self.reads_any_variable |= bool(nodes) and may_read_any(_compiled(copy.read_bytes()))
                     constants = (node.value for node in nodes if isinstance(node, ast.Constant))
                     self.strings.update(names_in(constants))
                 yield from _imports(nodes)
@@ -97,8 +118,9 @@ def _places(name: str) -> list[Path]:
 
 
 def _is_installed(place: Path) -> bool:
+    # A link from there to a folder of another name is the user's doing, unless a record has it.
     return (
-        place.parent.name in ("site-packages", "dist-packages")
+        all(path.parent.name in ("site-packages", "dist-packages") for path in (place, place.resolve()))
         # As after `pip install --target`.
         or any(_records(info, place.name) for info in place.parent.glob("*.dist-info/RECORD"))
     )
@@ -108,8 +130,8 @@ def _records(record: Path, name: str) -> bool:
     return any(line.startswith((f"{name}/", f"{name},")) for line in record.read_text().splitlines())
 
 
-def _files(place: Path, largest_data_bytes: int | None) -> Iterator[tuple[Path, Path]]:
-    """Each file of a module or a package, and its path in the folder that is sent."""
+def _files(place: Path, unsent: set[str] | None) -> Iterator[tuple[Path, Path]]:
+    """Each file of a module or a package, and its path in the folder that is sent. Data goes to `unsent`, if given."""
     if place.is_file():
         yield place, Path(place.name)
     # A folder that merely has the name of an import may hold anything.
@@ -120,8 +142,10 @@ def _files(place: Path, largest_data_bytes: int | None) -> Iterator[tuple[Path, 
             is_code = file.suffix == ".py" or ".so" in file.suffixes
             if not file.is_file():
                 continue
-            if is_code or largest_data_bytes is None or has_data and file.stat().st_size <= largest_data_bytes:
+            if is_code or unsent is None or has_data and file.stat().st_size <= _LARGEST_DATA_BYTES:
                 yield file, file.relative_to(place.parent)
+            else:
+                unsent.add(str(file.relative_to(place.parent)))
 
 
 def _syntax(file: Path) -> Iterator[ast.AST]:
@@ -130,9 +154,17 @@ def _syntax(file: Path) -> Iterator[ast.AST]:
         yield from ast.walk(ast.parse(file.read_bytes() if file.suffix == ".py" else ""))
 
 
-def _reads_arguments(node: ast.AST) -> bool:
-    name = node.attr if isinstance(node, ast.Attribute) else node.name if isinstance(node, ast.alias) else ""
-    return ARGUMENT_READERS.fullmatch(name) is not None
+@functools.lru_cache(1024)
+def _compiled(source: bytes) -> CodeType:
+    return compile(source, "", "exec", dont_inherit=True)
+
+
+def _name_in(node: ast.AST) -> str:
+    if isinstance(node, ast.Name) and node.id.startswith("__"):
+        return node.id
+    if isinstance(node, ast.ImportFrom):
+        return node.module or ""
+    return node.attr if isinstance(node, ast.Attribute) else node.name if isinstance(node, ast.alias) else ""
 
 
 def _imports(nodes: Iterable[ast.AST]) -> Iterator[str]:

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     calls::{block_on, raise},
-    sink::{ResultFile, Sink},
+    sink::{ResultFile, Sink, cell_of},
 };
 
 /// What a result lacks: in words, and the chunks' numbers.
@@ -100,7 +100,7 @@ impl Client {
         })
     }
 
-    /// Some bytes of the result of this name, or else of the whole.
+    /// Some bytes of the result of this name, or else of the whole, and the type of its cells.
     fn part(
         &self,
         py: Python,
@@ -108,7 +108,7 @@ impl Client {
         name: Option<&str>,
         start: u64,
         end: Option<u64>,
-    ) -> PyResult<Vec<u8>> {
+    ) -> PyResult<(Vec<u8>, Option<String>)> {
         block_on(py, async || {
             let status = self.client.status(id).await?;
             let range = gridspan_client::find_range(&status, name, start, end)?;
@@ -116,7 +116,8 @@ impl Client {
             bytes.try_reserve_exact((range.end - range.start) as usize).map_err(|_| {
                 Error::Invalid(format!("the bytes {range:?} do not fit in memory: fetch fewer"))
             })?;
-            self.client.fetch_range(&status, range, &mut bytes).await.map(|()| bytes)
+            self.client.fetch_range(&status, range, &mut bytes).await?;
+            Ok((bytes, cell_of(output_kind(&status), name)))
         })
     }
 

@@ -55,11 +55,10 @@ impl Sink {
             Files::Temporary(files) => files.into_sinks().collect(),
             Files::Named(files) => files.keep_and_open()?,
         };
-        let only = if let Output::Cells { cell, .. } = self.output { Some(cell) } else { None };
         let mut named = self.output.named().into_iter().map(|(result, _)| result);
         let describe = |file: File| {
             let result = named.next();
-            let cell = result.map(|it| it.cell).or(only).map(|it| format!("{it:?}").to_lowercase());
+            let cell = cell_of(&self.output, result.map(|result| &*result.name));
             (file.into_raw_fd(), cell, result.map(|it| (it.name.clone(), it.shape.clone())))
         };
         Ok(files.into_iter().map(describe).collect())
@@ -77,6 +76,15 @@ impl Write for Sink {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// The type of the cells of the result of this name, or of the only one, such as `f32`.
+pub fn cell_of(output: &Output, name: Option<&str>) -> Option<String> {
+    let cell = match output {
+        Output::Cells { cell, .. } => *cell,
+        _ => output.named().into_iter().find(|(result, _)| Some(&*result.name) == name)?.0.cell,
+    };
+    Some(format!("{cell:?}").to_lowercase())
 }
 
 fn no_room(error: io::Error) -> io::Error {

@@ -82,3 +82,21 @@ def test_a_warm_kernel_serves_only_jobs_with_its_initializer(module):
     assert step([2], initializer=gaining(5)) == (first, 10)
     assert step([1], initializer=gaining(None))[1] == 1
     assert [step([1], initializer=gaining(5))[1], step([1])[1]] == [5, 1]
+
+
+@pytest.mark.parametrize(
+    "name, value, change",
+    [
+        ("number", "1.5", "V *= 1000"),
+        ("array", "numpy.array([1.5])", "V[:] *= 1000"),
+        ("queue", "collections.deque([1.5])", "V.append(V.pop() * 1000)"),
+    ],
+)
+def test_each_job_s_initializer_begins_with_the_values_that_were_sent(name, value, change, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    (tmp_path / f"scaled_{name}.py").write_text(
+        f"import collections, numpy\nV = {value}\ndef shot(_): return V\ndef prepare():\n    global V\n    {change}"
+    )
+    solver = __import__(f"scaled_{name}")
+    job = dict(initializer=solver.prepare, tasks=1, dtype="f8", shape=1, sites="west", warm=True)
+    assert [gridspan.submit(solver.shot, **job).result()[0] for _ in range(3)] == [1500] * 3

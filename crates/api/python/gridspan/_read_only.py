@@ -1,0 +1,115 @@
+"""Keeps the imports that Gridspan repeats from changing the user's files.
+
+Linux's Landlock binds compiled code and child processes too. An audit hook covers what Landlock leaves out, such as
+modes and dates, and all that Python itself writes on a machine that has no Landlock.
+"""
+
+import ctypes
+import errno
+import os
+import struct
+import sys
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from types import FrameType
+from typing import Any
+
+_CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446
+_ASK_FOR_VERSION = _PATH_BENEATH = 1
+_NO_NEW_PRIVILEGES = 38
+# By Landlock's version, the rights to write, remove and make files; then to move them; then to truncate them.
+_WRITES = {1: 0x1FF2, 2: 0x3FF2, 3: 0x7FF2}
+
+# For each event that changes files, which of its arguments are a path and the descriptor of that path's folder.
+_CHANGES: dict[str, list[tuple[int, int | None]]] = {
+    "os.chmod": [(0, 2)],
+    "os.chown": [(0, 3)],
+    "os.link": [(0, 2), (1, 3)],
+    "os.mkdir": [(0, 2)],
+    "os.remove": [(0, 1)],
+    "os.removexattr": [(0, None)],
+    "os.rename": [(0, 2), (1, 3)],
+    "os.rmdir": [(0, 1)],
+    "os.setxattr": [(0, None)],
+    "os.symlink": [(1, 2)],
+    "os.truncate": [(0, None)],
+}
+
+
+def outside(folders: Sequence[str]) -> None:
+    """From now on this process changes no file but in these folders. It may still write to devices."""
+    _restrict([*filter(os.path.isdir, folders), "/dev"])
+    _watch(folders, lambda: True)
+
+
+@contextmanager
+def while_importing(copies: str) -> Iterator[None]:
+    """For a kernel's import of the user's modules. That of a local job has the user's files in its reach."""
+    places = "HOME", "GRIDSPAN_CACHE", "NUMBA_CACHE_DIR", "XDG_CACHE_HOME"
+    folders = [os.getcwd(), tempfile.gettempdir(), *filter(None, map(os.environ.get, places))]
+    is_importing = True
+    _watch(folders, lambda: is_importing and is_asked_by_the_user(copies))
+    yield
+    is_importing = False
+
+
+def is_asked_by_the_user(copies: str) -> bool:
+    """Whether the module that is being imported is one of the user's."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_code.co_name != "<module>" and "importlib._" not in frame.f_code.co_filename:
+        frame = frame.f_back
+    return frame is not None and frame.f_code.co_filename.startswith(copies)
+
+
+def _watch(folders: Sequence[str], applies: Callable[[], bool]) -> None:
+    own = tuple(f"{os.path.realpath(folder)}/" for folder in folders)
+
+    def check(event: str, arguments: tuple[Any, ...]) -> None:
+        if event != "open" and event not in _CHANGES or not applies():
+            return
+        for path in _changed_by(event, arguments):
+            if not f"{path}/".startswith(own):
+                if event == "os.mkdir" and os.access(path, os.F_OK):
+                    raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+                why = "a module may not change your files as it is imported: do that in a function"
+                raise PermissionError(errno.EACCES, why, path)
+
+    sys.addaudithook(check)
+
+
+def _restrict(folders: Sequence[str]) -> None:
+    libc = ctypes.CDLL(None, use_errno=True)
+
+    def call(function: Any, *arguments: int | bytes) -> int:
+        result: int = function(*(ctypes.c_long(given) if isinstance(given, int) else given for given in arguments))
+        if result < 0:
+            raise OSError(ctypes.get_errno(), "Landlock")
+        return result
+
+    try:
+        rights = _WRITES[min(call(libc.syscall, _CREATE_RULESET, 0, 0, _ASK_FOR_VERSION), max(_WRITES))]
+    except OSError:
+        return
+    rules = call(libc.syscall, _CREATE_RULESET, struct.pack("=Q", rights), 8, 0)
+    for folder in folders:
+        descriptor = os.open(folder, os.O_PATH)
+        call(libc.syscall, _ADD_RULE, rules, _PATH_BENEATH, struct.pack("=Qi", rights, descriptor), 0)
+        os.close(descriptor)
+    call(libc.prctl, _NO_NEW_PRIVILEGES, 1, 0, 0, 0)
+    call(libc.syscall, _RESTRICT_SELF, rules, 0)
+    os.close(rules)
+
+
+def _changed_by(event: str, arguments: tuple[Any, ...]) -> Iterator[str]:
+    """The real paths of the files that the event is about to change."""
+    if event == "open" and not isinstance(arguments[0], int) and arguments[2] & (os.O_WRONLY | os.O_RDWR | os.O_TRUNC):
+        path = os.path.realpath(os.fsdecode(arguments[0]))
+        if not path.startswith(("/dev/", "/proc/")) or path.startswith("/dev/shm/"):
+            yield path
+    for place, folder in _CHANGES.get(event, ()):
+        if isinstance(arguments[place], int):
+            continue
+        start = "" if folder is None or arguments[folder] < 0 else f"/proc/self/fd/{arguments[folder]}"
+        above, name = os.path.split(os.path.join(start, os.fsdecode(arguments[place])).rstrip("/"))
+        yield os.path.join(os.path.realpath(above), name)

@@ -1,0 +1,140 @@
+"""Exact ways to pickle the things that cloudpickle, NumPy or an inherited `__reduce__` would approximate."""
+
+import enum
+import gc
+import io
+import operator
+import pickle
+from collections import OrderedDict
+from types import FunctionType, MappingProxyType, MemberDescriptorType
+from typing import Any
+
+import numpy
+
+from . import _graph, _restore
+
+Reduced = tuple[Any, ...]
+
+_VIEWS = {type(getattr(table, name)()): name for table in ({0: 0}, OrderedDict()) for name in ("keys", "values", "items")}
+
+
+def of_view(value: Any) -> Reduced | None:
+    """For what shows another object's contents. That object is sent, and the view is made again."""
+    kind = type(value)
+    if kind is MappingProxyType:
+        return _restore.read_only, (gc.get_referents(value)[0],)
+    if kind in _VIEWS:
+        table = gc.get_referents(value)[0]
+        return getattr(OrderedDict if kind.__name__.startswith("odict") else dict, _VIEWS[kind]), (table,)
+    if kind is memoryview:
+        return _of_memoryview(value)
+    return None
+
+
+def _of_memoryview(view: Any) -> Reduced:
+    whole = memoryview(view.obj)
+    is_all = view.c_contiguous and whole.c_contiguous and view.nbytes == whole.nbytes
+    if is_all and not whole.readonly:
+        owner = view.obj
+    elif whole.readonly:
+        owner = view.tobytes()
+    else:
+        raise pickle.PicklingError("a memoryview shows a part of a buffer that can be written")
+    arguments = owner, view.format, view.shape, view.readonly
+    # It fails here, and not on the nodes, for a format to which Python cannot cast.
+    _restore.memory(*arguments)
+    return _restore.memory, arguments
+
+
+def of_text_file(file: io.TextIOWrapper, reduced: Reduced) -> Reduced:
+    """Mends cloudpickle's copy, which takes the file's position in bytes for one in characters."""
+    copy = reduced[1][0]
+    if isinstance(copy, io.StringIO):
+        position = file.tell()
+        copy.seek(len(copy.getvalue()) - len(file.read()))
+        file.seek(position)
+    return reduced
+
+
+def of_array_with_gaps(array: Any) -> Reduced | None:
+    """NumPy would turn its bytes to the machine's order and its axes to C's, and make it writeable."""
+    axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
+    if array.flags.forc or array.dtype.hasobject or array.dtype.isnative and array.flags.writeable and axes == sorted(axes):
+        return None
+    strides, step = [0] * array.ndim, array.itemsize
+    for axis in reversed(axes):
+        strides[axis] = step
+        step *= array.shape[axis]
+    cells = bytearray(array.transpose(axes).tobytes())
+    return _restore.view, (cells, array.shape, array.dtype, 0, tuple(strides), array.flags.writeable)
+
+
+def of_record(record: Any) -> Reduced | None:
+    """A record of a structured array shows that array's cells, so it is sent as an index of a view."""
+    base = record.base
+    if type(base) is not numpy.ndarray or record.dtype.names is None or record.dtype.hasobject:
+        return None
+    owner = _graph.base_of(base) if type(_graph.base_of(base)) is numpy.ndarray else base
+    offset = numpy.frombuffer(record, "u1").ctypes.data - owner.ctypes.data
+    if not owner.flags.forc or not 0 <= offset < owner.nbytes:
+        return None
+    return operator.getitem, (_restore.view(owner, (1,), record.dtype, offset, None, base.flags.writeable), 0)
+
+
+def of_heir(value: Any, protocol: int) -> Reduced | None:
+    """For an object that inherits its way to be pickled from the standard library, as a `Counter`'s subclass does.
+
+    That way knows nothing of the subclass's attributes, nor of what its constructor takes.
+    """
+    parent = _graph.pickling_parent(type(value))
+    if parent is None:
+        return None
+    reduced = value.__reduce_ex__(protocol)
+    if not isinstance(reduced, tuple) or reduced[0] is not type(value):
+        return None
+    state, items, pairs = (*reduced[2:], None, None, None)[:3]
+    attributes = _graph.own_attributes(value)
+    own_state = state if hasattr(parent, "__setstate__") else None
+    return _restore.heir, (type(value), parent, *reduced[1]), (own_state, attributes), items, pairs, _restore.fill_heir
+
+
+def of_function(function: FunctionType, reduced: Reduced) -> Reduced:
+    """Mends cloudpickle's, which gives each function cells of its own, and only the globals that it names."""
+    make, arguments, (attributes, slots), _, _, fill = reduced
+    code, namespace = arguments[:2]
+    unnamed: dict[str, object] = {}
+    if _graph.names_in(code) & {"globals", "eval", "exec"}:
+        others = {name: value for name, value in function.__globals__.items() if not name.startswith("__")}
+        # These may be looked at with `is`, which no stand-in can refuse.
+        unnamed = {name: value if value is None or type(value) is bool else ... for name, value in others.items()}
+    state = fill, (attributes, {**slots, "__closure__": None}), unnamed
+    return make, (code, namespace, None, None, function.__closure__), state, None, None, _restore.fill_function
+
+
+def of_class(kind: type, reduced: Reduced) -> Reduced:
+    """Mends cloudpickle's, which sorts the attributes, drops those that a parent has too, and remakes members."""
+    make, arguments, (chosen, slots), _, _, fill = reduced
+    attributes = {
+        name: chosen.get(name, value)
+        for name, value in vars(kind).items()
+        if name not in ("__dict__", "__weakref__", "__slotnames__", "__annotate_func__")
+        if type(value) is not MemberDescriptorType or value.__objclass__ is not kind or value.__name__ != name
+    }
+    if issubclass(kind, enum.Enum):
+        return make, (*arguments[:3], {}, *arguments[4:]), attributes, None, None, _restore.fill_enumeration
+    body = {**arguments[3], "__qualname__": kind.__qualname__}
+    # `typing.NamedTuple` forbids them, and gives its own.
+    if "__slots__" in attributes and not issubclass(kind, tuple):
+        body["__slots__"] = attributes["__slots__"]
+    return make, (*arguments[:3], body, *arguments[4:]), (attributes, slots), None, None, fill
+
+
+def of_member(member: enum.Enum) -> Reduced:
+    """For a member of an enumeration that is sent. Its value alone may not be what it was made from."""
+    base: Any = next(parent for parent in type(member).__mro__ if _graph.is_compiled(parent))
+    if base is object:
+        arguments = ()
+    else:
+        arguments = base.__getnewargs__(member) if hasattr(base, "__getnewargs__") else base.__reduce__(member)[1]
+    making = type(member), base, arguments, member._name_
+    return _restore.member, making, (None, _graph.own_attributes(member)), None, None, _restore.fill_heir

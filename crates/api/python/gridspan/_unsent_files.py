@@ -1,0 +1,92 @@
+"""Refuses a function that looks among its modules for a file that was not sent with them."""
+
+import fnmatch
+import functools
+import os
+import sys
+from collections.abc import Callable, Collection, Iterator
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+from . import _absent
+
+# These parts of the standard library look only for code, all of which is sent.
+_SEEKERS_OF_CODE = "importlib._", "_frozen_importlib", "importlib.metadata", "inspect", "linecache", "pkgutil"
+_LISTINGS = "os.listdir", "os.scandir"
+
+
+def guard(copies: Path, unsent: Collection[str], own: Collection[str]) -> None:
+    """In a kernel. `unsent` lists what the packages lack. Of hidden files and those beside a module, nothing is known.
+
+    To list those would make a retry another job, as soon as the program had written anything in its folder.
+    """
+    roots = {f"{copies}/", f"{copies.resolve()}/"}
+    access = os.access
+
+    def check(path: Any, is_listing: bool) -> None:
+        if not isinstance(path, (str, bytes, os.PathLike)):
+            return
+        full = f"{os.path.abspath(os.fsdecode(path))}/"
+        name = next((full[len(root) : -1] for root in roots if full.startswith(root)), None)
+        if name is None or "__pycache__" in name:
+            return
+        callers = list(_callers())
+        modules = [str(frame.f_globals.get("__name__")) for frame in callers]
+        if name in unsent:
+            _refuse(f"the file {name} is not sent to the nodes")
+        if any(module.startswith(_SEEKERS_OF_CODE) for module in modules) or modules[-1].partition(".")[0] not in own:
+            return
+        if is_listing and not name:
+            _refuse("the files beside your modules are not sent to the nodes")
+        is_unknown = not access(copies / name.partition("/")[0], os.F_OK) or "/." in name
+        if is_unknown and not access(path, os.F_OK):
+            _refuse(f"{name}, which your code looks for beside its modules, is not sent to the nodes")
+        for lacking in unsent if is_listing else ():
+            folder, file = os.path.split(lacking)
+            if folder == name and fnmatch.fnmatch(file, _pattern_of(callers)):
+                _refuse(f"the file {lacking} is not sent to the nodes")
+
+    def watched(call: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(call)
+        def checked(path: Any, *rest: Any, **options: Any) -> Any:
+            check(path, False)
+            return call(path, *rest, **options)
+
+        for calls in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids:
+            if call in calls:
+                calls.add(checked)
+        return checked
+
+    def audit(event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open" or event in _LISTINGS:
+            check(arguments[0], event != "open")
+
+    sys.addaudithook(audit)
+    for call in "stat", "lstat", "access":
+        setattr(os, call, watched(getattr(os, call)))
+    # Python 3.10's own has taken the function already.
+    setattr(Path, "stat", lambda path, **options: os.stat(path, **options))
+
+
+def _refuse(what: str) -> None:
+    _absent.refuse(f"{what}: pass it in `broadcast=`, and find it in `chunk.files`")
+
+
+def _callers() -> Iterator[FrameType]:
+    """As far as the first that is outside the standard library."""
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        yield frame
+        module = str(frame.f_globals.get("__name__"))
+        if module != __name__ and module.partition(".")[0] not in sys.stdlib_module_names:
+            return
+        frame = frame.f_back
+
+
+def _pattern_of(callers: list[FrameType]) -> str:
+    """The names that the user's code is after, if it has called a `glob`."""
+    called = callers[-2]
+    if called.f_code.co_name not in ("glob", "rglob", "iglob", "_iglob"):
+        return "*"
+    return os.path.basename(os.fsdecode(called.f_locals.get("pattern") or called.f_locals.get("pathname") or "*"))

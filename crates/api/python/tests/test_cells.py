@@ -1,0 +1,119 @@
+"""Values become cells, and cells arrays, with nothing lost on the way."""
+
+import functools
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import gridspan
+import numpy
+import pytest
+
+PICK = numpy.dtype([("shot", ">i4"), ("sample", "u1")])
+
+
+def joined(function, dtype, **options):
+    return gridspan.submit(function, **{"tasks": 1, **options}, dtype=dtype, reduce="concat", local=True).result()
+
+
+@pytest.mark.parametrize(
+    "value, dtype, wanted",
+    [
+        ([(1, 250), (2, 7)], PICK, [(1, 250), (2, 7)]),
+        ((1, 250), PICK, [(1, 250)]),
+        (numpy.array([(1, 250)], PICK), PICK, [(1, 250)]),
+        ([b"ab"], "S3", [b"ab"]),
+        ([True, False], "?", [True, False]),
+    ],
+)
+def test_records_and_other_cells_are_kept(value, dtype, wanted):
+    assert joined(lambda _: value, dtype).tolist() == wanted
+
+
+@pytest.mark.parametrize(
+    "value, dtype",
+    [([(1, 256)], PICK), ([(1.5, 2)], PICK), ([1, 2, 3], PICK), (numpy.ones((1, 2), int), PICK), ([2], "?"), ([123], "S2")],
+)
+def test_cells_that_would_be_changed_are_refused(value, dtype):
+    with pytest.raises(gridspan.JobFailed, match=r"do not fit|the job's"):
+        joined(lambda _: value, dtype)
+
+
+def test_a_memoryview_has_its_own_type_of_cells():
+    assert joined(lambda _: numpy.array([2]).data, "f8").tolist() == [2]
+
+
+@pytest.mark.parametrize("tasks", [4, 6])
+def test_columns_are_no_parts_of_a_wider_result(tasks):
+    with pytest.raises(gridspan.JobFailed, match="is no part of"):
+        joined(lambda _: numpy.ones((3, 2)), "f8", tasks=tasks, shape=(3, 2 * tasks))
+    assert joined(lambda _: numpy.ones((3, 2)), "f8", tasks=tasks, shape=(2, -1, 3, 2)).all()
+
+
+def test_a_broadcast_array_keeps_its_class_or_is_refused():
+    def square(chunk):
+        return chunk.arrays["operator"] * chunk.arrays["operator"]
+
+    class Metres(numpy.ndarray):
+        pass
+
+    operator = numpy.array([[1, 2], [3, 4]])
+    assert joined(square, "i8", broadcast={"operator": operator.view(numpy.matrix)}).tolist() == [7, 10, 15, 22]
+    with pytest.raises(gridspan.InvalidJob, match="`operator` is a Metres"):
+        joined(square, "i8", broadcast={"operator": operator.view(Metres)})
+
+
+def test_a_range_has_the_cells_of_the_whole_result():
+    future = gridspan.submit(lambda _: [1, 2, 3, 4], tasks=1, dtype=">f4", shape=4)
+    assert future.result()[:2].tolist() == gridspan.fetch_range(future.id, 0, 2, dtype=">f4").tolist() == [1, 2]
+    with pytest.raises(gridspan.InvalidJob, match="the job's cells are float32"):
+        gridspan.fetch_range(future.id, 0, 2, dtype="f8")
+
+
+def test_a_forked_worker_has_its_own_copy_of_a_mapped_result(monkeypatch):
+    monkeypatch.setattr(gridspan._results, "MAPPED_FROM_BYTES", 1)
+    result = joined(lambda _: [1], "i8")
+    if (worker := os.fork()) == 0:
+        result[0] = 2
+        os._exit(0)
+    assert (os.waitpid(worker, 0)[1], result[0]) == (0, 1)
+
+
+@functools.cache
+def read(path):
+    return Path(path).read_bytes()
+
+
+def test_each_chunk_has_a_path_of_its_own_and_one_in_hdf5_has_a_real_one(tmp_path):
+    (tmp_path / "shots").write_bytes(shots := bytes(range(200)))
+    job = {"input": tmp_path / "shots", "tasks": None}
+    assert joined(lambda chunk: read(chunk.path), "u1", split="bytes:1", cpus="all", **job).tobytes() == shots
+    (tmp_path / "shots").write_bytes(shots := b"\x89HDF\r\n\x1a\n")
+    assert joined(lambda chunk: read(os.path.realpath(chunk.path)), "u1", split="file", **job).tobytes() == shots
+
+
+def test_traces_are_summed():
+    header = bytes(114) + numpy.array([2, 4000], "<u2").tobytes() + bytes(122)
+    trace = header + numpy.ones(2, "<f4").tobytes()
+    total = gridspan.submit(lambda _: trace, tasks=3, reduce="sum:su", dtype="u1", local=True).result()
+    assert total.tobytes() == header + numpy.full(2, 3, "<f4").tobytes()
+
+
+@pytest.mark.parametrize("taking, code", [("iter", 0), ("list", 1)])
+def test_a_script_cannot_take_a_chunk_before_it_has_used_the_last(taking, code):
+    script = f"import gridspan\nfor chunk in {taking}(gridspan.chunks()): chunk.number and chunk.write([7], 'u1')"
+    command = "gridspan run --local --software none --long-lived --tasks 2 --reduce concat -- env"
+    done = subprocess.run([*command.split(), sys.executable, "-c", script], capture_output=True, text=True, check=False)
+    assert (done.returncode, "has not been used" in done.stderr) == (code, bool(code)), done.stderr
+
+
+def test_a_future_reads_its_own_result_whatever_takes_its_output_s_name(tmp_path):
+    script = (
+        "import gridspan\nfuture = gridspan.submit(lambda _: [7], tasks=1, dtype='u4', shape=1, output='image', "
+        "software=False)\nassert future.result() == 7"
+    )
+    traced = ["strace", "-f", "-e", "trace=openat", "-o", "opened", sys.executable, "-c", script]
+    subprocess.run(traced, cwd=tmp_path, check=True)
+    assert (tmp_path / "image").stat().st_size == 4
+    assert '/image"' not in (tmp_path / "opened").read_text()

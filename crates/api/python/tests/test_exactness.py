@@ -1,0 +1,258 @@
+"""What a pickle would approximate, or a node would lack, gives what a direct call gives or is refused by name."""
+
+import os
+import random
+import tempfile
+from pathlib import Path
+
+import pytest
+from test_modules import run
+
+ROCKS = """
+import enum
+class Rock(float, enum.Enum):
+    def __new__(cls, code, velocity):
+        member = float.__new__(cls, velocity)
+        member._value_ = code
+        return member
+    def __init__(self, code, velocity): self.slowness = 1 / velocity
+    WATER = BRINE = 1, 1500.0
+    SALT = 2, 4500.0
+Mute = enum.IntFlag("Mute", "TOP END")
+"""
+
+HEIRS = """
+import collections, random
+class Bins(collections.Counter):
+    def __init__(self, counts=(), width=1):
+        super().__init__(counts)
+        self.width = width
+class Gathers(collections.defaultdict): key = "fldr"
+class Noise(random.Random): gain = 1
+BINS = Bins("aab")
+"""
+
+FILTERS = {
+    "flow.py": "class Filter: pass\nclass Shift(Filter): pass\n"
+    "def look(): return [kind.__name__ for kind in Filter.__subclasses__()]",
+    "extra.py": "import flow\nclass Gain(flow.Filter): pass",
+}
+
+# Each makes `x`, and gives an expression that observes it. None changes what a second look would see.
+VALUES = {
+    "closures that share a variable": (
+        "def pair(scale=1):\n    def put(new):\n        nonlocal scale\n        scale = new\n"
+        "    return put, lambda: scale\nx = pair()",
+        "x[0](5), x[1]()",
+    ),
+    "a class's order": ("class x:\n    shift = 1\n    gain = 2", "[name for name in vars(x) if name[0] != '_']"),
+    "a class's slots": ("class Kind: __slots__ = ('v',)\nx = Kind()\nx.v = 1", "x.v, hasattr(x, '__dict__')"),
+    "classes that the standard library builds": (
+        "import dataclasses, typing\nclass Pick(typing.NamedTuple): shot: int = 1\n"
+        "@dataclasses.dataclass(slots=True, frozen=True)\nclass Grid: size: int = 2\nx = Pick(3), Grid(4)",
+        "x, type(x[0])(), type(x[1])()",
+    ),
+    "a mixin's attribute": (
+        "class Base: order = 2\nclass Low(Base): pass\nclass High: order = 8\nclass x(Low, High): order = High.order",
+        "x.order",
+    ),
+    "enumerations": (
+        ROCKS + "x = Rock, Mute.TOP | Mute.END",
+        "1.0 * x[0](1), x[0].SALT.slowness, list(x[0].__members__), x[1], type(x[1])(3) is x[1], ~type(x[1]).TOP",
+    ),
+    "heirs of the standard library": (
+        HEIRS + "x = Bins('ab', 25), Gathers(list, a=[1]), Noise(1)\nx[1].key, x[2].gain = 'cdp', 3",
+        "x[0], x[0].width, x[1], x[1].key, x[2].gain, hash(x[2].getstate()[1])",
+    ),
+    "a big-endian slice": ("x = numpy.arange(6, dtype='>f4')[::2]", "x.dtype.str, x.tobytes()"),
+    "a transposed slice": ("x = numpy.arange(24).reshape(4, 6).copy()[::2, ::2].T", "x.tolist(), x.ravel('K').tolist()"),
+    "a record": ("rows = numpy.zeros(3, 'i4,f4')\nx = rows, rows[1]", "x[0]['f0'].fill(7), x[1].tolist()"),
+    "memory with a format": ("x = memoryview(numpy.ones(2, 'f4').tobytes()).cast('f')", "x.tolist(), x.readonly"),
+    "memory that can be written": ("raw = bytearray(2)\nx = raw, memoryview(raw)", "x[0].__setitem__(0, 7), x[1][0]"),
+    "views of a dictionary": (
+        "table = {'order': 2}\nx = table, types.MappingProxyType(table), table.values()",
+        "x[0].update(order=8), x[1]['order'], x[2]",
+    ),
+}
+
+
+def maker(name, making):
+    return f"def {name}():\n" + "".join(f"    {line}\n" for line in making.splitlines()) + "    return x\n"
+
+
+@pytest.mark.parametrize("name", VALUES)
+def test_a_value_of_the_script_s(name, tmp_path):
+    making, seen = VALUES[name]
+    done = run(tmp_path, f"import numpy, types\n{making}\nlook = lambda: ({seen})", {})
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("GRIDSPAN_PROGRAMS", "8"))))
+def test_generated_values_are_exact_wherever_they_are_made_and_kept_and_none_is_refused(seed, tmp_path):
+    rng = random.Random(seed)
+    script, module, looks = "import numpy, solver, types\n", "import numpy, types\nKEPT = {}\n", []
+    for number, (making, seen) in enumerate(rng.sample(list(VALUES.values()), 5)):
+        if rng.random() < 0.5:
+            script, made = script + maker(f"make{number}", making), f"make{number}()"
+        else:
+            module, made = module + maker(f"make{number}", making), f"solver.make{number}()"
+        keep, find = rng.choice(
+            [
+                ("v# = {}", "v#"),
+                ("v# = [{{'in': ({},)}}]", "v#[0]['in'][0]"),
+                ("v# = (lambda held: lambda: held)({})", "v#()"),
+                ("solver.v# = {}", "solver.v#"),
+                ("solver.KEPT[#] = v# = {}", "solver.KEPT[#] is v# and v#"),
+            ]
+        )
+        script += keep.replace("#", str(number)).format(made) + "\n"
+        looks.append(f"(lambda x: ({seen}))({find.replace('#', str(number))})")
+    done = run(tmp_path, f"{script}look = lambda: [{', '.join(looks)}]", {"solver.py": module})
+    assert done.returncode == 0, done.stderr
+
+
+PACKAGE = {
+    "model/__init__.py": "import glob, os, pathlib\nHERE = pathlib.Path(__file__).parent",
+    "model/water.txt": "1",
+    "model/salt.bin": "0" * (2 << 20),
+    "model/.settings": "",
+}
+BESIDE = {"solver.py": "import pathlib\nDATA = pathlib.Path(__file__).parent / 'statics'", "statics/a.txt": "5"}
+# A local job would inherit the variable, and a node does not.
+UNSET = "import os\nos.unsetenv('fwi_order'.upper())\n"
+
+# A script, its files, and the words of its refusal.
+PROGRAMS = {
+    "NumPy's generator": ("from numpy.random import randn, seed\nlook = lambda: (seed(3), randn())", {}, None),
+    "Python's generator": ("import random\nfrom random import gauss\nlook = lambda: (random.seed(3), gauss(0, 1))", {}, None),
+    "the decimal context": (
+        "import decimal\ncontext = decimal.getcontext()\nlook = lambda: (setattr(context, 'prec', 3), decimal.Decimal(1) / 3)",
+        {},
+        None,
+    ),
+    "an installed package's table": (
+        "from rocks import SPEEDS, speeds\nSPEEDS['salt'] = 4500\nlook = lambda: (SPEEDS.update(water=1480), speeds())",
+        {"site-packages/rocks.py": "SPEEDS = {'water': 1500}\ndef speeds(): return SPEEDS"},
+        None,
+    ),
+    "a package on PYTHONPATH that only another imports": (
+        "import rocks\nlook = lambda: rocks.version()\nlook()",
+        {
+            "site-packages/rocks.py": "def version(): return __import__('tqdm').__version__",
+            "site-packages/tqdm/__init__.py": "__version__ = '99'",
+        },
+        None,
+    ),
+    "a module that is linked into site-packages": (
+        "import os, sys\nos.symlink(sys.path[0] + '/src/solver.py', sys.path[1] + '/solver.py')\n"
+        "sys.path_importer_cache.clear()\nimport solver\nsolver.STEPS['dt'] = 4\nlook = lambda: solver.STEPS",
+        {"src/solver.py": "STEPS = {'dt': 1}", "site-packages/other.py": ""},
+        None,
+    ),
+    "a module's heir that was changed": (
+        "import bins\nbins.BINS.width = 25\nlook = lambda: (bins.BINS, bins.BINS.width)",
+        {"bins.py": HEIRS},
+        None,
+    ),
+    "an open text file": (
+        "import sys\npicks = open(sys.path[0] + '/picks')\npicks.readline()\nlook = lambda: picks.read()",
+        {"picks": "velocity\r\n1500\r\n"},
+        None,
+    ),
+    "subclasses": ("import flow\nclass Mute(flow.Filter): pass\nimport extra\nlook = flow.look", FILTERS, None),
+    "a global by its name": ("def gain(): return 3\nlook = lambda: globals().get('gain', int)()", {}, "`gain` is looked up"),
+    "a global that the script lacks": ("look = lambda: globals().get('gain', 1)", {}, None),
+    "a global of __main__": (
+        "GAIN = 3\nfrom solver import look",
+        {"solver.py": "def look():\n    import __main__\n    return getattr(__main__, 'GAIN', 1)"},
+        "`GAIN` is looked up",
+    ),
+    "a global of __main__, which a module holds": (
+        "GAIN = 3\nfrom solver import look",
+        {"solver.py": "import __main__\ndef look(): return getattr(__main__, 'LACKING', 1), getattr(__main__, 'GAIN', 1)"},
+        "`GAIN` is looked up",
+    ),
+    "a refused import that is caught": (
+        "import statics\ndef look():\n    try: from statics import SHIFT\n    except Exception: SHIFT = 0\n    return SHIFT",
+        {"statics.py": "with open(__file__ + '.txt') as file: SHIFT = file.read()", "statics.py.txt": "12"},
+        "`statics` cannot be imported",
+    ),
+    "a folder beside a module": ("import solver\nlook = lambda: len([*solver.DATA.glob('*')])", BESIDE, "statics, which"),
+    "a test for a file beside a module": ("import solver\nlook = lambda: solver.DATA.exists()", BESIDE, "statics, which"),
+    "a path beside a module that is not used": ("import solver\nlook = lambda: solver.DATA.name", BESIDE, None),
+    "a package's large table": ("import model\nlook = lambda: len([*model.HERE.glob('*.bin')])", PACKAGE, "salt.bin is not"),
+    "a package's listing": ("import model\nlook = lambda: model.os.listdir(model.HERE)", PACKAGE, "salt.bin is not"),
+    "a package's hidden file": ("import model\nlook = lambda: (model.HERE / '.settings').exists()", PACKAGE, ".settings, which"),
+    "a package's small tables": (
+        "import model\nlook = lambda: ([file.name for file in model.HERE.glob('*.txt')], "
+        "len(model.glob.glob(f'{model.HERE}/*.txt')), (model.HERE / 'other').exists())",
+        PACKAGE,
+        None,
+    ),
+    "a variable with a computed name": (
+        UNSET + "def look(name='order'): return os.environ.get(f'FWI_{name.upper()}', 2)",
+        {},
+        "FWI_ORDER is not sent",
+    ),
+    "an unset variable with a computed name": (UNSET + "def look(name='X'): return os.getenv(f'FWI_{name}', 2)", {}, None),
+    "a variable in a copy": (UNSET + "look = lambda: int({'FWI_ORDER': 2, **os.environ}['FWI_ORDER'])", {}, "FWI_ORDER is not"),
+    "a copy of the variables for a process": (
+        UNSET + "import subprocess\nlook = lambda: subprocess.check_output('echo $A', shell=True, env=dict(os.environ, A='b'))",
+        {},
+        None,
+    ),
+    "a variable that the script sets for an installed package": (
+        "import os\nos.environ['STENCIL'] = '8'\nos.unsetenv('STENCIL')\nimport rocks\nlook = lambda: rocks.order()",
+        {"site-packages/rocks.py": "import os\n_ORDER = os.getenv('STENCIL')\ndef order(): return _ORDER"},
+        "STENCIL is not sent",
+    ),
+    "a variable that an installed package sets for itself": (
+        "import os, rocks\nos.unsetenv('stencil'.upper())\nlook = lambda: rocks.order()",
+        {"site-packages/rocks.py": "import os\nos.environ.setdefault('STENCIL', '2')\norder = lambda: os.getenv('STENCIL')"},
+        None,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_a_program(name, tmp_path):
+    script, files, refusal = PROGRAMS[name]
+    script += "\nimport os\ndel os.environ['PYTHONPATH']"
+    done = run(tmp_path, script, files, PYTHONPATH=str(tmp_path / "site-packages"), FWI_ORDER="8")
+    assert refusal in done.stderr if refusal else done.returncode == 0, done.stderr
+
+
+def test_a_global_that_numba_has_frozen_is_refused_once_it_has_changed(tmp_path):
+    pytest.importorskip("numba")
+    script = "import numba\nDT = 1.0\nstep = numba.njit(lambda: DT)\nstep()\nDT = 3.0\nlook = lambda: step()\n"
+    assert "`DT` has changed since Numba compiled" in run(tmp_path, script, {}).stderr
+    assert (done := run(tmp_path, script + "step.recompile()", {})).returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "shutil.rmtree(RUN, ignore_errors=True); RUN.mkdir(); (RUN / 'misfit').write_text('')",
+        "RUN.mkdir(exist_ok=True)\nwith contextlib.suppress(OSError): os.remove(RUN / 'misfit')",
+        "RUN.mkdir(exist_ok=True); logging.basicConfig(filename=RUN / 'misfit', filemode='w')",
+    ],
+    ids=["emptied", "removed", "logged"],
+)
+def test_a_submission_spares_the_files_that_a_module_prepares_as_it_is_imported(start, tmp_path):
+    project = f"import contextlib, logging, os, pathlib, shutil\nRUN = pathlib.Path.home() / 'run'\n{start}\n"
+    script = (
+        "import gridspan, project\n(project.RUN / 'misfit').write_text('work')\n"
+        "assert gridspan.submit(project.shot, tasks=1, dtype='i8', shape=1, software=False).result() == 1\nexit()"
+    )
+    done = run(tmp_path, script, {"project.py": project + "def shot(_): return [1]"}, HOME=str(tmp_path))
+    assert done.returncode == 0, done.stderr
+    assert (tmp_path / "run/misfit").read_text() == "work"
+
+
+def test_a_local_kernel_s_import_spares_the_user_s_files(tmp_path):
+    # Local kernels have a /tmp of their own.
+    with tempfile.NamedTemporaryFile(dir=Path.home()) as log:
+        project = f"import contextlib, os\nwith contextlib.suppress(OSError): os.truncate({log.name!r}, 0)"
+        script = f"import pathlib, project\npathlib.Path({log.name!r}).write_text('work')\nlook = lambda: bool(project)"
+        done = run(tmp_path, script, {"project.py": project})
+        assert (done.returncode, log.read()) == (0, b"work"), done.stderr

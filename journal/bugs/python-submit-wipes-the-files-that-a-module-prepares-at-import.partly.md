@@ -1,0 +1,15 @@
+# `submit` wiped the files that a module prepares as it is imported
+
+**Found by** an independent test of the clients.
+
+**Seen.** A saved model was deleted, and a table cut back to its heading.
+
+**Cause.** Trial imports ran among the user's files with no protection.
+
+**Fix.** Each can write only to its temporary folder (`_read_only.py`): by Landlock, and by an audit hook. Modules that then fail are imported once more with an empty `HOME` of their own, as a node has. One that must write elsewhere is refused by name if it is used.
+
+**What is left.** On a machine without Landlock, compiled code and child processes are not bound. Nor are they in a kernel of `local=True`, whose import has only the hook, since Landlock could not be lifted for the function.
+
+**Test.** `test_a_submission_spares_the_files_that_a_module_prepares_as_it_is_imported` in `crates/api/python/tests/test_exactness.py`.
+
+**Cost.** Two more imports, in turn, if a module fails in the others. Not measured.
