@@ -54,6 +54,9 @@ pub struct Membership {
     /// it has heard any record.
     #[serde(default, rename = "founder_joining")]
     pub founder_joinings: BTreeSet<Member>,
+    /// Store hosts whose dismissal has begun. Their replicas read them, but neither count nor fill them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leaving: BTreeSet<Member>,
 }
 
 /// What one gateway has decided for its own site.
@@ -79,6 +82,9 @@ pub struct SiteRecord {
     /// Those of its users who were admitted as the first to have their names.
     #[serde(default, rename = "newcomer", skip_serializing_if = "BTreeSet::is_empty")]
     pub newcomers: BTreeSet<Member>,
+    /// See [`Membership::leaving`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leaving: BTreeSet<Member>,
 }
 
 /// A key that a gateway has certified on the root's word alone. It outlasts that root, so it is
@@ -171,6 +177,7 @@ impl SiteRecord {
     pub fn includes(&self, other: &Self) -> bool {
         other.revocations.iter().all(|revocation| revocation.is_among(&self.revocations))
             && BTreeSet::from_iter(&other.members).is_subset(&BTreeSet::from_iter(&self.members))
+            && other.leaving.is_subset(&self.leaving)
             && !Order::is_later(&other.draining, &self.draining)
             && !Order::is_later(&other.root, &self.root)
     }
@@ -182,6 +189,7 @@ impl SiteRecord {
         self.root_admissions.extend(Vec::from_iter(lost.cloned()));
         self.members.extend(&other.members);
         self.newcomers.extend(&other.newcomers);
+        self.leaving.extend(&other.leaving);
         self.members.sort();
         self.members.dedup();
         if Order::is_later(&other.draining, &self.draining) {
@@ -216,6 +224,8 @@ impl Membership {
                 continue;
             }
             self.members.extend(admitted(gateway, record));
+            self.leaving
+                .extend(record.leaving.iter().filter(|host| host.peer.site == gateway.peer.site));
             self.revocations.extend(record.revocations.iter().filter(|revocation| {
                 revocation.whom.site == gateway.peer.site && revocation.before <= record.version
             }));
@@ -386,6 +396,12 @@ impl Membership {
     pub fn store_hosts(&self) -> BTreeSet<Peer> {
         let peers = self.members.iter().map(|member| member.peer);
         peers.filter(|&peer| peer.role == Role::Store && self.member(peer).is_some()).collect()
+    }
+
+    /// Whether the store host's dismissal has begun. One that has joined again since is staying.
+    pub fn is_leaving(&self, host: Peer) -> bool {
+        let latest = self.joinings(host).max();
+        latest.is_some_and(|joined| self.leaving.contains(&Member { peer: host, joined }))
     }
 
     /// Those that are listed and not on their way out.

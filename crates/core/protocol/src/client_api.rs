@@ -167,6 +167,16 @@ pub struct KeptWork {
     pub partials: BTreeSet<(PartialId, InputDigest)>,
 }
 
+/// What one replica has of a job's partials.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PartialList {
+    pub partials: Vec<(PartialId, InputDigest)>,
+    /// Its store hosts that are away, and may have more.
+    pub absent_hosts: Vec<gridspan_model::Peer>,
+    /// Some may be on a store host that is leaving, so they cannot stand in for another's copies.
+    pub is_handing_over: bool,
+}
+
 /// The result that a job's saved partials make.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Preview {

@@ -39,6 +39,26 @@ pub struct Health {
     pub is_site_busy: Option<bool>,
     /// The gateways of its own site of which it has heard.
     pub own_gateways: Vec<Peer>,
+    /// From a replica that has the log, unless it or one of its store hosts was too slow to answer.
+    #[serde(default)]
+    pub copies: Option<CopiesHealth>,
+}
+
+/// What a replica has of the saved data, as it found after it was asked.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CopiesHealth {
+    /// It has verified all that the log had named by this entry, but for what no replica has.
+    pub stored_through: u64,
+    /// Of the results and files that it has yet to copy or to verify.
+    pub lacking_bytes: u64,
+    /// Why a copy has lately failed, if one has.
+    pub obstacle: Option<String>,
+    /// The store hosts that are in touch with it.
+    pub hosts: Vec<Peer>,
+    /// The store hosts that it knows to be leaving. Nothing on them is counted above.
+    pub leaving_hosts: Vec<Peer>,
+    /// The store hosts that may have some of its copies, and are out of touch.
+    pub absent_hosts: Vec<Peer>,
 }
 
 /// A daemon's answer when a gateway of its site examines it.

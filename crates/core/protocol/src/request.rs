@@ -254,6 +254,9 @@ pub struct ClusterStatus {
     /// How many saved files no replica has any more.
     #[serde(default)]
     pub lost_files: u64,
+    /// The index of the log's last entry, which may not be committed yet.
+    #[serde(default)]
+    pub last_entry: u64,
 }
 
 impl ClusterStatus {

@@ -8,7 +8,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 /// An entry's name, and the test of whether one that has no claim was made by a daemon.
@@ -32,13 +32,51 @@ pub const CACHE: &[Entry] = &[
 ];
 
 pub const REPLICA: &[Entry] = &[
-    ("log", |file| begins_with(file, b"gridlog") || file.with_file_name("blob_store").is_dir()),
+    ("log", is_a_log),
+    ("log.new", is_a_log),
+    ("log.damaged", is_a_log),
     ("blob_store", |folder| holds_only(folder, |name| is_draft(name) || is_blob(name))),
     ("partials", |folder| holds_only(folder, |_| folder.with_file_name("blob_store").is_dir())),
+    ("slices", |folder| holds_only(folder, is_draft)),
 ];
 
 pub const STORE: &[Entry] =
     &[("shares", is_empty), ("labels", is_empty), ("partials", is_empty), ("slices", is_empty)];
+
+/// A folder whose entries have been claimed. It gives the path of no other.
+#[derive(Clone)]
+pub struct ClaimedFolder {
+    folder: PathBuf,
+    entries: &'static [Entry],
+}
+
+impl ClaimedFolder {
+    /// As [`claim`], and makes the folder if it is missing.
+    pub fn new(folder: &Path, entries: &'static [Entry]) -> io::Result<Self> {
+        gridspan_storage::create_synced_folder(folder).map_err(|error| {
+            io::Error::new(error.kind(), format!("{}: {error}", folder.display()))
+        })?;
+        claim(folder, entries).map(|()| Self { folder: folder.into(), entries })
+    }
+
+    /// A name that begins with `.gridspan-` needs no claim.
+    pub fn entry(&self, name: &str) -> PathBuf {
+        let is_claimed = self.entries.iter().any(|&(claimed, _)| claimed == name);
+        assert!(is_claimed || name.starts_with(".gridspan-"), "{name} has no claim");
+        self.folder.join(name)
+    }
+
+    /// For measuring its disk, and for temporary files, which never take the name of another.
+    pub fn top(&self) -> &Path {
+        &self.folder
+    }
+}
+
+impl AsRef<Path> for ClaimedFolder {
+    fn as_ref(&self) -> &Path {
+        self.top()
+    }
+}
 
 /// Fails, and changes nothing, if one of these entries of the folder is not a daemon's. A folder that
 /// is missing gets no claims.
@@ -58,6 +96,10 @@ pub fn claim(folder: &Path, entries: &[Entry]) -> io::Result<()> {
     }
     entries.iter().for_each(|&(name, _)| drop(File::create_new(claim_of(name))));
     Ok(())
+}
+
+fn is_a_log(file: &Path) -> bool {
+    begins_with(file, b"gridlog") || file.with_file_name("blob_store").is_dir()
 }
 
 fn is_empty(folder: &Path) -> bool {
@@ -141,6 +183,9 @@ mod tests {
             (REPLICA, "log=shots"),
             (REPLICA, "blob_store/survey"),
             (REPLICA, "partials/12/image"),
+            (REPLICA, "slices/north/t400.sgy"),
+            (REPLICA, "log.new=shots"),
+            (REPLICA, "log.damaged=shots"),
         ] {
             let folder = tempfile::tempdir().unwrap();
             fill(folder.path(), files);
@@ -160,7 +205,7 @@ mod tests {
             (HOST, "identity=# jobs/12/ready software/a7/tree/solver"),
             (CACHE, "lock index=gridcache2 objects/##"),
             (CACHE, "lock index=damaged objects/##"),
-            (REPLICA, "log=gridlog2"),
+            (REPLICA, "log=gridlog2 log.new=gridlog2 slices/.tmpQ1w2E3/0-0"),
             (REPLICA, "log=damaged blob_store/##-9 blob_store/.tmpQ1w2E3 partials/12/0-0"),
         ] {
             let folder = tempfile::tempdir().unwrap();

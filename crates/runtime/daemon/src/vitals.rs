@@ -194,10 +194,8 @@ impl Probe {
         let opened = file_and_device.clone();
         let run = move || {
             if opened.get().is_none() {
-                let path = folder.join("probe");
-                let file = File::create(&path)?;
+                let file = tempfile::tempfile_in(&folder)?;
                 let device = file.metadata()?.dev();
-                fs::remove_file(&path)?;
                 opened.get_or_init(|| (file, device));
             }
             probe_disk(&opened.wait().0)

@@ -35,7 +35,8 @@ pub fn is_own_affair(amendment: &Amendment, site: Site, charter: &Membership) ->
         Amendment::Invite { site: at, .. } => *at == site,
         Amendment::Revoke(whom) => whom.site == site && whom.role.is_some(),
         Amendment::Drain { site: at, .. } => *at == site && !charter.draining.contains(at),
-        Amendment::Retire(_) | Amendment::Dismiss(_) => false,
+        Amendment::Retire(whom) => whom.site == site && whom.role == Role::Store,
+        Amendment::Dismiss(_) => false,
     }
 }
 
@@ -151,7 +152,11 @@ impl Issuer {
             Amendment::Drain { draining, .. } => amend_record(&self.credentials, |record| {
                 record.draining = Some(Order { version: record.version, value: draining });
             })?,
-            Amendment::Retire(_) | Amendment::Dismiss(_) => unreachable!("these take the root key"),
+            Amendment::Retire(host) => {
+                let host = known.member(host).with_context(|| format!("there is no {host}"))?;
+                amend_record(&self.credentials, |record| _ = record.leaving.insert(host))?;
+            }
+            Amendment::Dismiss(_) => unreachable!("that takes the root key"),
         }
         Ok(EnrolmentResponse::Amended { membership: self.known()?.text().into() })
     }

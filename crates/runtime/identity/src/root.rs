@@ -44,6 +44,7 @@ pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration
         pins: Vec::new(),
         retirements: Vec::new(),
         founder_joinings: Default::default(),
+        leaving: Default::default(),
     }
 }
 
@@ -151,6 +152,10 @@ impl Root {
                     "{site} has drained itself: only it can undo that"
                 );
                 charter.draining.extend(draining.then_some(site));
+            }
+            Amendment::Retire(host) if host.role == Role::Store => {
+                let member = self.known.member(host);
+                charter.leaving.insert(member.with_context(|| format!("there is no {host}"))?);
             }
             Amendment::Retire(replica) => {
                 check_listed(&charter, replica.into())?;

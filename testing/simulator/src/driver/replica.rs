@@ -89,6 +89,7 @@ impl World {
             pins: Vec::new(),
             retirements: Vec::new(),
             founder_joinings: <_>::default(),
+            leaving: <_>::default(),
         }
     }
 

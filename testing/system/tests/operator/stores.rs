@@ -18,6 +18,10 @@ fn a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it() {
     let in_use = "mkdir -p mine/shares && touch mine/shares/notes && gridspan store --data mine";
     world.fails(store, in_use, "holds what Gridspan did not put there");
     world.fails(store, "gridspan store --data empty --replica r7", "has no replica r7");
+    world.run(
+        store,
+        "mkdir -p $GRIDSPAN_HOME.data; cd $GRIDSPAN_HOME.data; echo mine | tee probe replica.draft",
+    );
     world.start(store);
     logs(&world, "a store host has joined", 1);
 
@@ -31,4 +35,30 @@ fn a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it() {
 
     world.run(operator, "gridspan dismiss b/store/s0");
     logs(&world, "a store host has left", 2);
+    wait_until("the host is cut off", || {
+        let log = world.log("b/replica/r0");
+        log.matches("a store host has left").count()
+            == log.matches("a store host has joined").count()
+    });
+    assert_eq!(world.run(store, "cd $GRIDSPAN_HOME.data; cat probe replica.draft"), "mine\nmine\n");
+}
+
+#[test]
+fn a_store_hosts_folder_serves_its_successor_but_no_other_consortium() {
+    let mut world = World::whole("");
+    let disk = world.path("disk");
+    let run = format!("gridspan store --data {}", disk.display());
+    let admit = |world: &mut World, store: &str| {
+        world.join(store, &world.run("b/gateway/g0", &format!("gridspan invite {store}")))
+    };
+    for (earlier, store) in ["b/store/s0", "b/store/s1"].into_iter().enumerate() {
+        admit(&mut world, store);
+        world.adopt(store, world.shell(store, &format!("exec {run}")).spawn().unwrap());
+        let joinings = || world.log("b/replica/r0").matches("a store host has joined").count();
+        wait_until("the host has joined", || joinings() > earlier);
+        world.kill(store);
+    }
+    let mut other = World::whole("");
+    admit(&mut other, "b/store/s0");
+    other.fails("b/store/s0", &format!("timeout 60 {run}"), "the data of another consortium");
 }

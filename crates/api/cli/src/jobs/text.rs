@@ -186,6 +186,8 @@ fn risks(cluster: &ClusterStatus) -> Vec<String> {
         let (peer, debt) = (replica.peer, debt(replica));
         format!("recovering: {peer} {debt}. Until then, restore or replace no other replica\n")
     });
+    let copying = cluster.replicas.iter().filter(|one| one.has_results && one.lacking_bytes > 0);
+    let copying = copying.map(|replica| format!("copying: {} {}\n", replica.peer, debt(replica)));
     let is_at_one_site = !are_at_two_sites(cluster.replicas.iter().map(|it| it.peer));
     let one_site = is_at_one_site.then(|| {
         let site = cluster.scheduler.site;
@@ -193,7 +195,7 @@ fn risks(cluster: &ClusterStatus) -> Vec<String> {
     });
     let lost = cluster.jobs.iter().filter(|job| job.has_lost_files);
     let lost = lost.map(|job| format!("job {}: no replica has one of its files\n", job.name));
-    recovering.chain(one_site).chain(lost).collect()
+    recovering.chain(copying).chain(one_site).chain(lost).collect()
 }
 
 pub fn cluster(cluster: &ClusterStatus) -> String {

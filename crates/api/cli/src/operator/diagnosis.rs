@@ -20,7 +20,10 @@ use gridspan_transport::SignedMembership;
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
-use super::limits;
+use super::{
+    copies::{self, Look},
+    limits,
+};
 use crate::terminal;
 
 /// A replica keeps this much, or a twentieth of a small disk, for its log, and then takes nothing.
@@ -371,12 +374,10 @@ impl Diagnosis {
 }
 
 /// The replicas that run and have not recovered, each with the reason.
-pub fn unrecovered(members: &[Health], overview: &Overview) -> BTreeMap<Peer, String> {
-    let Ok(cluster) = &overview.cluster else { return BTreeMap::new() };
-    let in_reach =
-        cluster.replicas.iter().filter(|it| overview.network.reachable.contains(&it.peer));
-    let owing = in_reach.filter(|it| !it.has_results);
-    let owing = owing.map(|it| (it.peer, format!("it {}", terminal::debt(it))));
+pub fn unrecovered(Look { members, tally, .. }: &Look) -> BTreeMap<Peer, String> {
+    let in_reach = tally.replicas.iter().filter(|replica| replica.is_in_reach);
+    let owing = in_reach.filter(|replica| !tally.is_whole(replica));
+    let owing = owing.map(|replica| (replica.status.peer, format!("it {}", copies::debt(replica))));
     // For a moment the scheduler takes a replica with an empty disk for its predecessor.
     let waiting = members.iter().filter_map(|it| Some((it.peer, it.waiting.clone()?)));
     owing.chain(waiting).collect()
@@ -431,6 +432,7 @@ mod tests {
             mount_failure: None,
             own_gateways: Vec::new(),
             is_site_busy: None,
+            copies: None,
         };
         let mut nodes: Vec<_> = (0..500).map(node).collect();
         nodes.iter_mut().for_each(change);

@@ -1,22 +1,21 @@
 //! `doctor`: gathers the evidence, and prints the diagnosis.
 
-use std::{
-    collections::BTreeMap, fs, os::unix::fs::PermissionsExt, path::PathBuf, process::ExitCode,
-    time::Duration,
-};
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use gridspan_daemon::health;
 use gridspan_executor::sandbox::{Isolation, why_none_is_served};
-use gridspan_model::{Peer, Role};
+use gridspan_model::Role;
 use gridspan_protocol::{
     call::Call,
     health::{Health, Overview},
 };
 use gridspan_transport::Home;
+use tokio::time::{Instant, sleep};
 
 use super::{
-    HomeOption,
+    HomeOption, cluster,
+    copies::{Look, Question},
     diagnosis::{Diagnosis, Finding, Severity, unrecovered},
     query,
 };
@@ -24,6 +23,9 @@ use crate::terminal;
 
 /// After a restart or an election it takes a moment until the replicas have all reported.
 const TIME_TO_REPORT: Duration = Duration::from_secs(2);
+
+/// A job is done before the last replica has its result. A small one has followed by now.
+const TIME_TO_COPY: Duration = Duration::from_secs(8);
 
 /// The arguments of `gridspan doctor`.
 #[derive(clap::Args)]
@@ -79,15 +81,18 @@ impl Doctor {
             diagnosis.root_admissions(&known);
         }
         let data = self.data.as_ref().unwrap_or(&self.at.home);
-        let (mut own, others) = tokio::join!(
-            health::examine(&home.credentials, &home.config, data),
-            query::<Vec<Health>>(&home, Call::ClusterHealth),
-        );
+        let (mut own, (before, others)) =
+            tokio::join!(health::examine(&home.credentials, &home.config, data), async {
+                (cluster(&home).await, query::<Vec<Health>>(&home, Call::ClusterHealth).await)
+            },);
         // A sick member holds that up for long enough to be found meanwhile.
         let overview = query::<Overview>(&home, Call::Overview).await;
         let mut members = others.unwrap_or_default();
-        if let Ok(overview) = &overview {
-            examine_recovery(&home, unrecovered(&members, overview), diagnosis).await;
+        if let Ok(Overview { cluster: Ok(after), .. }) = &overview {
+            let before = before.flatten().unwrap_or_else(|_| after.clone());
+            let mut question = Question::default();
+            let look = question.judge(before, members.clone(), after.clone());
+            examine_recovery(&home, question, &look, diagnosis).await;
         }
         if own.peer.role == Role::Node {
             let may_use_namespaces = home.config.node.namespaces != Some(false);
@@ -135,19 +140,21 @@ impl Doctor {
     }
 }
 
-/// Names those of the `suspects` that have still not recovered at a second look.
+/// Names the replicas that lacked something at the `first` look, and still do after a short wait.
 async fn examine_recovery(
     home: &Home,
-    mut suspects: BTreeMap<Peer, String>,
+    mut question: Question,
+    first: &Look,
     diagnosis: &mut Diagnosis,
 ) {
-    if suspects.is_empty() {
-        return;
-    }
-    tokio::time::sleep(TIME_TO_REPORT).await;
-    let members = query::<Vec<Health>>(home, Call::ClusterHealth).await.unwrap_or_default();
-    if let Ok(overview @ Overview { cluster: Ok(_), .. }) = query(home, Call::Overview).await {
-        suspects = unrecovered(&members, &overview);
+    let mut suspects = unrecovered(first);
+    let has_all_reported = first.cluster.replicas.iter().all(|replica| replica.has_results);
+    let deadline = Instant::now() + if has_all_reported { TIME_TO_COPY } else { TIME_TO_REPORT };
+    while !suspects.is_empty() && Instant::now() < deadline {
+        sleep(TIME_TO_REPORT).await;
+        if let Ok(Ok(look)) = question.look(home).await {
+            suspects = unrecovered(&look);
+        }
     }
     for (peer, why) in suspects {
         let remedy = "restore or replace no other replica until `gridspan upgrade wait` returns";

@@ -143,6 +143,7 @@ mod tests {
             mount_failure: None,
             own_gateways: Vec::new(),
             is_site_busy: None,
+            copies: None,
             cgroup: None,
             dial_failures: Vec::new(),
             gateway: Some(host),

@@ -1,6 +1,7 @@
 //! The commands of those who run a consortium's sites.
 
 pub mod cache;
+mod copies;
 mod diagnosis;
 mod doctor;
 mod enrol;

@@ -1,6 +1,6 @@
-//! The steps by which a replica leaves without putting a saved result at risk: first it loses its
-//! vote, then the others copy what they lack, and only then is it cut off. A gateway leaves once
-//! its replicas know the others, and its nodes have joined them.
+//! The steps by which a replica or a store host leaves without putting a saved result at risk: first
+//! it stops counting, then the others copy what they lack, and only then is it cut off. A gateway
+//! leaves once its replicas know the others, and its nodes have joined them.
 
 use std::time::Duration;
 
@@ -8,20 +8,17 @@ use anyhow::{Context, Result, bail, ensure};
 use gridspan_identity::Amendment;
 use gridspan_model::{Peer, membership::site_with_half};
 use gridspan_protocol::{call::Call, health::Health, request::ReplicaStatus};
-use gridspan_scheduler::{copies::is_saved, replica::objection_to_retiring};
+use gridspan_scheduler::{copies::tally::Tally, replica::objection_to_retiring};
 use gridspan_transport::Home;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{POLL_INTERVAL, cluster, members::Operator, query};
+use super::{POLL_INTERVAL, cluster, copies, members::Operator, query};
 
 /// Time for several elections, since the replica may have led.
 const RETIRE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// For a gateway that has just been started to be found by the nodes.
 const JOINING_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A wait for copies is explained once it has lasted this long.
-const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// Returns once the replica no longer counts.
 pub async fn retire(operator: &Operator, home: &Home, replica: Peer) -> Result<()> {
@@ -35,22 +32,13 @@ pub async fn retire(operator: &Operator, home: &Home, replica: Peer) -> Result<(
 
 /// Returns once every result is on a majority of the replicas that stay, at two sites or more.
 pub async fn wait_for_copies(home: &Home, replica: Peer) -> Result<()> {
-    let mut explain_at = Some(Instant::now() + EXPLAIN_AFTER);
-    wait_until(home, |replicas| {
-        if explain_at.take_if(|at| Instant::now() > *at).is_some() {
-            eprintln!(
-                "{replica} no longer votes. Leave it running: the others are copying results."
-            );
-        }
-        let holders = || replicas.iter().filter(|it| it.voting && it.has_results);
-        let all = Vec::from_iter(replicas.iter().map(|it| it.peer));
-        holders().count() == all.len() || is_saved(holders().map(|it| it.peer), &all)
-    })
-    .await
+    let advice =
+        format!("{replica} no longer votes. Leave it running: the others are copying results.");
+    copies::wait_until(home, &advice, Tally::is_safe).await
 }
 
-/// A store host leaves once the other sites' replicas can do without its own, which then copies what
-/// the host had.
+/// A store host first stops counting, and is cut off once all is safe without it. Meanwhile its replica
+/// copies what it has.
 pub async fn dismiss_store(
     operator: &Operator,
     home: &Home,
@@ -59,26 +47,18 @@ pub async fn dismiss_store(
 ) -> Result<()> {
     let known = home.credentials.membership();
     ensure!(
-        known.is_none_or(|known| known.joinings(store).next().is_some()),
+        known.as_ref().is_none_or(|known| known.joinings(store).next().is_some()),
         "there is no {store}"
     );
-    let is_whole = |replica: &ReplicaStatus| {
-        replica.voting && replica.has_results && replica.lacking_bytes == 0
-    };
-    let mut explain_at = Some(Instant::now() + EXPLAIN_AFTER);
-    let can_be_spared = |replicas: &[ReplicaStatus]| {
-        if explain_at.take_if(|at| Instant::now() > *at).is_some() {
-            eprintln!(
-                "Leave {store} running until a majority of replicas elsewhere has every result."
-            );
-        }
-        let others =
-            replicas.iter().filter(|other| other.peer.site != store.site && is_whole(other));
-        let all = Vec::from_iter(replicas.iter().map(|replica| replica.peer));
-        is_saved(others.map(|other| other.peer), &all)
-    };
-    if !abandons {
-        wait_until(home, can_be_spared).await?;
+    if !abandons && known.is_some_and(|known| known.member(store).is_some()) {
+        operator.order(Amendment::Retire(store)).await?;
+        let advice = format!(
+            "{store} no longer counts. Leave it running until every result is safe without it. If a \
+             host that is named here is gone for good, --abandon-results gives up what only it had."
+        );
+        // The other replicas' word must be later than that of the host's own.
+        copies::wait_until(home, &advice, |tally| tally.has_discounted(store)).await?;
+        copies::wait_until(home, &advice, |tally| tally.can_spare(store)).await?;
     }
     operator.order(Amendment::Revoke(store.into())).await?;
     println!("Dismissed {store}. `gridspan status` shows what its replica has yet to copy.");

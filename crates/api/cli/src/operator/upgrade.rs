@@ -12,10 +12,15 @@ use gridspan_protocol::{
     health::Health,
     request::{ClusterStatus, Operation, Response},
 };
+use gridspan_scheduler::copies::tally::Tally;
 use gridspan_transport::Home;
 use tokio::time::{Instant, sleep};
 
-use super::{HomeOption, POLL_INTERVAL, TIMEOUT, cluster, query};
+use super::{
+    HomeOption, POLL_INTERVAL, TIMEOUT,
+    copies::{self, Look, Question},
+    query,
+};
 use crate::terminal;
 
 pub const EXAMPLES: &str = "\
@@ -32,7 +37,7 @@ const NAMED_MEMBERS: usize = 8;
 pub enum Upgrade {
     /// Show the consortium's version, and which release each site's hosts run
     Status(HomeOption),
-    /// Wait until every replica has recovered. Run it after restarting one, and before stopping the next
+    /// Wait until every replica votes and has all saved data. Run it after restarting one, and before stopping the next
     Wait {
         #[command(flatten)]
         at: HomeOption,
@@ -54,6 +59,7 @@ pub enum Upgrade {
 struct Fleet {
     cluster: ClusterStatus,
     members: Vec<Health>,
+    tally: Tally,
     /// The gateways and replicas that did not answer.
     absent: BTreeSet<Peer>,
 }
@@ -61,11 +67,19 @@ struct Fleet {
 impl Upgrade {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Status(at) => terminal::print(&Fleet::look(&at.load()?).await?.describe()),
+            Self::Status(at) => terminal::print(
+                &Fleet::look(&at.load()?, &mut Question::default()).await?.describe(),
+            ),
             Self::Wait { at, timeout } => {
                 let home = at.load()?;
-                let count =
-                    keep_trying(timeout, async || Fleet::look(&home).await?.voters()).await?;
+                let mut question = Question::default();
+                let count_voters = async || loop {
+                    let count = Fleet::look(&home, &mut question).await?.voters()?;
+                    if question.accept() {
+                        return Ok(count);
+                    }
+                };
+                let count = keep_trying(timeout, count_voters).await?;
                 println!("All {count} replicas vote, and have their copies of the saved data.");
             }
             Self::Finish { at, without_absent } => finish(&at.load()?, without_absent).await?,
@@ -77,7 +91,8 @@ impl Upgrade {
 async fn finish(home: &Home, without_absent: bool) -> Result<()> {
     ensure!(home.credentials.peer().role == Role::Gateway, "this takes the authority's home");
     let version = ProtocolVersion::NEWEST;
-    let fleet = keep_trying(TIMEOUT, async || Fleet::look(home).await).await?;
+    let fleet =
+        keep_trying(TIMEOUT, async || Fleet::look(home, &mut Question::default()).await).await?;
     if fleet.cluster.version >= version {
         println!("The consortium is at version {} already.", fleet.cluster.version);
         return Ok(());
@@ -96,7 +111,7 @@ async fn finish(home: &Home, without_absent: bool) -> Result<()> {
 }
 
 /// Gateways and the scheduler come and go during an upgrade. The error is the last attempt's.
-async fn keep_trying<T>(limit: Duration, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+async fn keep_trying<T>(limit: Duration, mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
     let started = Instant::now();
     loop {
         match attempt().await {
@@ -107,33 +122,30 @@ async fn keep_trying<T>(limit: Duration, attempt: impl AsyncFn() -> Result<T>) -
 }
 
 impl Fleet {
-    /// The members are asked first. For a moment after a replica stops, the scheduler still shows
-    /// it as voting; by the time that the new process has joined, it knows better.
-    async fn look(home: &Home) -> Result<Self> {
-        // One that has lost its disk may start, and leave the list, after the members were asked.
-        let before = cluster(home).await??.replicas;
-        let members: Vec<Health> = query(home, Call::ClusterHealth).await?;
-        let cluster = cluster(home).await??;
+    async fn look(home: &Home, question: &mut Question) -> Result<Self> {
+        let Look { replicas_before, members, cluster, tally } = question.look(home).await??;
         let gateways = home.config.gateways().map(|(peer, _)| peer);
-        let replicas = before.iter().chain(&cluster.replicas).map(|it| it.peer);
+        let replicas = replicas_before.iter().chain(&cluster.replicas).map(|it| it.peer);
         let expected = gateways.chain(replicas);
         let absent = expected.filter(|&peer| members.iter().all(|it| it.peer != peer)).collect();
-        Ok(Self { cluster, members, absent })
+        Ok(Self { cluster, members, tally, absent })
     }
 
     /// How many replicas there are, if all of them have recovered.
     fn voters(&self) -> Result<usize> {
-        for replica in &self.cluster.replicas {
-            let peer = replica.peer;
+        for replica in &self.tally.replicas {
+            let peer = replica.status.peer;
             match self.members.iter().find(|it| it.peer == peer) {
                 None => bail!("{peer} does not answer"),
                 Some(Health { waiting: Some(why), .. }) => bail!("{peer} does not vote: {why}"),
-                Some(_) => ensure!(replica.voting, "{peer} does not vote: it has not caught up"),
+                Some(_) => {
+                    ensure!(replica.status.voting, "{peer} does not vote: it has not caught up")
+                }
             }
             ensure!(
-                replica.has_results,
+                self.tally.is_whole(replica),
                 "{peer} has not recovered: it {}",
-                terminal::debt(replica)
+                copies::debt(replica)
             );
         }
         // One that has lost its disk is off the scheduler's list for a moment.
@@ -237,6 +249,7 @@ mod tests {
             mount_failure: None,
             own_gateways: Vec::new(),
             is_site_busy: None,
+            copies: None,
         };
         let members = ["a/gateway/g0", "a/node/shared"].map(upgraded);
         let mut older = older_than(&members, ProtocolVersion::NEWEST);
@@ -259,7 +272,11 @@ mod tests {
             stalled: Vec::new(),
             version: ProtocolVersion::NEWEST,
             lost_files: 0,
+            last_entry: 0,
         };
-        assert!(Fleet { cluster, members: Vec::new(), absent: [peer].into() }.voters().is_err());
+        let tally = Tally::new(0, &cluster, &[]);
+        assert!(
+            Fleet { cluster, tally, members: Vec::new(), absent: [peer].into() }.voters().is_err()
+        );
     }
 }

@@ -2,8 +2,10 @@
 //!
 //! [`is_saved`] is the one rule. Before the leader writes an entry that names blobs, it holds a
 //! [roll call](roll_call) of them. Whether a replica has recovered follows from its [`Report`]s.
+//! Before an operator gives up a disk, the command takes a [tally] of the replicas.
 
 pub mod roll_call;
+pub mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -10,8 +10,11 @@ use gridspan_model::{Peer, Time, job::Blob};
 use gridspan_protocol::gang::GangId;
 use serde::{Deserialize, Serialize};
 
-use super::is_saved;
-use crate::{replica::Ticket, tuning::ANSWER_TIME};
+use super::{are_at_two_sites, is_saved};
+use crate::{
+    replica::{Ticket, scrubber::Prospect},
+    tuning::ANSWER_TIME,
+};
 
 /// A question about so many blobs is small enough for the control path.
 pub const PAGE_BLOBS: usize = 500;
@@ -46,10 +49,18 @@ pub struct Answer {
 pub enum CopyState {
     /// Or damaged.
     Absent,
-    /// It was on the disk at the start, and has not been read since.
+    /// It can be read, but does not count. It has not been read since its host started, or that is leaving.
     Unverified,
     /// Synced, and verified by this process.
     Sound,
+    /// It may be on a store host that is away.
+    Unknown,
+}
+
+impl CopyState {
+    fn is_readable(self) -> bool {
+        matches!(self, Self::Unverified | Self::Sound)
+    }
 }
 
 /// What a roll call is held for.
@@ -207,26 +218,31 @@ impl RollCall {
         all.filter(|&(_, standing)| standing == Standing::Saved).map(|(&blob, _)| blob).collect()
     }
 
-    pub fn is_answered_by_all(&self, roll: &Roll) -> bool {
-        self.pages.iter().all(|page| page.is_answered_by_all(roll))
-    }
-
-    /// Each blob, with the replicas that have a copy which is not known to be damaged.
-    pub fn holders(&self, roll: &Roll) -> Vec<(Blob, Vec<Peer>)> {
+    /// Each blob, with how safe it is on the replicas that have answered.
+    pub fn prospects(&self, roll: &Roll) -> Vec<(Blob, Prospect)> {
         let blobs = self.pages.iter().flat_map(|page| {
             let places = page.question.blobs.iter().enumerate();
-            places.map(move |(place, &blob)| {
-                let held = page.copies(roll, place).filter(|it| it.1 != CopyState::Absent);
-                (blob, held.map(|(replica, _)| replica).collect())
-            })
+            places.map(move |(place, &blob)| (blob, page.prospect(roll, place)))
         });
         blobs.collect()
     }
 }
 
 impl Page {
-    fn is_answered_by_all(&self, roll: &Roll) -> bool {
+    fn prospect(&self, roll: &Roll, place: usize) -> Prospect {
+        let readable = self.copies(roll, place).filter(|(_, copy)| copy.is_readable());
+        let holders = Vec::from_iter(readable.map(|(replica, _)| replica));
+        match holders.is_empty() {
+            true if self.is_denied_by_all(roll, place) => Prospect::Lost,
+            true => Prospect::Unseen,
+            false if are_at_two_sites(holders) => Prospect::Safe,
+            false => Prospect::AtRisk,
+        }
+    }
+
+    fn is_denied_by_all(&self, roll: &Roll, place: usize) -> bool {
         roll.replicas.iter().all(|replica| self.answers.contains_key(replica))
+            && self.copies(roll, place).all(|(_, copy)| copy == CopyState::Absent)
     }
 
     /// A replica of an older build cannot be asked. For it the word of whoever stored the blob
@@ -241,8 +257,8 @@ impl Page {
         self.question.blobs.iter().enumerate().map(move |(place, blob)| {
             let copies = || self.copies(roll, place);
             let counts = |it: &(Peer, CopyState)| it.1 == CopyState::Sound || named.contains(blob);
-            if copies().all(|(_, copy)| copy == CopyState::Absent) {
-                if self.is_answered_by_all(roll) { Standing::Lost } else { Standing::Unseen }
+            if !copies().any(|(_, copy)| copy.is_readable()) {
+                if self.is_denied_by_all(roll, place) { Standing::Lost } else { Standing::Unseen }
             } else if is_saved(copies().filter(counts).map(|(replica, _)| replica), &roll.voters) {
                 Standing::Saved
             } else {

@@ -57,6 +57,8 @@ pub enum Event {
     Restocked(Restocked),
     /// A store host has joined or left, perhaps with some work of stopped jobs.
     StoreHostsChanged,
+    /// Due whenever it changes, and before a blob is said to be lost with a store host.
+    Uncounted(scrubber::Uncounted),
     /// Ends a `Plan`.
     Planned(Answers),
     /// The bytes of a small result, just before the reducer hears that it is finished.

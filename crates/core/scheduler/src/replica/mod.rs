@@ -189,6 +189,7 @@ impl Replica {
                 self.tell_reducer(now, event);
             }
             Event::StoreHostsChanged => self.kept_work.doubt(),
+            Event::Uncounted(uncounted) => self.scrubber.uncounted = uncounted,
             Event::Made(result) => self.offer(result),
             Event::Restocked(restocked) => {
                 self.kept_work.end(now, restocked);

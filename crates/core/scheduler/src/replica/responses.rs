@@ -104,6 +104,7 @@ impl LeaderView<'_> {
             stalled: self.stalled(catalog, user),
             open_jobs: catalog.count_open_jobs() as u64,
             lost_files: self.copies.report_of(self.me).lost_blobs,
+            last_entry: log.last_entry(),
         }))
     }
 

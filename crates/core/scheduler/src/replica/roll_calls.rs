@@ -6,10 +6,10 @@ use std::{collections::BTreeSet, time::Duration};
 use gridspan_consensus::RollCallSupport;
 use gridspan_model::{Peer, Role, Time};
 
-use super::{Effect, Replica, kept_work::Sources, scrubber::Prospect};
+use super::{Effect, Replica, kept_work::Sources};
 use crate::{
     copies::{
-        Epoch, Report, are_at_two_sites,
+        Epoch, Report,
         roll_call::{PAGE_BLOBS, Question, Subject},
     },
     message::Message,
@@ -23,6 +23,23 @@ impl Replica {
     /// Whether this replica has the log, and a verified copy of every blob and all kept work that it owes.
     pub fn has_recovered(&self) -> bool {
         self.catalog().is_some() && self.environment.copies.has_recovered(self.me)
+    }
+
+    /// What this replica has at this moment, for an operator's [tally](crate::copies::tally). `None`
+    /// until it has the log.
+    pub fn count_copies(&mut self, now: Time) -> Option<Report> {
+        self.scrubber.follow(now, self.log.state()?.0, self.applied);
+        let mut report = self.report();
+        if self.scrubber.lacks_a_result_that_it_made() {
+            report.stored_through = 0;
+        }
+        Some(report)
+    }
+
+    fn report(&self) -> Report {
+        let mut report = Report { restarts: self.log.restarts(), ..self.scrubber.report() };
+        report.stored_through = report.stored_through.min(self.kept_work.stocked_through());
+        report
     }
 
     pub(super) fn follow_epoch(&mut self, now: Time) {
@@ -53,8 +70,7 @@ impl Replica {
             return;
         }
         self.next_report = now + REPORT_EVERY;
-        let mut report = Report { restarts: self.log.restarts(), ..self.scrubber.report() };
-        report.stored_through = report.stored_through.min(self.kept_work.stocked_through());
+        let report = self.report();
         self.environment.copies.record(self.me, report);
         if let Some(leader) = self.leader().filter(|&leader| leader != self.me) {
             let message = match self.can_be_asked(leader) {
@@ -71,15 +87,7 @@ impl Replica {
             if now - call.began < SLOW_ROUND {
                 return;
             }
-            let roll = &self.roll_calls.roll;
-            let is_answered_by_all = call.is_answered_by_all(roll);
-            for (blob, holders) in call.holders(roll) {
-                let prospect = match holders.is_empty() {
-                    true if is_answered_by_all => Prospect::Lost,
-                    true => Prospect::Unseen,
-                    false if are_at_two_sites(holders) => Prospect::Safe,
-                    false => Prospect::AtRisk,
-                };
+            for (blob, prospect) in call.prospects(&self.roll_calls.roll) {
                 self.scrubber.learn(blob, prospect);
             }
             self.roll_calls.retain(|subject| subject != Subject::Repairs);
@@ -93,6 +101,7 @@ impl Replica {
     pub(super) fn restock(&mut self, now: Time) {
         let Some((catalog, _)) = self.log.state() else { return };
         let mut sources = Sources { voters: self.environment.voters.clone(), ..Sources::default() };
+        sources.are_some_away = self.scrubber.uncounted.are_hosts_away;
         for &replica in self.roll_calls.roll.replicas.iter().filter(|&&it| it != self.me) {
             let is_in_reach = self.environment.network.reachable.contains(&replica);
             let is_dismissed = self

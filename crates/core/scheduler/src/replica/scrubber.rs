@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridspan_consensus::Index;
-use gridspan_model::{JobId, Rate, Time, job::Blob};
+use gridspan_model::{JobId, Rate, Time, job::Blob, tiles::BLOCK_BYTES};
 
 use crate::{
     catalog::Catalog,
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// How long an upload is kept for the job that is about to name it. A blob that is found at a start
-/// gets the same, since it may be one.
+/// gets the same, since it may be one, until the log is seen to name it.
 pub const UPLOAD_LEASE: Duration = Duration::from_secs(15 * 60);
 
 /// A blob that the catalog has just named is often still being made or uploaded here.
@@ -65,6 +65,14 @@ pub enum Event {
     Scrubbed(Blob),
 }
 
+/// What the store hosts may have besides the copies that count. None of it is held, and none is lost.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Uncounted {
+    pub are_hosts_away: bool,
+    /// Blobs that are whole only with pieces which have yet to be reread, or whose hosts are leaving.
+    pub readable: BTreeSet<Blob>,
+}
+
 /// What the scrubber asks the blob store to do.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Effect {
@@ -80,7 +88,7 @@ pub enum Effect {
 
 /// What the other replicas have of a blob that is missing here.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Prospect {
+pub(crate) enum Prospect {
     /// It is at two sites.
     Safe,
     /// It is at one.
@@ -101,6 +109,7 @@ pub(super) struct Scrubber {
     /// uploads.
     spared: BTreeSet<Blob>,
     held: BTreeMap<Blob, Held>,
+    pub uncounted: Uncounted,
     missing: BTreeMap<Blob, Missing>,
     /// The last of them about which the other replicas were asked.
     surveyed: Option<Blob>,
@@ -118,6 +127,8 @@ pub(super) struct Scrubber {
 #[derive(Clone, Copy, Default)]
 struct Held {
     keep_until: Time,
+    /// The same for one that was found, and may be an upload that a job has yet to name.
+    awaited_until: Time,
     checked_at: Option<Time>,
     damaged: bool,
 }
@@ -142,7 +153,7 @@ impl Scrubber {
             Event::Found(blob) => {
                 self.held
                     .entry(blob)
-                    .or_insert(Held { keep_until: now + UPLOAD_LEASE, ..Held::default() });
+                    .or_insert(Held { awaited_until: now + UPLOAD_LEASE, ..Held::default() });
             }
             Event::Begun(blob) => {
                 let held =
@@ -206,12 +217,16 @@ impl Scrubber {
         let current = in_touch && now - self.next_pass < PASS_EVERY;
         self.next_pass = now + PASS_EVERY;
         for (blob, held) in &mut self.held {
+            if self.named.contains_key(blob) {
+                held.awaited_until = now;
+            }
             let is_listed = self.named.contains_key(blob) || self.spared.contains(blob);
             if !current || is_listed || self.made.iter().any(|(_, b)| b == blob) {
                 held.keep_until = held.keep_until.max(now + DROP_AFTER);
             }
         }
-        let expired = self.held.extract_if(.., |_, held| held.keep_until <= now);
+        let expired =
+            self.held.extract_if(.., |_, held| held.keep_until.max(held.awaited_until) <= now);
         self.effects.extend(expired.map(|(blob, _)| Effect::Drop(blob)));
         self.wanted.retain(|_, until| now < *until);
         self.repair(now);
@@ -235,6 +250,15 @@ impl Scrubber {
         report
     }
 
+    /// The scheduler may be about to call such a job done, on this replica's earlier word.
+    pub fn lacks_a_result_that_it_made(&self) -> bool {
+        let jobs_where = |is_lacking| {
+            let made = self.made.iter().filter(|(_, blob)| lacks(&self.held, blob) == is_lacking);
+            BTreeSet::from_iter(made.map(|&(job, _)| job))
+        };
+        !jobs_where(true).is_subset(&jobs_where(false))
+    }
+
     pub fn is_lost(&self, blob: &Blob) -> bool {
         lacks(&self.held, blob) && self.missing.get(blob).is_some_and(Missing::is_lost)
     }
@@ -249,7 +273,7 @@ impl Scrubber {
                 self.missing.entry(blob).or_default();
             }
         }
-        let copies = question.blobs.iter().map(|blob| self.copy_of(blob)).collect();
+        let copies = question.blobs.iter().map(|blob| self.answer_about(blob)).collect();
         Answer { number: question.number, copies }
     }
 
@@ -277,7 +301,17 @@ impl Scrubber {
     fn hold(&mut self, now: Time, blob: Blob, lease: Duration) {
         let held = self.held.entry(blob).or_default();
         let keep_until = held.keep_until.max(now + lease);
-        *held = Held { keep_until, checked_at: Some(now), damaged: false };
+        *held = Held { keep_until, checked_at: Some(now), damaged: false, ..*held };
+    }
+
+    fn answer_about(&self, blob: &Blob) -> CopyState {
+        // A blob of one block is never spread.
+        let may_be_away = self.uncounted.are_hosts_away && blob.bytes > BLOCK_BYTES;
+        match self.copy_of(blob) {
+            CopyState::Absent if self.uncounted.readable.contains(blob) => CopyState::Unverified,
+            CopyState::Absent if may_be_away => CopyState::Unknown,
+            copy => copy,
+        }
     }
 
     fn copy_of(&self, blob: &Blob) -> CopyState {

@@ -210,19 +210,25 @@ impl Placement {
     /// `found` has the partials on its disk, with their sizes. It reports those of open jobs again,
     /// once it has checked them.
     pub fn join(&mut self, host: Peer, free_bytes: u64, found: &[(JobId, PartialId, u64)]) {
-        assert!(self.rooms.hosts().all(|other| other != host), "{host} has not left");
-        for &(job, partial, bytes) in found {
-            let job = self.jobs.entry(job).or_default();
-            job.is_spread = true;
-            if !job.partials.contains_key(&partial) {
-                job.put(partial, host, bytes);
-            }
-        }
-        self.follow_collection();
+        self.join_to_be_read(host, found);
         self.rooms.report(host, free_bytes);
         self.outputs.push_back(Output::Collect(host, self.told.clone()));
         self.follow_collection();
         self.count_hosts();
+    }
+
+    /// For a host that is leaving. It is told of no job and dealt nothing, but its partials can be found.
+    pub fn join_to_be_read(&mut self, host: Peer, found: &[(JobId, PartialId, u64)]) {
+        let staying = BTreeSet::from_iter(self.rooms.hosts().chain([self.log_host]));
+        assert!(!staying.contains(&host), "{host} has not left");
+        for &(job, partial, bytes) in found {
+            let job = self.jobs.entry(job).or_default();
+            job.is_spread = true;
+            if job.partials.get(&partial).is_none_or(|(other, _)| !staying.contains(other)) {
+                job.put(partial, host, bytes);
+            }
+        }
+        self.follow_collection();
     }
 
     pub fn report_room(&mut self, host: Peer, free_bytes: u64) {

@@ -3,7 +3,10 @@
 //! A replica holds a spread blob only while verified pieces cover it. A piece is verified by the
 //! process that wrote or reread it, so a host that has restarted vouches for nothing.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use gridspan_model::{
     ChunkSet, Peer,
@@ -17,7 +20,7 @@ type ByteSet = ChunkSet;
 /// The shares on the store hosts that are in touch.
 #[derive(Default)]
 pub struct Shares {
-    /// A blob stays listed when its hosts leave, until it is removed.
+    /// A blob stays listed when its hosts leave, until it is removed. Its newest share is last.
     blobs: BTreeMap<Blob, Vec<Held>>,
 }
 
@@ -33,6 +36,8 @@ struct Held {
 enum State {
     Verified,
     Unverified,
+    /// Its host is leaving. It is read, but never counts.
+    Leaving,
     Damaged,
 }
 
@@ -57,6 +62,11 @@ impl Shares {
     /// A share that the host had when it joined.
     pub fn find(&mut self, blob: Blob, host: Peer, share: Share) {
         self.insert(blob, host, share, State::Unverified);
+    }
+
+    /// The same for a host that is leaving.
+    pub fn find_leaving(&mut self, blob: Blob, host: Peer, share: Share) {
+        self.insert(blob, host, share, State::Leaving);
     }
 
     fn insert(&mut self, blob: Blob, host: Peer, share: Share, state: State) {
@@ -88,7 +98,19 @@ impl Shares {
         ByteSet::from_iter(self.verified(blob).map(|piece| piece.bytes.clone())).gaps(0..blob.bytes)
     }
 
-    /// Whether some piece that is not known to be damaged has any of these bytes.
+    /// The blobs that are not vouched for, although no byte of them is known to be missing or damaged.
+    pub fn readable(&self) -> BTreeSet<Blob> {
+        let is_readable = |&blob: &Blob| {
+            let uncounted = || {
+                self.in_state(blob, State::Unverified).chain(self.in_state(blob, State::Leaving))
+            };
+            let all = self.verified(blob).chain(uncounted()).map(|piece| piece.bytes.clone());
+            uncounted().next().is_some() && ByteSet::from_iter(all).covers(&(0..blob.bytes))
+        };
+        self.blobs.keys().copied().filter(is_readable).collect()
+    }
+
+    /// Whether some piece that counts, or may once it has been read, has any of these bytes.
     pub fn may_have(&self, blob: Blob, bytes: &Range<u64>) -> bool {
         let mut pieces = self.verified(blob).chain(self.in_state(blob, State::Unverified));
         pieces.any(|piece| piece.bytes.start < bytes.end && bytes.start < piece.bytes.end)
@@ -100,10 +122,17 @@ impl Shares {
     }
 
     pub fn unverified(&self, blob: Blob) -> Vec<(Place, Piece)> {
-        let of = |held| {
-            Held::pieces(held, State::Unverified)
-                .map(move |piece| (held.place(piece), piece.clone()))
-        };
+        self.placed(blob, State::Unverified)
+    }
+
+    /// The pieces that count, however long ago they were read.
+    pub fn vouched_for(&self, blob: Blob) -> Vec<(Place, Piece)> {
+        self.placed(blob, State::Verified)
+    }
+
+    fn placed(&self, blob: Blob, state: State) -> Vec<(Place, Piece)> {
+        let of =
+            |held| Held::pieces(held, state).map(move |piece| (held.place(piece), piece.clone()));
         self.held(blob).flat_map(of).collect()
     }
 
@@ -145,17 +174,20 @@ impl Shares {
     }
 
     /// Forgets the shares that a whole blob does not need, and returns their files to be removed.
+    /// The newest stay, since an older one may have rotted since it was read.
     pub fn trim(&mut self, blob: Blob) -> Vec<(Peer, Blob)> {
         let is_whole = self.gaps(blob).is_empty();
         let Some(all) = self.blobs.get_mut(&blob).filter(|_| is_whole) else { return Vec::new() };
-        all.sort_by_key(|held| Reverse(held.pieces(State::Verified).count()));
+        all.reverse();
         let mut covered = ByteSet::default();
         let spare = all.extract_if(.., |held| {
             let before = covered.count();
             covered.extend(held.pieces(State::Verified).map(|piece| piece.bytes.clone()));
             covered.count() == before
         });
-        spare.map(|held| (held.host, held.share.file)).collect()
+        let spare = spare.map(|held| (held.host, held.share.file)).collect();
+        all.reverse();
+        spare
     }
 
     /// Forgets the blob, and returns its files to be removed.
@@ -212,8 +244,20 @@ mod tests {
 
         shares.add(BLOB, host("two"), share(3, &[20]));
         shares.add(BLOB, host("two"), share(4, &[0]));
-        assert_eq!(shares.trim(BLOB), [(host("two"), share(4, &[]).file)]);
+        assert_eq!(shares.trim(BLOB), [(host("one"), share(1, &[]).file)]);
         let files = shares.places(BLOB, 5..25, 9).into_iter().map(|place| place.file.digest.0[0]);
-        assert_eq!(Vec::from_iter(files), [1, 2, 3]);
+        assert_eq!(Vec::from_iter(files), [4, 2, 3]);
+    }
+
+    #[test]
+    fn a_piece_on_a_host_that_is_leaving_is_read_but_does_not_count() {
+        let mut shares = Shares::default();
+        shares.find_leaving(BLOB, host("old"), share(1, &[0, 20]));
+        assert!(shares.readable().is_empty());
+        shares.add(BLOB, host("new"), share(2, &[10]));
+        assert_eq!(shares.readable(), [BLOB].into());
+        assert_eq!(shares.gaps(BLOB), [0..10, 20..30]);
+        assert!(shares.unverified(BLOB).is_empty() && shares.trim(BLOB).is_empty());
+        assert_eq!(shares.places(BLOB, 0..30, 9).len(), 3);
     }
 }

@@ -14,13 +14,16 @@ use gridspan_scheduler::replica::{
     self,
     scrubber::{Effect, Event, UPLOAD_LEASE},
 };
-use gridspan_storage::blob_store::{BlobWriter, REMOVAL_GRACE};
+use gridspan_storage::blob_store::{BLOCK_BYTES, BlobWriter, REMOVAL_GRACE};
 use gridspan_transport::{Stream, wire};
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::{
-    Context,
-    stores::{SpreadWriter, spread},
+    Context, copies,
+    stores::{
+        SpreadWriter, roster,
+        spread::{self, Reread},
+    },
 };
 use crate::partial_files::receive_into;
 use crate::{
@@ -83,7 +86,7 @@ pub async fn take(
     stream: &mut Stream,
 ) -> io::Result<()> {
     let leased = Event::Leased(blob, lease.min(UPLOAD_LEASE));
-    if !is_secure(context, blob).await {
+    if !is_secure(context, blob, Reread::All).await {
         within(INTER_SITE_STALL, wire::write(stream, &false)).await?;
         let written = write(context, blob, stream).await;
         written.inspect_err(|error| tracing::warn!(%error, "could not keep an upload"))?;
@@ -134,7 +137,8 @@ pub fn store_carried(context: &Arc<Context>, all: Carried) {
         let context = context.clone();
         let bytes = all.get(&blob).expect("it is among them").clone();
         tokio::spawn(async move {
-            if is_secure(&context, blob).await || write(&context, blob, &mut &*bytes).await.is_ok()
+            if is_secure(&context, blob, Reread::All).await
+                || write(&context, blob, &mut &*bytes).await.is_ok()
             {
                 context.tell_scrubber(Event::Leased(blob, REMOVAL_GRACE)).await;
             }
@@ -163,13 +167,16 @@ pub async fn carry_out(context: Arc<Context>, effect: Effect) {
             let outcome = repair(&context, blob, priority).await;
             match &outcome {
                 Ok(()) => tracing::info!(digest = %blob.digest, "repaired a copy"),
-                Err(error) => tracing::warn!(digest = %blob.digest, %error, "cannot repair a copy"),
+                Err(error) => {
+                    tracing::warn!(digest = %blob.digest, %error, "cannot repair a copy");
+                    copies::note_obstacle(&context, error);
+                }
             }
             context.tell_scrubber(Event::Repaired { blob, sound: outcome.is_ok() }).await;
         }
         // The store hosts reread their own pieces. Here they only vouch for those that they found.
         Effect::Scrub(blob) if is_spread(&context, blob).await => {
-            if spread::secure(&context, blob).await.is_err() {
+            if spread::secure(&context, blob, Reread::Unverified).await.is_err() {
                 context.tell_scrubber(Event::Lost(blob)).await;
             }
             context.tell_scrubber(Event::Scrubbed(blob)).await;
@@ -198,29 +205,75 @@ async fn repair(context: &Arc<Context>, blob: Blob, priority: Priority) -> io::R
     // The missing blob may be a result that this replica is still making, so waiting can save the
     // transfer.
     let _ = context.finishing.subscribe().wait_for(|&results| results == 0).await;
-    if is_secure(context, blob).await {
+    if is_secure(context, blob, Reread::Unverified).await {
         return Ok(());
     }
     if let Some(bytes) = carried(context, blob) {
         return write(context, blob, &mut &*bytes).await;
     }
+    roster::await_leaving_hosts(context).await;
     if priority == Priority::Background && !has_whole(context, blob).await {
         spread::await_hosts(context, blob).await?;
     }
     let network = context.fabric.network();
     let mut sources: Vec<Peer> = network.reachable.iter().copied().collect();
     sources.retain(|&peer| peer.role == Role::Replica && peer != context.fabric.peer());
-    copy(context, blob, &sources, priority).await
+    if has_whole(context, blob).await {
+        match mend(context, blob, &sources, priority).await {
+            Ok(()) => return Ok(()),
+            Err(error) => {
+                tracing::warn!(digest = %blob.digest, %error, "cannot mend a copy in place")
+            }
+        }
+    } else if context.stores.shares(|shares| shares.has(blob)) {
+        // Its own store hosts have the sound blocks of damaged pieces, and all of those that are leaving.
+        sources.push(context.fabric.peer());
+    }
+    fetch(context, blob, &sources, priority, Reread::Unverified).await
 }
 
+/// Fetches only the blocks that are bad in the copy here.
+async fn mend(
+    context: &Context,
+    blob: Blob,
+    sources: &[Peer],
+    priority: Priority,
+) -> io::Result<()> {
+    let blob_store = context.blob_store.clone();
+    let examine = move || blob_store.mender(blob).map(|mender| (mender.damage(), Arc::new(mender)));
+    let (damage, mender) = blocking(examine).await?;
+    for run in damage {
+        let mut source =
+            blob_store::load_range(&context.fabric, sources, blob, run.clone(), priority);
+        for start in run.clone().step_by(BLOCK_BYTES as usize) {
+            let mut block = vec![0; BLOCK_BYTES.min(run.end - start) as usize];
+            source.read_exact(&mut block).await?;
+            let mender = mender.clone();
+            blocking(move || mender.replace(start, &block)).await?;
+        }
+    }
+    blocking(move || mender.finish()).await
+}
+
+/// Copies a result that is being saved.
 pub async fn copy(
     context: &Arc<Context>,
     blob: Blob,
     sources: &[Peer],
     priority: Priority,
 ) -> io::Result<()> {
+    fetch(context, blob, sources, priority, Reread::All).await
+}
+
+async fn fetch(
+    context: &Arc<Context>,
+    blob: Blob,
+    sources: &[Peer],
+    priority: Priority,
+    reread: Reread,
+) -> io::Result<()> {
     if spread::is_for_stores(context, blob) && !has_whole(context, blob).await {
-        return spread::copy(context, blob, sources, priority).await;
+        return spread::copy(context, blob, sources, priority, reread).await;
     }
     write(context, blob, &mut blob_store::load(&context.fabric, sources, blob, 0, priority)).await
 }
@@ -239,10 +292,10 @@ async fn write(
     blocking(move || writer.finish(Some(blob))).await.map(drop)
 }
 
-async fn is_secure(context: &Context, blob: Blob) -> bool {
+async fn is_secure(context: &Context, blob: Blob, reread: Reread) -> bool {
     let blob_store = context.blob_store.clone();
     match is_spread(context, blob).await {
-        true => spread::secure(context, blob).await.is_ok(),
+        true => spread::secure(context, blob, reread).await.is_ok(),
         false => blocking(move || blob_store.verify_and_sync(blob)).await.is_ok(),
     }
 }

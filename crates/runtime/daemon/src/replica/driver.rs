@@ -89,6 +89,7 @@ impl Driver {
     fn take(&mut self, input: Input) {
         match input {
             Input::Event(event) => self.handle(event),
+            Input::Count(answer) => _ = answer.send(self.replica.count_copies(self.now)),
             Input::Request { ticket, user, request, responses } => {
                 self.listeners.insert(ticket, responses);
                 self.handle(Event::Request { ticket, user, request });

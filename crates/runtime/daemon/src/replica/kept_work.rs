@@ -9,8 +9,11 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use gridspan_model::{ChunkSet, InputDigest, JobId, PartialId, Peer, Priority, Tree};
-use gridspan_protocol::call::{Call, UnfinishedJob};
+use gridspan_model::{ChunkSet, JobId, PartialId, Peer, Priority, Tree};
+use gridspan_protocol::{
+    call::{Call, UnfinishedJob},
+    client_api::PartialList,
+};
 use gridspan_scheduler::{
     copies::is_saved,
     replica::{Event, Restock, Restocked, Stock},
@@ -23,7 +26,10 @@ use gridspan_storage::{
 use gridspan_transport::heartbeat;
 use tokio::{task::JoinSet, time::timeout};
 
-use super::{Context, partials, stores::spread};
+use super::{
+    Context, copies, partials,
+    stores::{roster::Roster, spread},
+};
 use crate::{calls, health, tasks::blocking, transfer::within};
 
 /// A replica whose disk hangs sends heartbeats in place of its list, for ever.
@@ -117,16 +123,24 @@ impl Attempt<'_> {
     async fn copy_from_all(&mut self) -> io::Result<Stock> {
         let Restock { job, work, sources, .. } = self.order;
         let job = UnfinishedJob { job: *job, chunks: work.chunks(), output: work.output.clone() };
+        // It may have the only copy itself, on a store host that is leaving.
+        let own = Roster::now(self.context).is_handing_over().then(|| self.context.fabric.peer());
+        let sources = Vec::from_iter(own.into_iter().chain(sources.iter().copied()));
         let ask = |&source| list(self.context.clone(), source, job.clone());
         let mut lists = JoinSet::from_iter(sources.iter().map(ask));
         let (mut offers, mut exhausted) = (Vec::new(), 0);
+        let mut lasting = Vec::new();
+        let mut are_hosts_away = false;
         let mut room =
             self.room().await.map(|(room, spare)| Room::new(room.saturating_sub(spare)))?;
         loop {
             let wait = if self.is_whole() { WAIT_WHEN_WHOLE } else { Duration::MAX };
             let Ok(Some(listed)) = timeout(wait, lists.join_next()).await else { break };
-            if let Ok(Ok((source, mut offered))) = listed {
+            if let Ok(Ok((source, list))) = listed {
+                let mut offered = Vec::from_iter(list.partials.iter().map(|&(id, _)| id));
                 offered.retain(|&id| work.tree().has(id));
+                are_hosts_away |= !list.absent_hosts.is_empty();
+                lasting.extend((!list.is_handing_over).then(|| (source, offered.clone())));
                 exhausted += usize::from(self.copy_from(source, offered.clone(), &room).await);
                 offers.push((source, offered));
             }
@@ -134,7 +148,7 @@ impl Attempt<'_> {
         let mut elsewhere = ChunkSet::default();
         if room.has_run_out() {
             // Only what is not safe without this replica is worth the room that is kept for results.
-            (elsewhere, exhausted) = (self.saved_in(&offers), 0);
+            (elsewhere, exhausted) = (self.saved_in(&lasting), 0);
             room = self.room().await.map(|(room, _)| Room::new(room))?;
             for (source, mut offered) in offers {
                 offered.retain(|&id| !elsewhere.covers(&work.tree().span(id)));
@@ -142,8 +156,11 @@ impl Attempt<'_> {
             }
             let (job, is_safe) = (job.job, !room.has_run_out());
             tracing::warn!(%job, is_safe, "there is no room here for all of a stopped job's work");
+            if !is_safe {
+                copies::note_obstacle(self.context, "there is no room for a stopped job's work");
+            }
         }
-        Ok(match exhausted == sources.len() {
+        Ok(match exhausted == sources.len() && !are_hosts_away {
             _ if self.is_whole() => Stock::Whole,
             _ if self.is_whole_with(&elsewhere) => Stock::Crowded,
             true => Stock::Exhausted,
@@ -155,7 +172,7 @@ impl Attempt<'_> {
     async fn room(&self) -> io::Result<(u64, u64)> {
         let (context, lacking_bytes) = (self.context.clone(), self.order.lacking_bytes);
         blocking(move || {
-            let half = health::disk(&context.data).map_or(u64::MAX, |disk| disk.bytes / 2);
+            let half = health::disk(context.data.top()).map_or(u64::MAX, |disk| disk.bytes / 2);
             Ok((
                 context.blob_store.room().free_bytes()?.saturating_sub(lacking_bytes),
                 SPARE_BYTES.min(half),
@@ -254,12 +271,11 @@ async fn list(
     context: Arc<Context>,
     source: Peer,
     job: UnfinishedJob,
-) -> io::Result<(Peer, Vec<PartialId>)> {
+) -> io::Result<(Peer, PartialList)> {
     let asking = async {
         let call = Call::ListPartials(job);
         let stream = calls::call_member(&context.fabric, source, Priority::Interactive, &call);
         heartbeat::listen_in_bulk(&mut stream.await?).await
     };
-    let listed: Vec<(PartialId, InputDigest)> = within(LISTING_TIMEOUT, asking).await?;
-    Ok((source, listed.into_iter().map(|(id, _)| id).collect()))
+    Ok((source, within(LISTING_TIMEOUT, asking).await?))
 }

@@ -2,6 +2,8 @@
 
 mod blobs;
 mod chains;
+mod consortium;
+mod copies;
 mod disk;
 mod driver;
 mod heartbeats;
@@ -16,7 +18,7 @@ mod unfinished;
 
 use std::{
     collections::BTreeMap,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Mutex, atomic::AtomicU64},
     time::{Duration, Instant},
 };
@@ -29,6 +31,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::request::{Request, Response};
 use gridspan_scheduler::{
+    copies::Report,
     reducer,
     replica::{Event, Start, Ticket, scrubber},
 };
@@ -37,11 +40,13 @@ use gridspan_storage::{
     partial::{Elsewhere, Partials, TiledResult},
 };
 use gridspan_transport::{Fabric, Home};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{RwLock, mpsc, oneshot, watch};
 
 use self::{driver::Driver, stores::Stores};
 use crate::{
-    calls, metrics,
+    calls,
+    claims::{self, ClaimedFolder},
+    metrics,
     tasks::{blocking, ticks},
     vitals::Vitals,
 };
@@ -67,7 +72,7 @@ pub struct Options {
 /// What the loop shares with the tasks that it starts.
 struct Context {
     fabric: Fabric,
-    data: PathBuf,
+    data: ClaimedFolder,
     /// `None` on a store host.
     metrics: Option<metrics::ReplicaMetrics>,
     blob_store: BlobStore,
@@ -82,6 +87,10 @@ struct Context {
     tickets: AtomicU64,
     /// When the disk last failed to give back a partial that had just been written to it.
     misread_at: Mutex<Option<Instant>>,
+    /// When a repair last failed, and why.
+    obstacle: Mutex<Option<(Instant, String)>>,
+    /// Shared while a claim to have a blob may yet be taken back, so that no count falls between.
+    claiming: RwLock<()>,
     /// Why this replica takes no part in the log yet.
     waiting: watch::Sender<Option<String>>,
     inputs: mpsc::Sender<Input>,
@@ -89,13 +98,20 @@ struct Context {
 
 enum Input {
     Event(Event),
-    Request { ticket: Ticket, user: Peer, request: Request, responses: mpsc::Sender<Response> },
+    /// Asks what the replica has, once all before this has been handled.
+    Count(oneshot::Sender<Option<Report>>),
+    Request {
+        ticket: Ticket,
+        user: Peer,
+        request: Request,
+        responses: mpsc::Sender<Response>,
+    },
 }
 
 impl Context {
     fn new(
         fabric: Fabric,
-        data: PathBuf,
+        data: ClaimedFolder,
         metrics: Option<metrics::ReplicaMetrics>,
         blob_store: BlobStore,
         stores: Stores,
@@ -114,6 +130,8 @@ impl Context {
             finishing: watch::Sender::default(),
             tickets: AtomicU64::default(),
             misread_at: Mutex::default(),
+            obstacle: Mutex::default(),
+            claiming: RwLock::default(),
             waiting: watch::Sender::new(Some("it has just started".into())),
             inputs,
         });
@@ -128,12 +146,11 @@ impl Context {
     }
 
     async fn tell(&self, event: Event) {
-        let claimed = blob_claimed_by(&event);
+        let Some(blob) = blob_claimed_by(&event) else { return self.send(event).await };
+        let _claiming = self.claiming.read().await;
         self.send(event).await;
         // A store host may have left since the claim was true, and that news may have overtaken it.
-        if let Some(blob) = claimed
-            && blobs::is_broken(self, blob).await
-        {
+        if blobs::is_broken(self, blob).await {
             self.send(Event::BlobStore(scrubber::Event::Lost(blob))).await;
         }
     }
@@ -171,12 +188,12 @@ fn blob_claimed_by(event: &Event) -> Option<Blob> {
 }
 
 /// For a log host or a store host, which keeps users' data in the `private` folders.
-fn prepare_folder(data: &Path, private: [&str; 2]) -> anyhow::Result<()> {
+fn prepare_folder(data: &ClaimedFolder, private: [&str; 2]) -> anyhow::Result<()> {
     // A result with chunks left out is made from many partials, all open at once.
     crate::scratch::allow_many_files()?;
-    crate::private::keep_from_jobs(data);
+    crate::private::keep_from_jobs(data.top());
     for name in private {
-        crate::private::keep_from_accounts(&data.join(name));
+        crate::private::keep_from_accounts(&data.entry(name));
     }
     tiles::remove_old_slices(data);
     Ok(())
@@ -187,8 +204,10 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let (log, disk) = disk::open(&data)?;
     disk::require_own(&home, &data, disk.as_ref())?;
     let disk = disk.filter(|durable| !disk::is_second_founding(&home, durable));
-    let blob_store =
-        BlobStore::open(&data.join("blob_store")).with_context(|| data.display().to_string())?;
+    let data = ClaimedFolder::new(&data, claims::REPLICA)?;
+    consortium::bind(&home, &data)?;
+    let blob_store = BlobStore::open(&data.entry("blob_store"))
+        .with_context(|| data.top().display().to_string())?;
     prepare_folder(&data, ["blob_store", "partials"])?;
     let blobs = blob_store.list()?;
     let (fabric, inbox) = Fabric::start(&home).await?;
@@ -196,7 +215,7 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let (me, listed) = (fabric.peer(), home.config.replicas().collect());
     let disk_current_at = std::time::UNIX_EPOCH.elapsed().ok().filter(|_| log.is_current());
     let start = Start { me, listed, disk, trust_disk, disk_current_at, seed: rand::random() };
-    let metrics = metrics::ReplicaMetrics::serve(&fabric, &data).await?;
+    let metrics = metrics::ReplicaMetrics::serve(&fabric, data.top()).await?;
     let (stores, news) = Stores::new(me);
     let (context, received) = Context::new(fabric, data, Some(metrics), blob_store, stores);
     let (writes, disk_failure) = disk::start(log, context.inputs.clone());
@@ -204,10 +223,11 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     blobs
         .into_iter()
         .for_each(|blob| driver.handle(Event::BlobStore(scrubber::Event::Found(blob))));
-    let vitals = Vitals::new(&context.data, &home.config, me.role);
+    let vitals = Vitals::new(context.data.top(), &home.config, me.role);
     let watched = context.clone();
     tokio::spawn(vitals.watch(context.fabric.clone(), move || watched.faults()));
     tokio::spawn(pass_on(news, context.clone()));
+    tokio::spawn(stores::roster::follow(context.clone()));
     tokio::spawn(measure_room(context.clone()));
     tokio::spawn(chains::describe_due_jobs(context.clone()));
     tokio::spawn(follow_membership(context.clone()));
@@ -216,14 +236,20 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     tokio::select! {
         never = driver.run(received) => never,
         error = disk_failure => {
-            Err(error?).with_context(|| format!("{}: cannot write the log", context.data.display()))
+            Err(error?).with_context(|| format!("{}: cannot write the log", context.data.top().display()))
         }
     }
 }
 
-async fn pass_on(mut news: mpsc::UnboundedReceiver<Event>, context: Arc<Context>) {
-    while let Some(event) = news.recv().await {
-        context.tell(event).await;
+async fn pass_on(mut news: mpsc::UnboundedReceiver<Input>, context: Arc<Context>) {
+    while let Some(input) = news.recv().await {
+        match input {
+            Input::Event(event) => context.tell(event).await,
+            count => {
+                let _no_claims = context.claiming.write().await;
+                let _ = context.inputs.send(count).await;
+            }
+        }
     }
 }
 

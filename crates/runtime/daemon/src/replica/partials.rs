@@ -30,7 +30,7 @@ use crate::{
 const SYNC_AFTER: Duration = Duration::from_secs(10);
 
 pub fn folder_of(context: &Context, job: JobId) -> PathBuf {
-    context.data.join("partials").join(job.to_string())
+    context.data.entry("partials").join(job.to_string())
 }
 
 pub fn partials_of(context: &Context, job: JobId) -> io::Result<Partials> {

@@ -78,7 +78,11 @@ pub async fn answer_call(
         }
         Call::Examine => return vitals::answer(stream, <_>::default()).await,
         Call::Health => {
-            let mut health = health::of(&context.fabric, &context.data).await;
+            let (mut health, copies) = tokio::join!(
+                health::of(&context.fabric, context.data.top()),
+                super::copies::count(context)
+            );
+            health.copies = copies;
             health.waiting = context.waiting.borrow().clone();
             wire::write(stream, &health).await?
         }

@@ -1,6 +1,6 @@
 //! Slices and tiles: made here, fetched from other replicas, and given to them.
 
-use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, fs, io, sync::Arc, time::Instant};
 
 use gridspan_model::{
     InputDigest, JobId, PartialId, Peer, Priority,
@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     calls,
+    claims::ClaimedFolder,
     partial_files::{self, receive_into},
     tasks::{BackgroundDrop, blocking},
     transfer::{self, INTER_SITE_STALL, TransferError, within},
@@ -35,8 +36,8 @@ pub struct TileIo {
 }
 
 /// Slices do not outlive the process that fetched them.
-pub fn remove_old_slices(data: &Path) {
-    for folder in fs::read_dir(data.join(SLICES)).into_iter().flatten().flatten() {
+pub fn remove_old_slices(data: &ClaimedFolder) {
+    for folder in fs::read_dir(data.entry(SLICES)).into_iter().flatten().flatten() {
         spawn_blocking(move || fs::remove_dir_all(folder.path()));
     }
 }
@@ -95,7 +96,7 @@ async fn open(context: &Context, job: JobId) -> io::Result<Arc<TiledResult>> {
     }
     let partials = partials_of(context, job)?;
     let blob_store = context.blob_store.clone();
-    let folder = context.data.join(SLICES);
+    let folder = context.data.entry(SLICES);
     let begin = move || {
         fs::create_dir_all(&folder)?;
         crate::private::keep_from_accounts(&folder);

@@ -5,7 +5,7 @@ use std::{fs::File, io, sync::Arc};
 use gridspan_model::{Digest, Priority, Tree, job::Blob, tiles::BLOCK_BYTES};
 use gridspan_protocol::{
     call::UnfinishedJob,
-    client_api::{ApiError, Preview},
+    client_api::{ApiError, PartialList, Preview},
     thumbnail::{Grid, Sampler, Subject},
 };
 use gridspan_storage::partial::{self, Partials};
@@ -13,7 +13,7 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 
-use super::{Context, blobs, partials::folder_of};
+use super::{Context, blobs, partials::folder_of, stores::roster::Roster};
 use crate::{
     blob_store::load_range,
     tasks::blocking,
@@ -26,13 +26,19 @@ pub async fn inventory(
     stream: &mut Stream,
 ) -> io::Result<()> {
     let shared = context.clone();
+    // A host may come or go while the list is made.
+    let before = Roster::now(context);
     let listing = blocking(move || match open(&shared, job.clone()) {
         Err(_) if !folder_of(&shared, job.job).try_exists()? => Ok(Vec::new()),
         opened => opened?.0.inventory(),
     });
     // A folder that cannot be read must not pass for an empty one.
-    let inventory = heartbeat::during(stream, listing).await??;
-    heartbeat::answer_in_bulk(stream, async { inventory }).await
+    let partials = heartbeat::during(stream, listing).await??;
+    let after = Roster::now(context);
+    let is_handing_over = before.is_handing_over() || after.is_handing_over();
+    let absent_hosts = [before.absent, after.absent].concat();
+    let list = PartialList { partials, absent_hosts, is_handing_over };
+    heartbeat::answer_in_bulk(stream, async { list }).await
 }
 
 pub async fn preview(
@@ -42,7 +48,7 @@ pub async fn preview(
 ) -> io::Result<()> {
     let shared = context.clone();
     let making = blocking(move || {
-        let file = tempfile::tempfile_in(&shared.data)?;
+        let file = tempfile::tempfile_in(shared.data.top())?;
         let (partials, _stand_in) = open(&shared, job)?;
         let missing = partials.preview(&file)?;
         Ok::<_, partial::Error>((Preview { result: describe(&file)?, missing }, file))
@@ -106,7 +112,7 @@ fn open(context: &Context, job: UnfinishedJob) -> io::Result<(Partials, Option<T
         return Err(io::ErrorKind::InvalidInput.into());
     };
     let folder = folder_of(context, job);
-    let stand_in = (!folder.exists()).then(|| TempDir::new_in(&context.data)).transpose()?;
+    let stand_in = (!folder.exists()).then(|| TempDir::new_in(context.data.top())).transpose()?;
     let folder = stand_in.as_ref().map_or(folder, |it| it.path().into());
     let partials = Partials::new(folder, job, Tree::new(chunks), output)?;
     Ok((partials.within(context.blob_store.room()).beside(&context.other_hosts), stand_in))

@@ -6,6 +6,7 @@
 
 mod draft;
 mod labels;
+mod mender;
 mod reader;
 mod writer;
 
@@ -23,6 +24,7 @@ use std::{
 pub use draft::BlobDraft;
 use gridspan_model::job::Blob;
 pub use labels::ShareStore;
+pub use mender::BlobMender;
 pub use reader::BlobReader;
 use tempfile::NamedTempFile;
 pub use writer::BlobWriter;
@@ -63,7 +65,8 @@ impl BlobStore {
 
     /// The names in the folder. None has been checked.
     pub fn list(&self) -> io::Result<Vec<Blob>> {
-        Ok(fs::read_dir(&self.folder)?.flatten().filter_map(|entry| name_of(&entry)).collect())
+        let names = fs::read_dir(&self.folder)?.map(|entry| Ok(name_of(&entry?)));
+        names.filter_map(Result::transpose).collect()
     }
 
     /// That of the whole disk, from which the replica's partials take theirs too.
@@ -102,6 +105,11 @@ impl BlobStore {
         BlobReader::open(&self.path(blob), blob)
     }
 
+    /// Fails if the copy is missing, or has been cut short.
+    pub fn mender(&self, blob: Blob) -> io::Result<BlobMender> {
+        BlobMender::open(self.clone(), blob)
+    }
+
     /// Reads all of it, against its hash.
     pub fn verify(&self, blob: Blob) -> io::Result<()> {
         self.reader(blob)?.verify()
@@ -110,6 +118,10 @@ impl BlobStore {
     /// Verifies it, and syncs it again: the process that wrote it may have died before it could.
     pub fn verify_and_sync(&self, blob: Blob) -> io::Result<()> {
         self.verify(blob)?;
+        self.sync_name(blob)
+    }
+
+    fn sync_name(&self, blob: Blob) -> io::Result<()> {
         crate::sync_folder(&self.folder)?;
         self.protect(blob);
         fs::metadata(self.path(blob)).map(drop)

@@ -6,20 +6,28 @@ use gridspan_model::job::Blob;
 
 use super::BLOCK_BYTES;
 
-const CHECKSUM_BYTES: u64 = size_of::<u32>() as u64;
+pub(super) const CHECKSUM_BYTES: u64 = size_of::<u32>() as u64;
+
+/// Where a blob's file has its hash, after the bytes and their checksums.
+pub(super) fn digest_offset(blob: Blob) -> u64 {
+    blob.bytes.saturating_add(blob.bytes.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES)
+}
+
+pub(super) fn file_bytes(blob: Blob) -> u64 {
+    digest_offset(blob).saturating_add(blob.digest.0.len() as u64)
+}
 
 /// An open blob, which can be read from any offset.
 pub struct BlobReader {
-    file: File,
-    blob: Blob,
+    pub(super) file: File,
+    pub(super) blob: Blob,
 }
 
 impl BlobReader {
     pub(super) fn open(path: &Path, blob: Blob) -> io::Result<Self> {
         let file = File::open(path)?;
-        let checksums = blob.bytes.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES;
         let mut digest = [0; 32];
-        file.read_exact_at(&mut digest, blob.bytes.saturating_add(checksums))?;
+        file.read_exact_at(&mut digest, digest_offset(blob))?;
         require(digest == blob.digest.0)?;
         Ok(Self { file, blob })
     }

@@ -101,3 +101,22 @@ fn the_list_of_a_jobs_inputs_is_spared_until_the_job_is_removed() {
     catalog.apply(Command::Remove(JobId(1)));
     assert!(!catalog.reusable_uploads().contains(&list));
 }
+
+#[test]
+fn a_result_that_was_found_at_a_start_goes_with_its_job() {
+    let mut scrubber = Scrubber::default();
+    let mut catalog = Catalog::default();
+    let mut now = Time::default();
+    let upload = Blob { digest: Digest([2; 32]), bytes: 1000 };
+    [RESULT, upload]
+        .into_iter()
+        .for_each(|blob| scrubber.handle(now, scrubber::Event::Found(blob)));
+    catalog.apply(Command::Submit(spec("night", |_| {})));
+    let ending = Ending { outcome: Outcome::Saved(RESULT), job_record: Arc::default() };
+    catalog.apply(Command::End { job: JobId(1), ending });
+    scrubber.follow(now, &catalog, 2);
+    assert_eq!(repairs(&mut scrubber, &mut now, 10, true), []);
+    catalog.apply(Command::Remove(JobId(1)));
+    scrubber.follow(now, &catalog, 3);
+    assert_eq!(repairs(&mut scrubber, &mut now, 10, true), [scrubber::Effect::Drop(RESULT)]);
+}

@@ -305,3 +305,38 @@ fn kept_work_is_counted_again_when_a_store_host_leaves_even_during_the_count() {
         assert_eq!(cluster.has_recovered(at), has_recovered, "step {step}");
     }
 }
+
+#[test]
+fn nothing_is_lost_while_a_store_host_that_may_have_it_is_away_or_has_yet_to_read_it() {
+    let large = Blob { bytes: 1 << 30, ..BLOB };
+    let away = scrubber::Uncounted { are_hosts_away: true, ..<_>::default() };
+    let unread = scrubber::Uncounted { readable: [large].into(), ..<_>::default() };
+    let mut cluster = Cluster::new();
+    (0..3).for_each(|at| cluster.tell(at, Leased(large, UPLOAD_LEASE)));
+    let file = NamedFile::new("model".into(), Origin::Uploaded(large));
+    cluster.call("ada", Request::Submit(spec("night", |work| work.files.push(file))));
+    let [holder, _] = cluster.followers();
+    for (uncounted, is_lost) in [(away, false), (unread, false), (<_>::default(), true)] {
+        cluster.handle(holder, Event::Uncounted(uncounted));
+        for at in 0..3 {
+            cluster.tell(at, Lost(large));
+            cluster.tell(at, Repaired { blob: large, sound: false });
+        }
+        assert_eq!(cluster.has_recovered(cluster.leader), is_lost);
+        assert_eq!(cluster.status().lost_files, u64::from(is_lost));
+    }
+}
+
+#[test]
+fn a_replica_that_has_recovered_still_tells_an_operator_of_a_later_file_that_it_lacks() {
+    let mut cluster = Cluster::new();
+    cluster.run(A_WHILE);
+    let [near, far] = cluster.followers();
+    cluster.upload([cluster.leader, near]);
+    cluster.submit_with_the_blob();
+    assert!(cluster.has_recovered(far));
+    let entry = cluster.status().last_entry;
+    let has_all = [near, far]
+        .map(|at| cluster.replicas[at].count_copies(cluster.now).unwrap().stored_through >= entry);
+    assert_eq!(has_all, [true, false]);
+}

@@ -86,6 +86,7 @@ fn empty_membership() -> Membership {
         pins: Vec::new(),
         retirements: Vec::new(),
         founder_joinings: Default::default(),
+        leaving: Default::default(),
     }
 }
 

@@ -1,16 +1,16 @@
 //! Shows a user the work that the replicas hold of a job that has no result.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_model::{
-    ChunkSet, InputDigest, PartialId, Peer, Priority,
+    ChunkSet, Peer, Priority,
     job::{Divisible, Work},
 };
 use gridspan_protocol::{
     call::{Call, UnfinishedJob},
-    client_api::{ApiError, KeptWork, Preview},
-    request::{Request, Response},
+    client_api::{ApiError, KeptWork, PartialList, Preview},
+    request::{JobStatus, Request, Response},
     thumbnail::{Grid, Subject},
 };
 use gridspan_transport::{Stream, heartbeat, wire};
@@ -26,12 +26,31 @@ use crate::{blob_store, calls, transfer::STEP_BYTES};
 /// majority took. One whose disk hangs would send heartbeats for ever.
 const WAIT_FOR_MINORITY: Duration = Duration::from_secs(5);
 
-type Inventory = Vec<(PartialId, InputDigest)>;
-
+/// To resume a job gives up the work that is not listed. So that is refused while saved work may only
+/// be out of reach. A job that is done keeps its partials merely to spare the next one some work.
 pub async fn kept_work(context: &Context, user: Peer, name: String) -> Result<KeptWork, ApiError> {
-    let (job, ..) = look_up(context, user, &name).await?;
-    let partials = inventories(context, &job).await?.into_iter().flat_map(|(_, partials)| partials);
-    Ok(KeptWork { job: job.job, partials: partials.collect() })
+    let status = status_of(context, user, &name).await?;
+    let (job, work, has_result) = describe(&status)?;
+    let lists = inventories(context, &job).await?;
+    let lists = || lists.iter().map(|(_, list)| list);
+    let found = lists().fold(ChunkSet::default(), |all, list| all.with(&chunks_in(list, &work)));
+    if let Some(host) = lists().flat_map(|list| &list.absent_hosts).next()
+        && !has_result
+        && found.count() < status.job_record.progress.saved
+    {
+        return Err(ApiError::Unavailable(format!(
+            "some of the saved work of job {name} may be on {host}, which is out of touch. Try again \
+             once that is back or dismissed, or submit the job anew to compute all of it again"
+        )));
+    }
+    let partials = lists().flat_map(|list| &list.partials).copied().collect();
+    Ok(KeptWork { job: job.job, partials })
+}
+
+fn chunks_in(list: &PartialList, work: &Divisible) -> ChunkSet {
+    let tree = work.tree();
+    let sound = list.partials.iter().filter(|&&(id, _)| tree.has(id));
+    sound.map(|&(id, _)| tree.span(id)).collect()
 }
 
 pub async fn manifest(context: &Context, user: Peer, name: String) -> Result<Vec<u8>, ApiError> {
@@ -65,7 +84,10 @@ pub async fn thumbnail(
     grid: Grid,
 ) -> Result<Vec<u8>, ApiError> {
     let (subject, holders) = match find(context, user, name.clone()).await {
-        Ok((job, work)) => (Subject::Unfinished(job.clone()), holders(context, &job, &work).await?),
+        Ok((job, work)) => {
+            let holders = holders(context, &job, &work).await?.into_iter();
+            (Subject::Unfinished(job), holders.map(|(replica, _)| replica).collect())
+        }
         Err(_) => {
             let result = super::blob_store::result_of(context, user, name).await?;
             let replicas: Vec<_> = context.fabric.config().replicas().collect();
@@ -86,20 +108,22 @@ pub async fn thumbnail(
     answer
 }
 
-/// The replicas that hold the most chunks come first, and the nearest of those.
+/// Each replica with the count of the chunks that it lists. Those with the most come first, and the
+/// nearest of those.
 async fn holders(
     context: &Context,
     job: &UnfinishedJob,
     work: &Divisible,
-) -> Result<Vec<Peer>, ApiError> {
-    let (tree, mut holders) = (work.tree(), inventories(context, job).await?);
-    holders.sort_by_cached_key(|(_, partials)| {
-        let sound = partials.iter().filter(|&&(id, _)| tree.has(id));
-        std::cmp::Reverse(sound.map(|&(id, _)| tree.span(id)).collect::<ChunkSet>().count())
-    });
-    Ok(holders.into_iter().map(|(replica, _)| replica).collect())
+) -> Result<Vec<(Peer, u64)>, ApiError> {
+    let lists = inventories(context, job).await?.into_iter();
+    let mut holders =
+        Vec::from_iter(lists.map(|(replica, list)| (replica, chunks_in(&list, work).count())));
+    holders.sort_by_key(|&(_, chunks)| std::cmp::Reverse(chunks));
+    Ok(holders)
 }
 
+/// A replica lists its partials unread, and leaves the damaged ones out of its preview. So the next
+/// is asked too, for as long as one has listed more than the best preview has.
 async fn begin_preview(
     context: &Context,
     user: Peer,
@@ -107,7 +131,8 @@ async fn begin_preview(
 ) -> Result<(Preview, Stream), ApiError> {
     let (job, work) = find(context, user, name).await?;
     let mut trouble = unavailable("the job's partials", "no replica answers");
-    for replica in holders(context, &job, &work).await? {
+    let mut untried = VecDeque::from(holders(context, &job, &work).await?);
+    while let Some((replica, listed)) = untried.pop_front() {
         let asking = async {
             let (fabric, call) = (&context.fabric, Call::Preview(job.clone()));
             let mut stream = calls::call_member(fabric, replica, Priority::Urgent, &call).await?;
@@ -116,7 +141,15 @@ async fn begin_preview(
         };
         match asking.await.unwrap_or_else(|error| Err(unavailable(replica, error))) {
             Err(passing @ ApiError::Unavailable(_)) => trouble = passing,
-            settled => return settled,
+            Err(settled) => return Err(settled),
+            Ok((preview, stream)) => {
+                let shown = job.chunks.saturating_sub(preview.missing.count());
+                let better = untried.partition_point(|&(_, chunks)| chunks > shown);
+                if shown >= listed || better == 0 {
+                    return Ok((preview, stream));
+                }
+                untried.insert(better, (replica, shown));
+            }
         }
     }
     Err(trouble)
@@ -140,22 +173,30 @@ pub async fn look_up(
     user: Peer,
     name: &str,
 ) -> Result<(UnfinishedJob, Arc<Divisible>, bool), ApiError> {
-    let status = match relay::ask(context, user, Request::Status(name.into())).await {
-        Response::Job(status) => status,
-        other => return Err(no_result(other, name)),
-    };
+    describe(&*status_of(context, user, name).await?)
+}
+
+async fn status_of(context: &Context, user: Peer, name: &str) -> Result<Box<JobStatus>, ApiError> {
+    match relay::ask(context, user, Request::Status(name.into())).await {
+        Response::Job(status) => Ok(status),
+        other => Err(no_result(other, name)),
+    }
+}
+
+fn describe(status: &JobStatus) -> Result<(UnfinishedJob, Arc<Divisible>, bool), ApiError> {
+    let name = &status.spec.name;
     let Work::Divisible(work) = &status.spec.work else {
         return Err(ApiError::Invalid(format!("job {name} has no unfinished work")));
     };
     let job = UnfinishedJob { job: status.job, chunks: work.chunks(), output: work.output.clone() };
-    Ok((job, work.clone(), status.outcome.and_then(|outcome| outcome.result()).is_some()))
+    Ok((job, work.clone(), status.outcome.as_ref().and_then(|outcome| outcome.result()).is_some()))
 }
 
 /// Nearest first. A majority of the voters must answer, since it has every partial that was salvaged.
 async fn inventories(
     context: &Context,
     job: &UnfinishedJob,
-) -> Result<Vec<(Peer, Inventory)>, ApiError> {
+) -> Result<Vec<(Peer, PartialList)>, ApiError> {
     let replicas: Vec<_> = context.fabric.config().replicas().collect();
     let ask = async |replica| {
         let (fabric, call) = (&context.fabric, Call::ListPartials(job.clone()));
@@ -165,7 +206,7 @@ async fn inventories(
         Some((replica, heartbeat::listen_in_bulk(&mut stream).await.ok()?))
     };
     let voters = context.voters();
-    let has_majority = |answers: &[(Peer, Inventory)]| {
+    let has_majority = |answers: &[(Peer, PartialList)]| {
         answers.iter().filter(|(replica, _)| voters.contains(replica)).count() > voters.len() / 2
     };
     let order = blob_store::nearest_first(&context.fabric, &replicas);

@@ -54,7 +54,7 @@ pub enum ReducerCommand {
 pub fn start(context: Arc<Context>) -> mpsc::UnboundedSender<ReducerCommand> {
     let (commands, mut waiting) = mpsc::unbounded_channel();
     context.stores.send_own_orders_to(&commands);
-    let folder = context.data.join("partials");
+    let folder = context.data.entry("partials");
     let mut finishing = context.finishing.subscribe();
     let mut reducer_io = {
         let (pulls, tiles, restock, unopened, sweep_all_but) = Default::default();

@@ -21,8 +21,9 @@ async fn context(data: &Path) -> Arc<Context> {
     let me = Peer { site, role: Role::Replica, name };
     let credentials = Authority::create().unwrap().issue(me, Duration::MAX).unwrap();
     let (fabric, _) = Fabric::start(&Home { config, credentials }).await.unwrap();
-    let blob_store = BlobStore::open(&data.join("blob_store")).unwrap();
-    Context::new(fabric, data.into(), None, blob_store, Stores::new(me).0).0
+    let data = crate::claims::ClaimedFolder::new(data, crate::claims::REPLICA).unwrap();
+    let blob_store = BlobStore::open(&data.entry("blob_store")).unwrap();
+    Context::new(fabric, data, None, blob_store, Stores::new(me).0).0
 }
 
 fn collect(jobs: &[u64]) -> ReducerCommand {

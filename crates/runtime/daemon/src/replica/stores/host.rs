@@ -6,7 +6,8 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    fs, io,
+    fs,
+    io::{self, Write},
     ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -16,6 +17,7 @@ use std::{
 use anyhow::{Context as _, bail, ensure};
 use gridspan_model::{
     JobId, Name, PartialId, Peer, Priority, Role,
+    job::Blob,
     stores::{Piece, Share},
 };
 use gridspan_protocol::call::Call;
@@ -36,7 +38,8 @@ use super::{
     link::{BEAT, FromStore, Inventory, Link, Request, SILENCE, ShareRequest, ToStore, reply},
 };
 use crate::{
-    blob_store, calls, claims,
+    blob_store, calls,
+    claims::{self, ClaimedFolder},
     replica::{
         self, Context, Input,
         reducer_io::{self, ReducerCommand},
@@ -49,6 +52,9 @@ use crate::{
 
 /// In the data folder: the replica whose pieces these are.
 const REPLICA_FILE: &str = "replica";
+
+/// Keeps an answer small. One missing file already shows that the replica is not whole.
+const MOST_MISSING: usize = 1000;
 
 const RETRY_EVERY: Duration = Duration::from_millis(250);
 
@@ -65,9 +71,13 @@ pub(super) struct StoreHost {
     replica: Peer,
     shares: ShareStore,
     links: Arc<Mutex<BTreeMap<Peer, Arc<Link>>>>,
+    /// The files and starts of the pieces that the log host knows to be damaged.
+    condemned: Arc<Mutex<BTreeSet<(Blob, u64)>>>,
 }
 
 pub async fn run(home: Home, Options { data, replica }: Options) -> anyhow::Result<()> {
+    ensure!(!replica::has_log(&data)?, "{} is a log host's folder: give another", data.display());
+    let data = ClaimedFolder::new(&data, claims::STORE)?;
     let (host, _lock) = StoreHost::open(&home, &data, replica)?;
     let (fabric, inbox) = Fabric::start(&home).await?;
     gridspan_identity::follow_membership(&fabric);
@@ -78,7 +88,7 @@ pub async fn run(home: Home, Options { data, replica }: Options) -> anyhow::Resu
     let (first, mut inputs) = begin();
     let (current, contexts) = watch::channel(first);
     let watched = contexts.clone();
-    let vitals = Vitals::new(&data, &home.config, Role::Store);
+    let vitals = Vitals::new(data.top(), &home.config, Role::Store);
     tokio::spawn(vitals.watch(fabric.clone(), move || watched.borrow().faults()));
     tokio::spawn(calls::answer_all(Arc::new(contexts), inbox.streams, answer_in_session));
     let mut logged = String::new();
@@ -118,18 +128,20 @@ async fn answer_in_session(
 
 impl StoreHost {
     /// Also returns the lock that keeps a second process out of the folder.
-    fn open(home: &Home, data: &Path, named: Option<Name>) -> anyhow::Result<(Self, fs::File)> {
-        let shown = || data.display().to_string();
-        gridspan_storage::create_synced_folder(data).with_context(shown)?;
-        ensure!(!replica::has_log(data)?, "{} is a log host's folder: give another", shown());
-        claims::claim(data, claims::STORE)?;
-        let lock = fs::File::open(data)?;
+    fn open(
+        home: &Home,
+        data: &ClaimedFolder,
+        named: Option<Name>,
+    ) -> anyhow::Result<(Self, fs::File)> {
+        let shown = || data.top().display().to_string();
+        let lock = fs::File::open(data.top())?;
         lock.try_lock().with_context(|| format!("{} is in use", shown()))?;
-        let replica = bind_to_replica(home, &data.join(REPLICA_FILE), named)?;
-        let shares = ShareStore::open(&data.join("shares"), &data.join("labels"));
+        replica::consortium::bind(home, data)?;
+        let replica = bind_to_replica(home, data, named)?;
+        let shares = ShareStore::open(&data.entry("shares"), &data.entry("labels"));
         let shares = shares.with_context(shown)?;
         replica::prepare_folder(data, ["shares", "partials"])?;
-        Ok((Self { replica, shares, links: Arc::default() }, lock))
+        Ok((Self { replica, shares, links: Arc::default(), condemned: Arc::default() }, lock))
     }
 
     /// Holds one session.
@@ -186,33 +198,42 @@ impl StoreHost {
         let address = within(SILENCE, async { wire::read(&mut asking.await?).await }).await?;
         let mut stream = self.link(fabric, self.replica, address).call(&Call::StoreSession).await?;
         let store = self.shares.clone();
-        let folder = context.data.join("partials");
+        let folder = context.data.entry("partials");
         let address = fabric.local_address();
+        self.condemned.lock().unwrap().clear();
         let take_stock = move || {
-            store.remove_unlabelled().and_then(|()| store.sync())?;
+            for file in store.take_stock()? {
+                let file = file.display();
+                tracing::error!(%file, "a file's labels are damaged, so it is kept but not used");
+            }
             let partials = list_partials(&folder);
-            io::Result::Ok(Inventory { address, free_bytes, shares: store.list()?, partials })
+            io::Result::Ok(Inventory { address, free_bytes, shares: store.vouched_for(), partials })
         };
         let inventory = heartbeat::during(&mut stream, blocking(take_stock)).await??;
         heartbeat::answer_in_bulk(&mut stream, async { inventory }).await.map(|()| stream)
     }
 
-    /// Rereads the pieces in turn, for ever.
+    /// Rereads in turn all that this host has vouched for, and its labels, for ever.
     async fn scrub(&self, context: &Context) -> io::Result<Infallible> {
-        let mut reported = BTreeSet::new();
         loop {
             sleep(scrubber::SCRUB_AGE).await;
-            let store = self.shares.clone();
-            let all = blocking(move || store.list()).await?;
+            let all = self.shares.vouched_for();
             let pieces = all.iter().flat_map(|(_, share)| &share.pieces);
             let rate = scrubber::scrub_rate(pieces.map(Piece::length).sum());
-            for (_, Share { file, origin, pieces }) in all {
+            for (blob, share) in all {
+                let Share { file, origin, pieces } = share.clone();
+                let store = self.shares.clone();
+                if let Err(error) = blocking(move || store.mend_label(blob, &share)).await
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    tracing::warn!(digest = %file.digest, %error, "cannot mend a label");
+                }
                 for piece in pieces {
                     sleep(rate.time_for(piece.length())).await;
                     let store = self.shares.clone();
                     let start = piece.bytes.start;
                     if let Err(error) = blocking(move || store.verify(file, origin, &piece)).await
-                        && reported.insert((file, start))
+                        && !self.is_condemned(file, start)
                     {
                         tracing::warn!(digest = %file.digest, %error, "cannot reread a piece");
                         context.tell_scrubber(scrubber::Event::Lost(file)).await;
@@ -220,6 +241,10 @@ impl StoreHost {
                 }
             }
         }
+    }
+
+    fn is_condemned(&self, file: Blob, start: u64) -> bool {
+        self.condemned.lock().unwrap().contains(&(file, start))
     }
 
     /// The way to the host that has the partial.
@@ -272,8 +297,24 @@ impl StoreHost {
                 reply(stream, blocking(move || shares.label(blob, &share))).await
             }
             ShareRequest::Verify(place, piece) => {
-                let verify = move || Ok(shares.verify(place.file, place.origin, &piece).is_ok());
-                reply(stream, blocking(verify)).await
+                let name = (place.file, piece.bytes.start);
+                let verify = move || shares.verify(place.file, place.origin, &piece).is_ok();
+                let judging = async {
+                    let is_sound = blocking(verify).await;
+                    let mut condemned = self.condemned.lock().unwrap();
+                    if is_sound {
+                        condemned.remove(&name)
+                    } else {
+                        condemned.insert(name)
+                    };
+                    Ok(is_sound)
+                };
+                reply(stream, judging).await
+            }
+            ShareRequest::Missing => {
+                let list =
+                    move || Ok(Vec::from_iter(shares.missing()?.into_iter().take(MOST_MISSING)));
+                reply(stream, blocking(list)).await
             }
         }
     }
@@ -322,7 +363,9 @@ fn list_partials(all: &Path) -> Vec<(JobId, PartialId, u64)> {
 }
 
 /// A disk serves one replica for good. Otherwise two could count the same copy.
-fn bind_to_replica(home: &Home, file: &Path, named: Option<Name>) -> anyhow::Result<Peer> {
+fn bind_to_replica(home: &Home, data: &ClaimedFolder, named: Option<Name>) -> anyhow::Result<Peer> {
+    // It needs no claim, since it is never replaced.
+    let file = &data.top().join(REPLICA_FILE);
     let site = home.credentials.peer().site;
     let listed = home.config.site(site).map_or(&[][..], |site| &site.replicas);
     let bound: Option<Name> = match fs::read_to_string(file) {
@@ -339,10 +382,11 @@ fn bind_to_replica(home: &Home, file: &Path, named: Option<Name>) -> anyhow::Res
     };
     ensure!(listed.contains(&name), "{site} has no replica {name}, only {listed:?}");
     if bound.is_none() {
-        let draft = file.with_extension("draft");
-        fs::write(&draft, format!("{name}\n"))?;
-        fs::File::open(&draft)?.sync_all()?;
-        fs::rename(draft, file)?;
+        let mut draft = tempfile::NamedTempFile::new_in(data.top())?;
+        writeln!(draft, "{name}")?;
+        draft.as_file().sync_all()?;
+        draft.persist_noclobber(file)?;
+        gridspan_storage::sync_folder(data.top())?;
     }
     Ok(Peer { site, role: Role::Replica, name })
 }

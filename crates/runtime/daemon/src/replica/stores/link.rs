@@ -94,6 +94,8 @@ pub enum ShareRequest {
     Label(Blob, Share),
     /// Answered with whether the piece is sound.
     Verify(Place, Piece),
+    /// Answered with some of the files that the host has vouched for and no longer has, if there are any.
+    Missing,
 }
 
 /// The way to one other host of this replica.

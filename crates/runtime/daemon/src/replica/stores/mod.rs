@@ -7,12 +7,13 @@
 mod elsewhere;
 mod host;
 mod link;
+pub(super) mod roster;
 mod session;
 pub(super) mod spread;
 mod writer;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{Arc, Mutex, Weak},
 };
@@ -29,7 +30,7 @@ use tokio::sync::mpsc;
 pub use self::host::{Options, run};
 pub(super) use self::{elsewhere::other_hosts, link::answer, session::hold, writer::SpreadWriter};
 use self::{host::StoreHost, link::ToStore, session::Session};
-use super::{Context, reducer_io::ReducerCommand};
+use super::{Context, Input, reducer_io::ReducerCommand};
 use crate::transfer::{INTER_SITE_STALL, within};
 
 /// One host's part in its replica.
@@ -37,7 +38,7 @@ pub(super) struct Stores {
     /// On a store host it knows of no others, and so places everything there.
     state: Mutex<State>,
     /// For the state machine. All that store hosts say, and their leaving, keeps its order here.
-    news: mpsc::UnboundedSender<Event>,
+    news: mpsc::UnboundedSender<Input>,
     /// `None` on the log host.
     store_host: Option<StoreHost>,
 }
@@ -46,19 +47,32 @@ struct State {
     placement: Placement,
     shares: Shares,
     sessions: BTreeMap<Peer, Arc<Session>>,
+    /// The hosts that have ever joined this replica, as far as its disk knows.
+    own_hosts: BTreeSet<Peer>,
+    /// What the scrubber was last told.
+    uncounted: scrubber::Uncounted,
     own_orders: Option<mpsc::WeakUnboundedSender<ReducerCommand>>,
     /// Held while a blob is copied, so that no piece is fetched twice.
     copying: BTreeMap<Blob, Weak<tokio::sync::Mutex<()>>>,
 }
 
+impl State {
+    /// The sessions of the hosts that count.
+    fn staying(&self) -> impl Iterator<Item = &Arc<Session>> {
+        self.sessions.values().filter(|session| !session.is_leaving)
+    }
+}
+
 impl Stores {
     /// Also returns the news, of which there are no more than there are partials, tiles and blobs.
-    pub fn new(me: Peer) -> (Self, mpsc::UnboundedReceiver<Event>) {
+    pub fn new(me: Peer) -> (Self, mpsc::UnboundedReceiver<Input>) {
         let (news, received) = mpsc::unbounded_channel();
         let state = State {
             placement: Placement::new(me),
             shares: Shares::default(),
             sessions: BTreeMap::new(),
+            own_hosts: BTreeSet::new(),
+            uncounted: <_>::default(),
             own_orders: None,
             copying: BTreeMap::new(),
         };
@@ -90,6 +104,15 @@ impl Stores {
         self.remove_files(|shares| shares.remove(blob));
     }
 
+    /// The host may not have this file whole, so it counts only once it has been read again.
+    fn doubt(&self, host: Peer, file: Blob) {
+        self.with(|state| {
+            if let Some(blob) = state.shares.doubt(host, file) {
+                self.tell_scrubber(scrubber::Event::Lost(blob));
+            }
+        });
+    }
+
     fn remove_files(&self, choose: impl FnOnce(&mut Shares) -> Vec<(Peer, Blob)>) {
         self.with(|state| {
             for (host, file) in choose(&mut state.shares) {
@@ -100,7 +123,7 @@ impl Stores {
 
     fn tell(&self, event: Event) {
         // On a store host nobody listens.
-        let _ = self.news.send(event);
+        let _ = self.news.send(Input::Event(event));
     }
 
     fn tell_scrubber(&self, event: scrubber::Event) {

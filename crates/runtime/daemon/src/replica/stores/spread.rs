@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use super::{
     Context, State,
     link::{Request, ShareRequest, ToStore},
+    roster,
     session::Session,
 };
 
@@ -151,23 +152,42 @@ fn vouch(context: &Context, blob: Blob) -> io::Result<()> {
     }
 }
 
-/// Has the pieces read that nobody has verified, and fails unless the blob is whole then.
-pub async fn secure(context: &Context, blob: Blob) -> io::Result<()> {
-    let mut unverified = context.stores.with(|state| {
-        let all = state.shares.unverified(blob).into_iter();
-        Vec::from_iter(
-            all.map(|(place, piece)| (state.sessions[&place.host].clone(), place, piece)),
-        )
+/// Which pieces are read before a blob counts.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reread {
+    /// Enough for a blob that was saved before, and that the scrub looks after.
+    Unverified,
+    /// For a blob that is being saved, and so has no copy to spare.
+    All,
+}
+
+/// Has those pieces read, and fails unless the blob is whole then.
+pub async fn secure(context: &Context, blob: Blob, reread: Reread) -> io::Result<()> {
+    let (was_whole, mut pieces) = context.stores.with(|State { shares, sessions, .. }| {
+        let mut all = shares.unverified(blob);
+        if reread == Reread::All {
+            all.extend(shares.vouched_for(blob));
+        }
+        let all =
+            all.into_iter().map(|(place, piece)| (sessions[&place.host].clone(), place, piece));
+        (shares.gaps(blob).is_empty(), Vec::from_iter(all))
     });
     // So that all hosts read at once.
-    unverified.sort_by_key(|(_, place, _)| place.bytes.start);
-    let checks = Vec::from_iter(unverified.into_iter().map(|(session, place, piece)| async move {
-        let is_sound = ask(&session, ShareRequest::Verify(place.clone(), piece)).await?;
-        while_joined(context, &session, |state| state.shares.judge(blob, &place, is_sound))
+    pieces.sort_by_key(|(_, place, _)| place.bytes.start);
+    let checks = Vec::from_iter(pieces.into_iter().map(|(session, place, piece)| async move {
+        let is_sound = ask(&session, ShareRequest::Verify(place.clone(), piece)).await;
+        while_joined(context, &session, |state| match is_sound {
+            Ok(is_sound) => state.shares.judge(blob, &place, is_sound),
+            // A piece that could not be asked about leaves a gap.
+            Err(_) => _ = state.shares.doubt(place.host, place.file),
+        })
     }));
-    // A piece that could not be asked about stays unverified, and leaves a gap.
     stream::iter(checks).buffer_unordered(pieces_at_once(context)).count().await;
-    vouch(context, blob)
+    let outcome = vouch(context, blob);
+    if was_whole && outcome.is_err() {
+        context.tell_scrubber(scrubber::Event::Lost(blob)).await;
+    }
+    outcome
 }
 
 /// Whether what this replica lacks of the blob should go to its store hosts.
@@ -181,16 +201,12 @@ pub fn is_for_stores(context: &Context, blob: Blob) -> bool {
 /// Fails while store hosts are away that a large blob needs. Otherwise a log host that starts before
 /// them would fill its own disk with their results.
 pub async fn await_hosts(context: &Context, blob: Blob) -> io::Result<()> {
-    let me = context.fabric.peer();
-    let membership = context.fabric.credentials().membership();
-    let mut hosts = membership.map(|known| known.store_hosts()).unwrap_or_default();
-    hosts.retain(|host| host.site == me.site);
     let is_large = blob.bytes >= context.stores.placement(|placement| placement.spread_bytes());
-    if hosts.is_empty() || !is_large || is_for_stores(context, blob) {
+    if !is_large || is_for_stores(context, blob) || roster::expected(context).is_empty() {
         return Ok(());
     }
     tokio::time::sleep(JOINING_TIME).await;
-    match hosts.difference(&context.fabric.network().reachable).next() {
+    match roster::awaited(context) {
         Some(host) if !is_for_stores(context, blob) => {
             Err(io::Error::other(format!("it waits for {host} to come back, or to be dismissed")))
         }
@@ -204,6 +220,7 @@ pub async fn copy(
     blob: Blob,
     sources: &[Peer],
     priority: Priority,
+    reread: Reread,
 ) -> io::Result<()> {
     let turn = context.stores.with(|state| {
         state.copying.retain(|_, turn| turn.strong_count() > 0);
@@ -212,7 +229,7 @@ pub async fn copy(
         turn
     });
     let _turn = turn.lock().await;
-    if secure(context, blob).await.is_ok() {
+    if secure(context, blob, reread).await.is_ok() {
         return Ok(());
     }
     let gaps = context.stores.shares(|shares| shares.gaps(blob)).into_iter();
@@ -228,17 +245,17 @@ pub async fn copy(
     }));
     let copied = stream::iter(copies).buffer_unordered(pieces_at_once(context)).try_collect();
     let outcome = match copied.await {
-        Ok(()) => secure(context, blob).await,
+        Ok(()) => secure(context, blob, Reread::Unverified).await,
         failure => failure,
     };
     outcome.inspect_err(|_| leave_to_scrubber(context, blob))
 }
 
-/// The chunks of a stopped job that are sound and synced on the store hosts.
+/// The chunks of a stopped job that are sound and synced on the store hosts that stay.
 pub async fn kept_chunks(context: &Context, job: UnfinishedJob) -> ChunkSet {
     let sessions = context.stores.with(|state| {
         let is_spread = state.placement.has_spread(job.job);
-        Vec::from_iter(state.sessions.values().filter(|_| is_spread).cloned())
+        Vec::from_iter(state.staying().filter(|_| is_spread).cloned())
     });
     let request = Request::Secure(job);
     let asked = sessions.iter().map(|session| session.during(session.link.ask(&request)));
