@@ -59,6 +59,9 @@ pub struct Header {
     pub vote: Option<Identity>,
     pub committed: Index,
     pub incarnations: Incarnations,
+    /// See [`Witnesses`](crate::witnesses::Witnesses).
+    #[serde(default)]
+    pub tie_breaker: Option<Peer>,
 }
 
 /// All that a replica keeps on its disk.

@@ -16,6 +16,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod witnesses;
 
 pub use durable::{Durable, Index, Write};
 use gridspan_model::{codec, version::ProtocolVersion};

@@ -57,6 +57,16 @@ pub enum Body {
     Removed(Identity),
     /// The receiver has used an incarnation that is over. The envelope has the latest ones.
     Stale,
+    /// From a replica that has started from its mark: do you know of a later start of mine?
+    Inquiry {
+        nonce: u64,
+    },
+    /// The reply to that is the envelope's incarnations.
+    Testimony {
+        nonce: u64,
+        /// Where the sender's log ends, if the one who asks has no vote in it.
+        voteless_at: Option<Position>,
+    },
 }
 
 /// A replica's term and the end of its log, in answer to a recovering replica's query.

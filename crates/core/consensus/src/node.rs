@@ -93,9 +93,9 @@ impl<M: Machine> Consensus<M> {
         let mut context = Context { me, now, network, outbox, random, listed, last_suspect_write };
         let disk = disk.filter(|durable| durable.log.end().index > 0);
         let stage = match (disk, disk_current_at) {
-            (Some(durable), Some(wall_clock)) if !trust_disk => {
-                Stage::Recovering(Box::new(Recovery::of_current_disk(now, wall_clock, durable)))
-            }
+            (Some(durable), Some(wall_clock)) if !trust_disk => Stage::Recovering(Box::new(
+                Recovery::of_current_disk(&mut context, wall_clock, durable),
+            )),
             (Some(mut durable), _) => {
                 if trust_disk {
                     // The previous start may have waited in recovery without writing its
@@ -243,6 +243,20 @@ impl<M: Machine> Consensus<M> {
         let to_the_past = incarnations.of(me) < known.of(me);
         match (body, &mut self.stage) {
             (Body::Stale, _) => {}
+            (Body::Inquiry { nonce }, _) => self.testify(from, peer, nonce),
+            (Body::Testimony { nonce, voteless_at }, Stage::Recovering(recovery))
+                if recovery.is_inquiring() =>
+            {
+                match voteless_at > Some(recovery.durable.log.end()) {
+                    // The log may have been founded anew, because the other witnesses are gone for good.
+                    true => {
+                        **recovery =
+                            Recovery::new(recovery.durable.clone(), self.context.random.random())
+                    }
+                    false => recovery.hear_testimony(peer, nonce),
+                }
+            }
+            (_, Stage::Recovering(recovery)) if recovery.is_inquiring() => {}
             (Body::Query { with_log }, _) => self.answer(from, peer, with_log),
             (Body::Join { applied }, Stage::Running(running)) => {
                 running.hear_join(&mut self.context, from, peer, applied);
@@ -250,9 +264,7 @@ impl<M: Machine> Consensus<M> {
             (Body::Removed(identity), _) if identity == me => {
                 self.stage = Stage::newcomer(&mut self.context);
             }
-            (_, stage) if from_the_past || to_the_past => {
-                self.context.outbox.send(stage.durable(), peer, Body::Stale);
-            }
+            _ if from_the_past || to_the_past => self.tell_incarnations(peer, Body::Stale),
             (Body::Answer(answer), Stage::Recovering(recovery)) if answer.to == me => {
                 recovery.hear(from, peer, *answer);
             }
@@ -291,6 +303,24 @@ impl<M: Machine> Consensus<M> {
         self.context.outbox.persist(self.context.now, write);
     }
 
+    fn testify(&mut self, about: Identity, peer: Peer, nonce: u64) {
+        let durable = self.stage.durable();
+        let has_vote = durable.memberships().last().is_some_and(|members| members.is_voter(about));
+        let voteless_at = (!has_vote).then(|| durable.log.end());
+        self.tell_incarnations(peer, Body::Testimony { nonce, voteless_at });
+    }
+
+    fn tell_incarnations(&mut self, peer: Peer, body: Body) {
+        let outbox = &mut self.context.outbox;
+        match &self.stage {
+            // Its own may have yet to be written.
+            Stage::Recovering(recovery) if !recovery.is_suspect() => {
+                outbox.send_once_synced(&recovery.durable, peer, body)
+            }
+            stage => outbox.send(stage.durable(), peer, body),
+        }
+    }
+
     fn answer(&mut self, to: Identity, peer: Peer, with_log: bool) {
         let durable = self.stage.durable();
         let Durable { header, log, .. } = durable;
@@ -317,7 +347,7 @@ impl<M: Machine> Stage<M> {
 
     /// Whether its disk may be old.
     fn is_suspect(&self) -> bool {
-        matches!(self, Self::Recovering(recovery) if recovery.current_since.is_none())
+        matches!(self, Self::Recovering(recovery) if recovery.is_suspect())
     }
 
     fn durable(&self) -> &Durable {

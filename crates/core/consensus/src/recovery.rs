@@ -9,8 +9,8 @@
 //! enough of the answers are from replicas whose disks are beyond doubt, it waits until every voter
 //! has answered.
 //!
-//! A replica that knows its disk to be current asks too, since the log may have been founded anew
-//! meanwhile. But it soon goes on without the answers.
+//! A replica whose mark says that its disk is current asks too, once its [witnesses](crate::witnesses)
+//! have borne that out. But it soon goes on with their answers alone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,12 +18,14 @@ use std::{
 };
 
 use gridspan_model::{Peer, Time};
+use rand::Rng;
 
 use crate::{
-    durable::{Durable, Position},
+    durable::{Durable, Position, Write},
     members::{Identity, Members},
     message::{Answer, Body},
     node::Context,
+    witnesses::Witnesses,
 };
 
 /// A question is a few bytes, and the first ones are lost while the fabric connects.
@@ -40,8 +42,7 @@ const CURRENT_LOG_WAIT: Duration = Duration::from_secs(30);
 /// The state of a replica that has started, and may not yet take part in Raft.
 pub struct Recovery {
     pub durable: Durable,
-    /// When it started, if its disk is known not to be old.
-    pub current_since: Option<Time>,
+    marked: Option<Marked>,
     answers: BTreeMap<Identity, (Peer, Position)>,
     /// Those that have answered only while their own disks might have been old.
     suspects: BTreeSet<Identity>,
@@ -50,23 +51,41 @@ pub struct Recovery {
     log_queries: u32,
 }
 
+/// A start from a disk that the machine's mark shows to be current.
+struct Marked {
+    since: Time,
+    witnesses: Witnesses,
+    /// Until enough of them know of no later start.
+    inquiry: Option<Inquiry>,
+}
+
+/// Held under the disk's own incarnation, which any later start outranks.
+struct Inquiry {
+    /// Tells the replies from those to an earlier start from the same snapshot.
+    nonce: u64,
+    wall_clock: Duration,
+    heard: BTreeSet<Peer>,
+}
+
 impl Recovery {
     pub fn new(mut durable: Durable, nonce: u64) -> Self {
         durable.header.incarnations.begin(durable.identity, nonce);
         Self::begin(durable, None)
     }
 
-    pub fn of_current_disk(now: Time, wall_clock: Duration, mut durable: Durable) -> Self {
-        durable.header.incarnations.resume(durable.identity, wall_clock);
-        Self::begin(durable, Some(now))
+    pub fn of_current_disk(context: &mut Context, wall_clock: Duration, durable: Durable) -> Self {
+        let inquiry =
+            Inquiry { nonce: context.random.random(), wall_clock, heard: BTreeSet::new() };
+        let witnesses = Witnesses::of(&durable, context.me);
+        Self::begin(durable, Some(Marked { since: context.now, witnesses, inquiry: Some(inquiry) }))
     }
 
-    fn begin(mut durable: Durable, current_since: Option<Time>) -> Self {
+    fn begin(mut durable: Durable, marked: Option<Marked>) -> Self {
         durable.header.vote = Some(durable.identity);
         let never = Time::default();
         Self {
             durable,
-            current_since,
+            marked,
             answers: BTreeMap::new(),
             suspects: BTreeSet::new(),
             next_query: never,
@@ -75,7 +94,50 @@ impl Recovery {
         }
     }
 
+    /// Whether its disk may be old.
+    pub fn is_suspect(&self) -> bool {
+        self.marked.is_none()
+    }
+
+    /// Meanwhile it has no incarnation of its own, so it neither asks about logs nor answers.
+    pub fn is_inquiring(&self) -> bool {
+        self.marked.as_ref().is_some_and(|marked| marked.inquiry.is_some())
+    }
+
+    /// Takes the word of a replica that knows of no later start.
+    pub fn hear_testimony(&mut self, peer: Peer, nonce: u64) {
+        let inquiry = self.marked.as_mut().and_then(|marked| marked.inquiry.as_mut());
+        if let Some(inquiry) = inquiry.filter(|inquiry| inquiry.nonce == nonce) {
+            inquiry.heard.insert(peer);
+        }
+    }
+
+    fn inquire(&mut self, context: &mut Context) {
+        let Some(Marked { witnesses, inquiry, .. }) = &mut self.marked else { return };
+        let is_over =
+            |inquiry: &mut Inquiry| witnesses.are_enough(|peer| inquiry.heard.contains(&peer));
+        if let Some(Inquiry { wall_clock, .. }) = inquiry.take_if(is_over) {
+            self.durable.header.incarnations.resume(self.durable.identity, wall_clock);
+            context.outbox.persist(context.now, Write::Replace(self.durable.clone()));
+            self.next_query = context.now;
+        } else if let Some(Inquiry { nonce, heard, .. }) = inquiry
+            && context.now >= self.next_query
+        {
+            self.next_query = context.now + QUERY_EVERY;
+            for &peer in context.others(witnesses.all().iter().copied()).difference(heard) {
+                context.outbox.send(&self.durable, peer, Body::Inquiry { nonce: *nonce });
+            }
+        }
+    }
+
     pub fn advance(&mut self, context: &mut Context) {
+        self.inquire(context);
+        // Others must not hear of an incarnation that the disk lacks, or the next start would seem to
+        // have gone back.
+        let is_unwritten = self.marked.is_some() && context.outbox.unsynced_since().is_some();
+        if self.is_inquiring() || is_unwritten {
+            return;
+        }
         if context.now >= self.next_query {
             self.next_query = context.now + QUERY_EVERY;
             let known = context.others(self.durable.memberships().iter().flat_map(Members::peers));
@@ -136,13 +198,30 @@ impl Recovery {
     pub fn is_complete(&self, now: Time) -> bool {
         let is_behind = self.answers.keys().any(|&other| !self.covers(other));
         let wait = if is_behind { CURRENT_LOG_WAIT } else { CURRENT_WAIT };
-        self.current_since.is_some_and(|since| now - since >= wait)
-            || self.durable.memberships().iter().all(|members| self.lacking(members) == 0)
+        let has_answered = |peer| self.answers.values().any(|&(other, _)| other == peer);
+        let has_waited = |marked: &Marked| {
+            now - marked.since >= wait && marked.witnesses.are_enough(has_answered)
+        };
+        let has_heard_enough =
+            || self.durable.memberships().iter().all(|members| self.lacking(members) == 0);
+        !self.is_inquiring() && (self.marked.as_ref().is_some_and(has_waited) || has_heard_enough())
     }
 
     pub fn why_waiting(&self) -> String {
-        if self.current_since.is_some() {
-            return "it has just restarted".into();
+        if let Some(Marked { witnesses, inquiry, .. }) = &self.marked {
+            let has_answered = |peer: &Peer| match inquiry {
+                Some(inquiry) => inquiry.heard.contains(peer),
+                None => self.answers.values().any(|(other, _)| other == peer),
+            };
+            if witnesses.are_enough(|peer| has_answered(&peer)) {
+                return "it has just restarted".into();
+            }
+            let silent = witnesses.all().iter().filter(|peer| !has_answered(peer));
+            return format!(
+                "it has just restarted, and needs to hear from more of {} that its machine has not gone \
+                 back to a snapshot. If they are gone for good, and it has not, start it once with --trust-disk",
+                Vec::from_iter(silent.map(Peer::to_string)).join(", ")
+            );
         }
         let memberships = self.durable.memberships();
         let members = memberships.iter().max_by_key(|members| self.lacking(members));

@@ -15,7 +15,7 @@ use rand::Rng;
 use super::Running;
 use crate::{
     Machine,
-    durable::Index,
+    durable::{Index, Write},
     members::Identity,
     message::Body,
     node::Context,
@@ -107,6 +107,24 @@ impl<M: Machine> Running<M> {
             true => self.tick_as_leader(context),
             false => self.tick_as_follower(context),
         }
+        self.keep_tie_breaker(context);
+    }
+
+    /// Has the disk name a voter that is in touch, for the [witnesses](crate::witnesses) of the next
+    /// start. Nothing is written during an election, which would have to wait for that.
+    fn keep_tie_breaker(&mut self, context: &mut Context) {
+        let alive = self.members.voters().filter(|&voter| self.is_alive(voter, context.now));
+        let in_touch = alive.filter_map(|voter| self.members.peer_of(voter));
+        let in_touch =
+            Vec::from_iter(in_touch.filter(|peer| context.network.reachable.contains(peer)));
+        let is_kept =
+            self.durable().header.tie_breaker.is_some_and(|peer| in_touch.contains(&peer));
+        if is_kept || in_touch.is_empty() || self.leader().is_none() {
+            return;
+        }
+        self.durable_mut().header.tie_breaker = in_touch.first().copied();
+        let header = self.durable().header.clone();
+        context.outbox.persist(context.now, Write::Append { header, entries: Vec::new() });
     }
 
     /// Raft ignores candidates while it has a leader's lease, which only its ticks would end.

@@ -1,5 +1,6 @@
 mod disks;
 mod elections;
+mod snapshots;
 mod storms;
 mod world;
 

@@ -60,6 +60,8 @@ pub struct World {
     pub held: BTreeSet<(usize, usize)>,
     /// Whether messages are at times lost, doubled and seconds late.
     pub rough: bool,
+    /// Whether the wall clock reads the same at every start, as on a machine that has gone back.
+    pub has_stopped_clock: bool,
     /// The longest list that any replica has applied.
     pub history: Vec<u64>,
     pub leaders: BTreeMap<u64, usize>,
@@ -109,6 +111,7 @@ impl World {
             cut: BTreeSet::new(),
             held: BTreeSet::new(),
             rough: false,
+            has_stopped_clock: false,
             history: Vec::new(),
             leaders: BTreeMap::new(),
             founders,
@@ -141,12 +144,13 @@ impl World {
         let (listed, disk) =
             ((0..self.founders).map(peer).collect(), self.hosts[host].disk.clone());
         let is_disk_current = disk.is_some() && disk == self.hosts[host].mark;
+        let wall_clock = if self.has_stopped_clock { Duration::ZERO } else { self.now().0 };
         let start = Start {
             me: peer(host),
             listed,
             disk,
             trust_disk,
-            disk_current_at: is_disk_current.then(|| self.now() - Time::default()),
+            disk_current_at: is_disk_current.then_some(wall_clock),
             seed: self.random.random(),
         };
         self.hosts[host].process = Some(Consensus::new(self.now(), start));

@@ -1,0 +1,51 @@
+//! Starts from the mark in a machine's memory, which a snapshot takes back with the disk and the clock.
+
+use super::{all_but, settled};
+
+#[test]
+fn a_machine_that_goes_back_with_its_mark_loses_nothing_whoever_has_missed_its_last_start() {
+    for replicas in [3, 4, 5] {
+        let sets = (0..1u32 << replicas).filter(|set| set.count_ones() as usize == replicas / 2);
+        for (set, reverted) in sets.flat_map(|set| [0, replicas - 1].map(|host| (set, host))) {
+            let partners = Vec::from_iter((0..replicas).filter(|host| set >> host & 1 == 1));
+            if partners.contains(&reverted) {
+                continue;
+            }
+            let mut world = settled(replicas, 0);
+            world.has_stopped_clock = true;
+            let snapshot = (world.hosts[reverted].disk.clone(), world.hosts[reverted].mark.clone());
+            let bare_majority = [&partners[..], &[reverted]].concat();
+            // The world itself demands that no two replicas ever apply different values.
+            for (side, value) in [(&bare_majority, 2), (&partners, 3)] {
+                world.partition(side);
+                (world.hosts[reverted].disk, world.hosts[reverted].mark) = snapshot.clone();
+                world.restart_process(reverted);
+                world.run(8000);
+                if let Some(leader) = world.leader() {
+                    world.act(leader, |leader| leader.propose(&value));
+                }
+                world.run(1000);
+            }
+            world.cut.clear();
+            world.commit(4);
+            world.until(|world| (0..replicas).all(|host| world.list(host) == Some(&world.history)));
+        }
+    }
+}
+
+#[test]
+fn two_of_three_go_on_whenever_one_is_killed_again_as_it_starts() {
+    for gone in 0..3 {
+        let mut world = settled(3, 0);
+        world.kill(gone);
+        world.run(3000);
+        let lives_ms = (0..200).step_by(3).chain([1000, 2900, 3100]);
+        let survivors = all_but(&world, gone).into_iter().cycle();
+        for ((life_ms, host), value) in lives_ms.zip(survivors).zip(2..) {
+            world.restart_process(host);
+            world.run(life_ms);
+            world.restart_process(host);
+            world.commit(value);
+        }
+    }
+}
