@@ -81,9 +81,13 @@ fn result_bytes(work: &Work) -> u64 {
 }
 
 /// Windows' partials are taken to cover the result once.
+pub(crate) fn needed_bytes(work: &Divisible) -> u64 {
+    let result_bytes = work.output.sections().map_or(0, |sections| sections.bytes());
+    result_bytes.saturating_mul(1 + least_partials(work).max(1))
+}
+
 fn reserved_bytes(spec: &JobSpec, room_bytes: u64) -> u64 {
-    let partials = spec.work.divisible().map_or(0, |work| least_partials(work).max(1));
-    let bytes = result_bytes(&spec.work).saturating_mul(1 + partials);
+    let bytes = spec.work.divisible().map_or(0, |work| needed_bytes(work));
     if bytes > LARGE_BYTES.max(room_bytes / NEGLIGIBLE_PARTS) { bytes } else { 0 }
 }
 

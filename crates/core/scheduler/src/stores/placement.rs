@@ -17,7 +17,7 @@ use gridspan_protocol::message::CombineFault;
 use super::rooms::Rooms;
 use crate::{
     reducer::{Effect, Event, TileFault, TileOrder, Wanted},
-    replica::Collection,
+    replica::{Collection, room::needed_bytes},
 };
 
 /// Where the partials and tiles of one replica lie.
@@ -25,6 +25,8 @@ pub struct Placement {
     log_host: Peer,
     /// A job is spread once its result, or its partials here, take so many bytes.
     spread_bytes: u64,
+    /// The log host's own room.
+    own_free_bytes: u64,
     rooms: Rooms,
     collection: Collection,
     /// What the store hosts have been told of it.
@@ -141,6 +143,7 @@ impl Placement {
         Self {
             log_host,
             spread_bytes: spread_bytes(u64::MAX),
+            own_free_bytes: 0,
             rooms: Rooms::default(),
             collection: Collection::default(),
             told: Collection::default(),
@@ -157,6 +160,11 @@ impl Placement {
         self.spread_bytes = bytes;
     }
 
+    pub fn report_own_room(&mut self, free_bytes: u64) {
+        self.own_free_bytes = free_bytes;
+        self.spread_bytes = spread_bytes(free_bytes);
+    }
+
     pub fn spread_bytes(&self) -> u64 {
         self.spread_bytes
     }
@@ -164,6 +172,12 @@ impl Placement {
     /// Whether a blob of this size belongs on the store hosts.
     pub fn spreads(&self, bytes: u64) -> bool {
         bytes >= self.spread_bytes && bytes <= self.rooms.free_bytes()
+    }
+
+    /// A job was accepted on the larger of the two rooms, and its tiles stay where they begin. So they
+    /// go to store hosts that are too small for the job only if the log host is smaller still.
+    fn has_room_for_tiles(&self, work: &Divisible) -> bool {
+        self.rooms.free_bytes() >= needed_bytes(work).min(self.own_free_bytes)
     }
 
     /// The room of all store hosts together.
@@ -265,6 +279,7 @@ impl Placement {
             let heir = inheritances.get(&id).and_then(|from| self.jobs.get(&from.from));
             if heir.is_some_and(|earlier| earlier.is_spread)
                 || work.output.sections().is_some_and(|result| self.spreads(result.bytes()))
+                    && self.has_room_for_tiles(work)
             {
                 self.jobs.entry(id).or_default().is_spread = true;
             }
@@ -322,7 +337,11 @@ impl Placement {
     /// The host to which a partial of this size should be sent.
     pub fn place_partial(&mut self, job: JobId, bytes: u64) -> Peer {
         let host = self.is_spread(job, bytes).then(|| self.rooms.deal(bytes));
-        host.flatten().unwrap_or(self.log_host)
+        // It must also leave room for what it is combined into.
+        let wanted_bytes = bytes.saturating_mul(2).min(self.own_free_bytes);
+        host.flatten()
+            .filter(|&host| self.rooms.has_room(host, wanted_bytes))
+            .unwrap_or(self.log_host)
     }
 
     /// The store host that is to copy a partial of a stopped job, unless the log host is.
@@ -446,7 +465,8 @@ impl Placement {
     }
 
     fn place_tile(&mut self, id: JobId, tile: Tile) -> Peer {
-        let is_spread = self.is_spread(id, 0);
+        let is_spread =
+            self.is_spread(id, 0) && self.has_room_for_tiles(&self.collection.open[&id]);
         let job = self.jobs.entry(id).or_default();
         if let Some(placed) = job.tiles.get(&tile) {
             return placed.host;

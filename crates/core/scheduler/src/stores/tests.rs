@@ -85,3 +85,15 @@ fn store_hosts_keep_an_ended_jobs_partials_until_its_result_has_been_made() {
     placement.note(log_host(), &Event::Finished { job: JOB, outcome });
     assert!(outputs(&mut placement).iter().any(drops_it));
 }
+
+#[test]
+fn a_job_that_is_too_large_for_the_store_hosts_goes_to_the_log_host_if_that_is_larger() {
+    for (own_room, host) in [(100 * GB, log_host()), (5 * GB, store(0))] {
+        let mut placement = placement(&[15 * GB]);
+        placement.report_own_room(own_room);
+        assert_eq!(placement.place_partial(JOB, 8 * GB), host);
+        let order = TileOrder::Make { tile: 0, ingredients: Vec::new() };
+        placement.route(Effect::Tiles { job: JOB, order });
+        assert_eq!(placement.locate(JOB, Sought::Tile(0)), host);
+    }
+}

@@ -27,7 +27,6 @@ use anyhow::Context as _;
 pub use disk::{found, has_log, refound};
 use gridspan_model::{
     HostPart, JobId, Peer, Role, SickHost, SickPart, job::Blob, membership::Membership,
-    stores::spread_bytes,
 };
 use gridspan_protocol::request::{Request, Response};
 use gridspan_scheduler::{
@@ -260,7 +259,7 @@ async fn measure_room(context: Arc<Context>) {
         let blob_store = context.blob_store.clone();
         if let Ok(bytes) = blocking(move || blob_store.room().free_bytes()).await {
             let room = context.stores.placement(|placement| {
-                placement.set_spread_bytes(spread_bytes(bytes));
+                placement.report_own_room(bytes);
                 let [here, on_stores] = placement.working_bytes();
                 bytes.saturating_add(here).max(placement.free_bytes().saturating_add(on_stores))
             });
