@@ -3,10 +3,17 @@
 use std::{fs, path::Path};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridspan_model::job::{Division, Earlier, Output, STAGE_PREFIX, Split, TraceFormat};
-use gridspan_protocol::client_api::{ApiRequest, Inspected};
+use gridspan_model::job::{
+    Division, Earlier, Lineage, Output, STAGE_PREFIX, Selection, Split, TraceFormat,
+};
+use gridspan_protocol::{
+    chain::COMPUTED_AGAIN,
+    client_api::{ApiRequest, Inspected},
+};
 
-use crate::{Client, Error, JobStatus, Location, OutputFile, Splitter, ValidJob};
+use crate::{
+    Client, Error, JobStatus, Location, OutputFile, Splitter, ValidJob, survey::WantedInput,
+};
 
 /// Each holds a connection.
 const LOOKUPS_AT_ONCE: usize = 32;
@@ -15,6 +22,75 @@ impl Client {
     /// The job, with all that is known so far of the jobs that it reads.
     pub(crate) async fn linked(&self, job: &ValidJob) -> Result<ValidJob, Error> {
         self.spare_earlier_jobs(job).await?;
+        match self.linked_now(job).await {
+            Err(refusal @ Error::Invalid(_)) if job.is_named => {
+                self.linked_as_before(job).await?.ok_or(refusal)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The job with the links of the one that has its id, if some of those have been removed since. This
+    /// lets a retry attach.
+    async fn linked_as_before(&self, job: &ValidJob) -> Result<Option<ValidJob>, Error> {
+        let own = self.find(&job.id).await?.filter(|_| job.crops.is_empty() && job.costs.is_none());
+        let Some(work) = own.as_ref().and_then(|own| own.spec.work.divisible()) else {
+            return Ok(None);
+        };
+        let names = |location: &Location, earlier: &Earlier| {
+            location.job() == Some((earlier.job.clone(), earlier.result.as_deref()))
+        };
+        let inputs = Vec::from_iter(
+            job.inputs
+                .iter()
+                .filter(|input| !work.survey.earlier.is_empty() || input.job().is_some()),
+        );
+        let files =
+            Vec::from_iter(job.files.iter().filter(|(_, location)| location.job().is_some()));
+        let is_same = (inputs.len(), files.len())
+            == (work.survey.earlier.len(), work.chain.files.len())
+            && inputs
+                .iter()
+                .zip(&work.survey.earlier)
+                .all(|(input, earlier)| names(input, earlier))
+            && files.iter().all(|(name, file)| {
+                work.chain.files.get(name).is_some_and(|earlier| names(file, earlier))
+            });
+        let mut is_any_removed = false;
+        for earlier in Vec::from_iter(work.earlier().filter(|_| is_same)) {
+            match self.find(&earlier.job).await? {
+                None => is_any_removed = true,
+                Some(now) if *now.spec.submission == earlier.submission => {}
+                Some(_) => return Ok(None),
+            }
+        }
+        let mut job = job.clone();
+        if let Some(division) = work.chain.division.as_ref().filter(|_| !job.has_split) {
+            job.split = division.split.clone();
+        }
+        job.earlier.clone_from(&work.survey.earlier);
+        job.chain.files.clone_from(&work.chain.files);
+        job.chain.division = job.division();
+        job.chain.is_waiting = true;
+        Ok(is_any_removed.then_some(job))
+    }
+
+    /// Repeats the attempt while it finds that a site has lost outputs, which are then computed again.
+    pub(crate) async fn again_after_repairs<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let mut repairs = 1..self.sites.len().max(2);
+        loop {
+            match Box::pin(attempt()).await {
+                Err(Error::Unavailable(why))
+                    if why.ends_with(COMPUTED_AGAIN) && repairs.next().is_some() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn linked_now(&self, job: &ValidJob) -> Result<ValidJob, Error> {
         let mut job = job.clone();
         let made = job.inputs.iter().filter(|input| input.job().is_some()).count();
         if made != 0 && made != job.inputs.len() {
@@ -36,15 +112,7 @@ impl Client {
             stream::iter(Vec::from_iter(inputs)).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         for (earlier, status) in found {
             let refusal = |why| Error::Invalid(format!("--input {earlier}: {why}"));
-            if job
-                .earlier
-                .iter()
-                .any(|other| (&other.job, &other.result) == (&earlier.job, &earlier.result))
-            {
-                return Err(refusal(
-                    "it is named twice, so it would count twice: name it once".into(),
-                ));
-            }
+            require_new(&earlier, &job.earlier)?;
             job.fit_split(&status).map_err(refusal)?;
             job.earlier.push(earlier);
         }
@@ -53,11 +121,7 @@ impl Client {
             require_saved(&earlier, &status)?;
             job.chain.files.insert(name.clone(), earlier);
         }
-        job.chain.division = (made > 0).then(|| Division {
-            split: job.split.clone(),
-            chosen: job.chosen.clone(),
-            expected_chunks: job.expected_chunks,
-        });
+        job.chain.division = job.division();
         job.chain.is_waiting = !needs_chunks && job.is_left_to_the_replicas();
         Ok(job)
     }
@@ -102,7 +166,9 @@ impl Client {
     ) -> Result<Inspected, Error> {
         let request =
             ApiRequest::ListHeld { earlier: earlier.into(), split: split.clone(), hashes_chunks };
-        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+        self.retry_from_start(|| self.gateways.call_in_bulk(&request))
+            .await
+            .map_err(passing_if_lost)
     }
 
     /// Writes the saved result of a job that has ended to a file on this machine.
@@ -121,12 +187,20 @@ impl Client {
         folder: &Path,
     ) -> Result<(), Error> {
         self.spare_earlier_jobs(job).await?;
+        *job = self.again_after_repairs(|| self.with_copies(job.clone(), folder)).await?;
+        Ok(())
+    }
+
+    async fn with_copies(&self, mut job: ValidJob, folder: &Path) -> Result<ValidJob, Error> {
+        let mut files = Vec::new();
+        let mut inputs = Vec::new();
+        let mut lineage = Lineage::new();
         let mut count = 0;
         // Kernels are told the last part of an input's path.
         let mut place = |name: &Path| {
             count += 1;
             let own = folder.join(count.to_string());
-            fs::create_dir(&own).map_err(Error::in_scratch)?;
+            fs::create_dir_all(&own).map_err(Error::in_scratch)?;
             Ok::<_, Error>(Location {
                 site: None,
                 path: own.join(name.file_name().unwrap_or("file".as_ref())),
@@ -139,6 +213,7 @@ impl Client {
             require_saved(&earlier, &status)?;
             *location = place(name.as_ref())?;
             self.copy_saved(&earlier, &location.path).await?;
+            files.push(earlier);
         }
         for input in std::mem::take(&mut job.inputs) {
             if input.job().is_none() {
@@ -146,6 +221,8 @@ impl Client {
                 continue;
             }
             let (earlier, status) = self.earlier("", &input, true).await?;
+            require_new(&earlier, &inputs)?;
+            inputs.push(earlier.clone());
             job.fit_split(&status)
                 .map_err(|why| Error::Invalid(format!("--input {earlier}: {why}")))?;
             if earlier.keeping().is_none() {
@@ -154,21 +231,43 @@ impl Client {
                 job.inputs.push(copy);
                 continue;
             }
-            let listed =
-                self.list_held(std::slice::from_ref(&earlier), &Split::File, false).await?;
-            for segment in Vec::from_iter(listed.listing.segments()) {
-                let file = segment?.input.file;
+            let listed = self.list_held(std::slice::from_ref(&earlier), &job.split, false).await?;
+            lineage.extend(listed.lineage);
+            let outputs = listed.listing.segments().map(|segment| Ok(segment?.input.file));
+            let mut outputs = outputs.collect::<Result<Vec<_>, Error>>()?;
+            outputs.dedup();
+            for file in outputs {
                 let copy = place(&file.path)?;
                 let sink = fs::File::create(&copy.path).map_err(Error::in_scratch)?;
-                self.copy(&ApiRequest::Held(earlier.clone().into(), file), &sink, 0).await?;
+                self.copy(&ApiRequest::Held(earlier.clone().into(), file), &sink, 0)
+                    .await
+                    .map_err(passing_if_lost)?;
                 job.inputs.push(copy);
             }
         }
-        Ok(())
+        // The copies no longer show which file each gather came from.
+        if matches!(job.split, Split::Gathers(..))
+            && inputs.iter().any(|input| input.keeping().is_some())
+        {
+            let selection = Selection::of_held(job.split.clone());
+            let wanted = WantedInput { earlier: inputs.clone(), ..WantedInput::whole(selection) };
+            let listed = self.list_held(&inputs, &job.split, false).await?;
+            wanted.admit(&listed.listing, &listed.keys)?;
+        }
+        Earlier::lineage(inputs.iter().chain(&files), lineage).map_err(Error::Invalid)?;
+        Ok(job)
     }
 }
 
 impl ValidJob {
+    fn division(&self) -> Option<Division> {
+        (!self.earlier.is_empty() || self.expected_chunks.is_some()).then(|| Division {
+            split: self.split.clone(),
+            chosen: self.chosen.clone(),
+            expected_chunks: self.expected_chunks,
+        })
+    }
+
     /// Whether the leading replica finishes its description. It waits for jobs that have not ended,
     /// cuts out one of several results where they lie, and has lost outputs computed again before
     /// their headers are read.
@@ -218,6 +317,22 @@ impl ValidJob {
             _ => Ok(()),
         }
     }
+}
+
+/// The gateway makes this refusal a final one, since the same request would be in vain.
+fn passing_if_lost(error: Error) -> Error {
+    match error {
+        Error::Invalid(why) if why.ends_with(COMPUTED_AGAIN) => Error::Unavailable(why),
+        other => other,
+    }
+}
+
+fn require_new(input: &Earlier, before: &[Earlier]) -> Result<(), Error> {
+    if before.iter().any(|other| (&other.job, &other.result) == (&input.job, &input.result)) {
+        let why = "it is named twice, so it would count twice: name it once";
+        return Err(Error::Invalid(format!("--input {input}: {why}")));
+    }
+    Ok(())
 }
 
 fn require_saved(earlier: &Earlier, status: &JobStatus) -> Result<(), Error> {

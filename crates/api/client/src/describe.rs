@@ -119,19 +119,7 @@ impl Client {
         self.record_essences(job, &files, own_files);
         let mut work = job.divisible(survey, files)?;
         let rules = of_files.into_iter().fold(rules, Rules::and);
-        rules.confine(&mut work.needs).map_err(Error::Forbidden)?;
-        if let Some(keeping) = &mut work.chain.keeping {
-            if !rules.keep {
-                let why = "an export of the job's files lets nothing be kept of them, as a stage or by --intermediate";
-                return Err(Error::Forbidden(why.into()));
-            }
-            if !rules.relay && keeping.stage.is_some() {
-                let why =
-                    "its export forbids relaying the survey, which the holders of a stage would do";
-                return Err(Error::Forbidden(why.into()));
-            }
-            keeping.rules = Rules { sites: rules.sites.clone(), ..Rules::default() };
-        }
+        work.obey(&rules).map_err(Error::Forbidden)?;
         // `--software none` is the user's word that the nodes' programs are meant, and not their own.
         let programs = match means_sites_programs {
             true => OwnPrograms::new(),
@@ -168,7 +156,7 @@ impl Client {
         listed: &Inspected,
         wanted: &WantedInput,
     ) -> Result<Survey, Error> {
-        let (mut survey, manifest) = wanted.summarise(&listed.listing)?;
+        let (mut survey, manifest) = wanted.admit(&listed.listing, &listed.keys)?;
         survey.lineage.clone_from(&listed.lineage);
         if survey.manifest.stored().is_some() {
             self.upload_all(&manifest).await?;
@@ -245,9 +233,6 @@ impl Client {
                 let is_hashed = hashes_chunks && digests.len() as u64 == chunks;
                 let digests = if is_hashed { wanted.digests(digests) } else { Vec::new() };
                 let listing = tasks.unwrap_or(whole.finish());
-                if !wanted.was_accepted {
-                    wanted.require_whole_gathers(&listing, &keys)?;
-                }
                 Ok(Ok(Inspected { listing, digests, rules, keys, ..Inspected::default() }))
             }
             Some(error) if unmatched.len() == patterns.len() => Ok(Err(error)),

@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 
 use crate::{
-    AllowanceOptions, Client, Error, JobOptions, Location, ValidJob,
+    AllowanceOptions, Client, Error, JobOptions, ValidJob,
     environment::NO_SOFTWARE,
     options::{one, selection, word},
     survey::WantedInput,
@@ -19,15 +19,17 @@ use crate::{
 const USUAL_COPIES: usize = 2;
 
 impl Client {
-    /// The job that makes the stage `name`. It is held by `copies` of the `sites`, or of all sites if
+    /// The job that makes the stage `name`. It is held by `copies` of the sites in `asked`, or of all sites if
     /// none is named.
     pub async fn named_stage(
         &self,
         name: &str,
-        (inputs, split): (Vec<Location>, Split),
-        sites: BTreeSet<Site>,
+        asked: JobOptions,
         copies: Option<NonZeroUsize>,
     ) -> Result<ValidJob, Error> {
+        let asked = asked.with_file()?;
+        let (inputs, split) = asked.clone().check_inputs()?;
+        let sites = asked.needs.check()?.sites;
         if inputs.iter().any(|input| input.job().is_some()) {
             return Err(Error::Invalid(
                 "--input: only files are staged. Jobs read job:ID and stage:NAME where they lie"
@@ -37,6 +39,8 @@ impl Client {
         let options = JobOptions {
             id: Some(format!("{STAGE_PREFIX}{}", one("--name", name, word)?)),
             tasks: Some(1),
+            expect_chunks: asked.expect_chunks,
+            accept_lost_files: asked.accept_lost_files,
             reduce: Some("concat".into()),
             intermediate: true,
             software: Some(NO_SOFTWARE.into()),

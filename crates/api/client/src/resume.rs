@@ -13,7 +13,7 @@ use gridspan_model::{
     Digest, InputDigest, Site,
     export::Rules,
     job::{
-        Divisible, Earlier, JobSpec, Listing, NamedFile, Origin, Selection, SiteFile, Split,
+        Divisible, Earlier, JobSpec, Listing, Made, NamedFile, Origin, Selection, SiteFile, Split,
         Survey, Work,
     },
     status::Outcome,
@@ -24,6 +24,7 @@ use gridspan_protocol::{
     recovery::{Inheritance, Resumption},
     request::{JobStatus, Request},
 };
+use gridspan_storage::input::cut_gather;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -86,10 +87,14 @@ impl Client {
         let was_repairing = earlier.chain.whole.is_some();
         let earlier = &mut Divisible::clone(earlier);
         earlier.abandon_repair();
+        for kept in earlier.survey.earlier.iter_mut().filter(|job| job.keeping().is_some()) {
+            kept.made = self.made_now(kept).await?;
+        }
         let (files, rules) = self.same_files(&status, earlier).await?;
         let wait_again = || {
             self.wait_again(
                 &status,
+                &rules,
                 Divisible {
                     files: files.clone(),
                     skip_failed,
@@ -98,10 +103,13 @@ impl Client {
                 },
             )
         };
-        if earlier.chain.is_waiting {
+        if earlier.awaits_input() || earlier.survey.earlier.iter().any(|job| job.made.is_none()) {
             return wait_again().await;
         }
-        let mut kept = self.kept_work(id).await?;
+        let mut kept = match earlier.chain.is_waiting {
+            true => KeptWork { job: status.job, partials: BTreeSet::new() },
+            false => self.kept_work(id).await?,
+        };
         if kept.job != status.job {
             return Ok(Submitted::new(self.status(id).await?, true));
         }
@@ -119,8 +127,8 @@ impl Client {
         }
         let (listing, selection) = self.retry_from_start(|| self.manifest(id, earlier)).await?;
         self.require_ranks_view_again(&status, &selection.patterns).await?;
-        let wanted = WantedInput::of(&earlier.survey, selection);
-        let now =
+        let wanted = WantedInput::of(earlier, selection);
+        let mut now =
             match self.list(&wanted, !kept.partials.is_empty() && can_be_hashed(earlier)).await {
                 // Only the leading replica can have lost outputs computed again.
                 Err(Error::Unavailable(_)) if earlier.earlier().any(Earlier::is_intermediate) => {
@@ -130,6 +138,10 @@ impl Client {
             };
         require_same_input(id, (&earlier.survey, &listing), &now.listing)?;
         let warning = require_no_new_cut(id, &wanted, &listing, &now)?;
+        // What was accepted goes on as it began, even if it is older than a check.
+        if warning.is_some() || now.listing == listing {
+            now.keys.clear();
+        }
         let survey = self.save_survey(&now, &wanted).await?;
         if !earlier.crops.is_empty() && survey.input_chunks() != earlier.survey.input_chunks() {
             return Err(Error::Invalid(format!(
@@ -139,7 +151,11 @@ impl Client {
         }
         let mut work =
             Divisible { survey, files, skip_failed, acceptance, ..Divisible::clone(earlier) };
-        rules.and(now.rules).confine(&mut work.needs).map_err(Error::Forbidden)?;
+        let rules = rules.clone().and(now.rules);
+        if work.chain.is_waiting {
+            return self.wait_again(&status, &rules, work).await;
+        }
+        work.obey(&rules).map_err(Error::Forbidden)?;
         // Kernels are told how many chunks there are, so with another count all may differ.
         let digests = if work.chunks() == earlier.chunks() { &now.digests[..] } else { &[] };
         let digests = unless_moved(digests, &listing, &now.listing, &work)?;
@@ -168,12 +184,13 @@ impl Client {
     async fn wait_again(
         &self,
         status: &JobStatus,
+        rules: &Rules,
         mut work: Divisible,
     ) -> Result<Submitted, Error> {
         work.wait_again();
+        work.obey(rules).map_err(Error::Forbidden)?;
         for earlier in work.earlier().filter(|earlier| earlier.made.is_none()) {
-            let now = self.status(&earlier.job).await?;
-            earlier.look_at(now.job, &now.spec, now.outcome.as_ref()).map_err(Error::Invalid)?;
+            self.made_now(earlier).await?;
         }
         let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let work = Work::Divisible(Arc::new(work));
@@ -182,6 +199,21 @@ impl Client {
         self.confirm().await?;
         let resumed = self.change(Request::Resume(Resumption { spec, inheritance })).await?;
         Ok(Submitted::new(job_in(resumed, &status.spec.name)?, false))
+    }
+
+    /// `None` while that job runs, and an error if it is gone or has stopped.
+    async fn made_now(&self, earlier: &Earlier) -> Result<Option<Made>, Error> {
+        let now =
+            self.find(&earlier.job).await?.ok_or_else(|| Error::Invalid(earlier.removed()))?;
+        earlier.look_at(now.job, &now.spec, now.outcome.as_ref()).map_err(Error::Invalid)
+    }
+
+    /// Whether its id has passed to another job, which has not made the same bytes.
+    async fn is_replaced(&self, earlier: &Earlier) -> Result<bool, Error> {
+        let Some(now) = self.find(&earlier.job).await? else { return Ok(false) };
+        let namesake = Earlier { submission: *now.spec.submission, ..earlier.clone() };
+        let made = namesake.look_at(now.job, &now.spec, now.outcome.as_ref()).unwrap_or_default();
+        Ok(!earlier.is_same_as(&Earlier { made, ..namesake }))
     }
 
     /// Refuses unless a job that is done would read the same bytes if it ran now. Its user means
@@ -203,15 +235,25 @@ impl Client {
             Comparison::Unknown(why) => return Err(unconfirmed(id, &why)),
             Comparison::Changed(what) => return Err(stale(&format_args!("{what} has changed"))),
         }
+        for earlier in work.earlier() {
+            if self.is_replaced(earlier).await? {
+                return Err(stale(&format_args!(
+                    "{earlier} has been removed and made again since"
+                )));
+            }
+        }
         if !work.survey.is_exported() {
             return Ok(());
+        }
+        // Release 0.5 kept the figures of only those chunks that it had computed again.
+        if work.chain.whole.is_some() {
+            return Err(stale(&"whether its input has changed cannot be told"));
         }
         let (earlier, selection) = self.manifest(id, work).await.map_err(|error| {
             stale(&format_args!("whether its input has changed cannot be told: {error}"))
         })?;
         self.require_ranks_view_again(status, &selection.patterns).await?;
-        let now =
-            self.list(&WantedInput::of(&work.survey, selection), can_be_hashed(work)).await??;
+        let now = self.list(&WantedInput::of(work, selection), can_be_hashed(work)).await??;
         let chosen = work.survey.subset.as_ref().map(|subset| now.listing.only(&subset.chosen));
         let listing = chosen.transpose()?.map_or(now.listing, |(listing, _)| listing);
         let is_same = match status.job_record.progress.inputs {
@@ -366,7 +408,7 @@ fn require_no_new_cut(
     earlier: &Listing,
     now: &Inspected,
 ) -> Result<Option<String>, Error> {
-    let Some(cut) = wanted.cut_gather(&now.keys) else { return Ok(None) };
+    let Some(cut) = cut_gather(&wanted.selection.split, &now.keys) else { return Ok(None) };
     // The stamp's lower half is not changed by a `chmod`.
     let files = |listing: &Listing| -> Result<BTreeSet<_>, Error> {
         let files = listing.segments().map(|segment| Ok(segment?.input.file));
@@ -375,7 +417,7 @@ fn require_no_new_cut(
     let (earlier, present) = (files(earlier)?, files(&now.listing)?);
     let unchanged = BTreeSet::from_iter(earlier.intersection(&present).map(|it| &it.0));
     let keys = Vec::from_iter(now.keys.iter().filter(|it| unchanged.contains(&it.0)).cloned());
-    match wanted.cut_gather(&keys) {
+    match cut_gather(&wanted.selection.split, &keys) {
         Some(cut) => Ok(Some(format!(
             "{cut}, and is a chunk in each, as when job {id} was submitted. If that is one gather, \
              put its traces into one file, and run the job again under another id"
@@ -395,8 +437,11 @@ fn require_same_input(
 ) -> Result<(), Error> {
     match &*survey.subset {
         _ if *survey.has_no_input => Ok(()),
+        // An output that has been computed again may lie at another site.
+        None if !survey.is_exported() => Ok(()),
         None => require_same_paths(id, earlier, now),
         Some(subset) => match now.only(&subset.chosen)? {
+            (_, of) if of == subset.of && !survey.is_exported() => Ok(()),
             (chosen, of) if of == subset.of => require_same_paths(id, earlier, &chosen),
             (_, of) => Err(Error::Invalid(format!(
                 "the input of job {id} had {} chunks and now has {of}, so --chunks may name others: \

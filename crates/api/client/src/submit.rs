@@ -68,6 +68,10 @@ impl Client {
     /// Returns once the job is committed. If the same job has this id already, it is returned
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
+        self.again_after_repairs(|| self.link_and_submit(job)).await
+    }
+
+    async fn link_and_submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
         let job = &Box::pin(self.linked(job)).await?;
         let submit = || again_if_files_are_wanted(|| self.submit_once(job));
         match submit().await {

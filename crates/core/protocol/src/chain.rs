@@ -2,8 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gridspan_model::{JobId, Site, job::Divisible};
+use gridspan_model::{
+    JobId, Site, User,
+    job::{Blob, Divisible, JobSpec, Keeping},
+    status::Outcome,
+};
 use serde::{Deserialize, Serialize};
+
+/// Ends a gateway's refusal to a client, which may ask again once that job has ended.
+pub const COMPUTED_AGAIN: &str = "so its lost outputs are being computed again";
 
 /// A daemon's request about a chain. No user may make one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +20,33 @@ pub enum ChainRequest {
     NextDue(BTreeSet<JobId>),
     /// Answered with `Confirmed` once the step has been taken, or no longer applies.
     Take(ChainStep),
+    /// Answered with the user's job of this id, even if that user has been revoked.
+    Find(User, String),
+    /// Answered with a finished stage that is not one of the `known`, or with `NoSuchJob`.
+    NextStage { holder: Option<Site>, known: BTreeSet<JobId> },
+}
+
+/// What its holders need to know of a named stage that has been made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FinishedStage {
+    pub job: JobId,
+    pub user: User,
+    pub keeping: Keeping,
+    pub receipts: Blob,
+}
+
+impl FinishedStage {
+    /// `None` for any other job.
+    pub fn of(job: JobId, spec: &JobSpec, outcome: Option<&Outcome>) -> Option<Self> {
+        let &Outcome::Saved(receipts) = outcome? else { return None };
+        let keeping = spec.work.divisible()?.chain.keeping.as_ref();
+        let keeping = keeping.filter(|keeping| keeping.stage.is_some())?.clone();
+        Some(Self { job, user: spec.owner.user(), keeping, receipts })
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = Site> {
+        self.keeping.stage.iter().flat_map(|stage| &stage.holders).copied()
+    }
 }
 
 /// An entry of the log that moves a chain on.
@@ -20,8 +54,11 @@ pub enum ChainRequest {
 pub enum ChainStep {
     /// A waiting job's finished description, or why it must fail.
     Describe(JobId, Result<Arc<Divisible>, String>),
-    /// The `reader` cannot get one of the outputs that the job `lost` has kept at `site`.
+    /// As `Repair`, but the job gives up its ending at once. Only release 0.5 wrote this.
     ComputeAgain { lost: JobId, site: Site, reader: JobId },
     /// An output that this job needs has been computed again, and is not what it was.
     StartAgain(JobId),
+    /// The `reader` cannot get one of the outputs that the job `lost` has kept at `site`.
+    /// With no reader, it is a client that cannot.
+    Repair { lost: JobId, site: Site, reader: Option<JobId> },
 }

@@ -9,6 +9,7 @@ mod expiry;
 mod globs;
 mod readers;
 mod reads;
+mod reopening;
 mod series;
 mod table;
 mod takeover;
@@ -39,6 +40,7 @@ use gridspan_protocol::{
     recovery::{self, Resumption},
     series::Reuse,
 };
+use reopening::Reopening;
 pub(crate) use table::Class;
 use table::JobTable;
 
@@ -179,6 +181,12 @@ pub struct Entry {
     /// When its result is to be removed, by the log's clock.
     #[serde(default)]
     pub expiry: Option<Duration>,
+    /// What it goes back to if its lost outputs cannot be computed again.
+    #[serde(default)]
+    pub before_repair: Option<Box<reopening::BeforeRepair>>,
+    /// Why they could not be the last time, and the number of the first job to come after that.
+    #[serde(default)]
+    pub failed_repair: Option<(String, JobId)>,
 }
 
 impl Entry {
@@ -191,6 +199,11 @@ impl Entry {
         self.divisible()
             .filter(|_| !self.spec.is_lease)
             .filter(|_| self.ending.as_ref().is_some_and(|it| it.outcome.result().is_none()))
+    }
+
+    /// Whether it has ended with a result of all its chunks.
+    pub(crate) fn is_whole(&self) -> bool {
+        matches!(self.ending, Some(Ending { outcome: Outcome::Saved(_), .. }))
     }
 
     /// How many chunks the replicas held or had skipped when the stopped job's salvage ended.
@@ -212,7 +225,8 @@ impl Entry {
 
     /// What the replicas keep for it.
     pub(crate) fn blobs(&self) -> impl Iterator<Item = Blob> {
-        self.gang.saved().chain(match &self.ending {
+        let before = self.before_repair.iter().flat_map(|before| before.blobs());
+        self.gang.saved().chain(before).chain(match &self.ending {
             // An MPI job's result is only a summary of its files, and is not stored.
             Some(ending) if self.resumable().is_none() => {
                 // Kept outputs may have to be computed again.
@@ -459,23 +473,26 @@ impl Catalog {
         }
         let is_queued = spec.work.divisible().is_some_and(|work| work.chain.is_waiting);
         let (gang, credits) = Default::default();
-        let entry = Entry { spec, ending: None, gang, credits, kept, is_queued, expiry: None };
+        let entry = Entry {
+            spec,
+            ending: None,
+            gang,
+            credits,
+            kept,
+            is_queued,
+            expiry: None,
+            before_repair: None,
+            failed_repair: None,
+        };
         self.jobs.insert(self.next_job(), entry);
         self.submitted += 1;
     }
 
-    fn resume(&mut self, Resumption { spec, mut inheritance }: Resumption) {
+    fn resume(&mut self, Resumption { spec, inheritance }: Resumption) {
         if self.job(inheritance.from).and_then(Entry::resumable).is_none() {
             return;
         }
-        let earlier = self.jobs.remove(&inheritance.from);
-        if earlier.as_ref().is_some_and(|it| it.kept.is_discredited) {
-            Arc::make_mut(&mut inheritance).partials.clear();
-        }
-        let keys = earlier.as_ref().and_then(|earlier| earlier.keys_for_resumption(&spec));
-        let earlier = earlier.filter(|_| !inheritance.partials.is_empty());
-        let kept = earlier.map(|it| self.record_after(&it.kept)).unwrap_or_default();
-        self.admit(spec, recovery::Record { inheritance: Some(inheritance), keys, ..kept });
+        self.reopen(inheritance.from, Reopening::Resume(spec, inheritance));
     }
 
     fn skip(&mut self, job: JobId, chunks: &ChunkSet) {
@@ -520,6 +537,7 @@ impl Catalog {
             self.discredit_series(job);
         }
         self.share_reads(job);
+        self.end_repair(job);
         self.jobs.reindex();
         let ended = self.jobs.of_class(Class::Ended).rev();
         let last_old = ended.filter(|&other| other != job).nth(WHOLE_JOB_RECORDS);

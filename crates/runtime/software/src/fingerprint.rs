@@ -20,7 +20,7 @@ use crate::{
 
 const MOST_THREADS: usize = 8;
 
-/// Python writes here whenever it first imports a module, and only what follows from the source.
+/// Python writes here whenever it first imports a module. Other tools keep compiled code here.
 const BYTECODE_FOLDER: &str = "__pycache__";
 
 /// One state of one folder.
@@ -60,7 +60,10 @@ impl Fingerprint {
         for (name, (exact_line, essential_line, bytes)) in members? {
             exact.update(format!("{name:?} {exact_line}\n").as_bytes());
             let is_cached = name.iter().any(|part| part == BYTECODE_FOLDER)
-                && !matches!(&tree[name], Entry::File(path) if is_unchecked_bytecode(path));
+                && match &tree[name] {
+                    Entry::File(path) => is_checked_bytecode(path),
+                    _ => name.ends_with(BYTECODE_FOLDER),
+                };
             if !is_cached && name != relocation::LIST {
                 essence.update(format!("{name:?} {essential_line}\n").as_bytes());
             }
@@ -74,9 +77,9 @@ impl Fingerprint {
     }
 }
 
-/// Whether Python would run it without a look at its source. No import writes such a file.
-fn is_unchecked_bytecode(path: &Path) -> bool {
-    path.extension().is_some_and(|it| it == "pyc") && File::open(path).is_ok_and(is_unchecked)
+/// Whether Python looks at its source before it runs it, as with all that an import writes.
+fn is_checked_bytecode(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == "pyc") && !File::open(path).is_ok_and(is_unchecked)
 }
 
 fn is_unchecked(mut bytecode: impl Read) -> bool {

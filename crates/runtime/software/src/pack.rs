@@ -345,6 +345,17 @@ mod tests {
     }
 
     #[test]
+    fn compiled_code_beside_the_bytecode_is_part_of_an_environments_essence() {
+        let folder = folder_with(&["solver.py"]);
+        fs::create_dir(folder.path().join("__pycache__")).unwrap();
+        let essences = ["old", "newer"].map(|code| {
+            fs::write(folder.path().join("__pycache__/step.so"), code).unwrap();
+            pack(folder.path()).unwrap().essence.unwrap()
+        });
+        assert_ne!(essences[0], essences[1]);
+    }
+
+    #[test]
     fn a_device_that_cannot_be_made_is_no_damage() {
         let device = "tar: ./dev/null: Cannot mknod: Operation not permitted\n";
         let end = "tar: Exiting with failure status due to previous errors\n";

@@ -8,6 +8,18 @@ use crate::{EIGHT, Workstation, failure, traces::Kind};
 
 const UPPER: &str = "--reduce concat -- tr a-z A-Z";
 
+fn empty_caches(workstation: &Workstation, sites: &[&str]) {
+    let members = workstation.lab.processes().unwrap().into_iter().map(|process| process.member);
+    for member in members.filter(|member| sites.contains(&&*member.host.site.to_string())) {
+        let objects = fs::read_dir(workstation.lab.folder().data(&member).join("cache/objects"));
+        objects
+            .into_iter()
+            .flatten()
+            .flatten()
+            .for_each(|object| _ = fs::remove_file(object.path()));
+    }
+}
+
 fn result_at(workstation: &Workstation, site: &str, id: &str) -> String {
     let script = format!("timeout 200 gridspan wait {id} && gridspan fetch {id} -o /dev/stdout");
     workstation.lab.run(site, &script)
@@ -38,6 +50,7 @@ fn a_saved_result_is_another_jobs_input() {
         ("-i stage:none", "no such stage"),
         ("--id me -i job:me --split file", "cycle"),
         ("-i job:a job:a --split file", "named twice"),
+        ("--local -i job:a job:a --split file", "named twice"),
         ("-i job:a eight --split file", "either files"),
         ("-i job:a --split file --incremental nights", "compares files"),
         ("-i job:n --split file", "job:n/x"),
@@ -69,6 +82,9 @@ fn a_chain_waits_through_a_failure_a_resume_and_a_lost_site() {
     let other =
         format!("gridspan submit --id b --sites east,west -i job:a --split bytes:3 {UPPER}");
     workstation.fails(&other, 2, &["different job"]);
+
+    let other_model = chain.lines().last().unwrap().replace("m=job:a", "m=job:b");
+    workstation.fails(&other_model, 2, &["different job", "`m`"]);
 
     workstation.run("gridspan cancel a");
     workstation.fails("gridspan wait c", 1, &["job:a: that job was cancelled"]);
@@ -155,15 +171,7 @@ fn intermediate_outputs_stay_at_their_site_and_are_computed_again_if_lost() {
     workstation.run("gridspan run --id copy -i job:dated --split file --reduce concat -- cat");
     workstation.write("gone", "changed");
 
-    let members = workstation.lab.processes().unwrap().into_iter().map(|process| process.member);
-    for member in members {
-        let objects = fs::read_dir(workstation.lab.folder().data(&member).join("cache/objects"));
-        objects
-            .into_iter()
-            .flatten()
-            .flatten()
-            .for_each(|object| _ = fs::remove_file(object.path()));
-    }
+    empty_caches(&workstation, &["north", "east", "west"]);
     workstation.run(&format!(
         "set -e
          gridspan submit --id of-same -i job:same --split file {UPPER}

@@ -27,7 +27,7 @@ Examples:
 /// staged chunks.
 #[derive(clap::Args)]
 pub struct Stage {
-    /// A job's file, whose input and split are used
+    /// A job's file, whose input and split are used. A snapshot also keeps to its sites and its count of chunks
     #[arg(value_name = "JOB.toml")]
     file: Option<PathBuf>,
     /// Files to divide, as the job will name them
@@ -42,6 +42,9 @@ pub struct Stage {
     /// How many sites hold the snapshot [default: 2]
     #[arg(long, value_name = "N", requires = "name")]
     copies: Option<NonZeroUsize>,
+    /// Make the snapshot although a glob has lost files since your last job on it
+    #[arg(long, requires = "name")]
+    accept_lost_files: bool,
     /// Only these sites will compute it, or may hold the snapshot
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     sites: Vec<Site>,
@@ -50,16 +53,15 @@ pub struct Stage {
 }
 
 pub async fn run(
-    Stage { file, input, split, name, copies, sites, common }: Stage,
+    Stage { file, input, split, name, copies, accept_lost_files, sites, common }: Stage,
 ) -> Result<(), Error> {
-    let inputs = JobOptions { file, input, split, ..JobOptions::default() }.check_inputs()?;
+    let mut options = JobOptions { file, input, split, accept_lost_files, ..JobOptions::default() };
     if let Some(name) = name {
-        let job = common
-            .client()?
-            .named_stage(&name, inputs, sites.into_iter().collect(), copies)
-            .await?;
+        options.needs.sites = sites.iter().map(Site::to_string).collect();
+        let job = common.client()?.named_stage(&name, options, copies).await?;
         return super::run::run(job, &common).await;
     }
+    let inputs = options.check_inputs()?;
     let bar = ProgressBar::new(0);
     let show = |staging: &Staging| {
         let sum = |figure: fn(&Staged) -> u64| staging.sites.values().map(figure).sum::<u64>();

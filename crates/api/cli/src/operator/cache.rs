@@ -27,7 +27,7 @@ pub struct Cache {
     #[command(flatten)]
     at: HomeOption,
     /// For a user: drop what your jobs used last, at every site. In a gateway's home: empty this
-    /// site's cache
+    /// site's cache. Named stages and kept outputs stay until their jobs are removed
     #[arg(long)]
     clear: bool,
     /// In a gateway's home: drop only what came from this export of your site, and at every site

@@ -111,12 +111,17 @@ impl Client {
         let wanted = job.wanted_input(self.site);
         let describing = self.keeping_uploads(self.describe_with(job, &wanted));
         let (described, all) = carrying_small_files(MOST_STEP_BYTES, describing).await;
-        let Described { work, warnings, programs, .. } = described?;
-        if let Some(home) = &self.home {
-            let matched = wanted.globs.into_inner().unwrap();
-            if !job.accepts_lost_files {
+        let Described { mut work, warnings, programs, .. } = described?;
+        // A step is never resumed, so its files are not counted again.
+        work.chain.division.take_if(|_| work.survey.earlier.is_empty());
+        let matched = wanted.globs.into_inner().unwrap();
+        if !job.accepts_lost_files {
+            if let Some(home) = &self.home {
                 matched.iter().try_for_each(|glob| glob.require_no_loss(home))?;
             }
+            self.require_no_hidden_loss(&matched).await?;
+        }
+        if let Some(home) = &self.home {
             matched.iter().for_each(|glob| _ = glob.record(home));
         }
         // Gateways read a long list of inputs from the replicas.

@@ -41,6 +41,7 @@ struct JobFile {
     check: Option<String>,
     verify: Option<Percent>,
     expect_chunks: Option<u64>,
+    #[serde(alias = "accept_lost_files")]
     accept_lost_files: bool,
     priority: Option<i8>,
     keep: Option<Time>,

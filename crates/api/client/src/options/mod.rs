@@ -151,7 +151,7 @@ impl JobOptions {
         job::inputs(&self.with_file()?)
     }
 
-    fn with_file(self) -> Result<Self, Error> {
+    pub(crate) fn with_file(self) -> Result<Self, Error> {
         match &self.file {
             Some(path) => Ok(Self::from_file(path)?.overridden_by(self)),
             None => Ok(self),

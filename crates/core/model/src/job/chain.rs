@@ -27,7 +27,7 @@ pub type Lineage = BTreeMap<(String, u64), Digest>;
 pub struct Chain {
     /// Those of its files that other jobs make, by their names in this one.
     pub files: BTreeMap<String, Earlier>,
-    /// How its input is divided, if other jobs make it.
+    /// How its input is divided, if other jobs make it or if the user expects a number of chunks.
     pub division: Option<Division>,
     /// Its description is not finished: stand-ins take the place of all that other jobs make.
     pub is_waiting: bool,
@@ -37,7 +37,7 @@ pub struct Chain {
     pub whole: Option<Box<Survey>>,
 }
 
-/// What the user has asked of an input that may not exist yet.
+/// What the user has asked of an input that may be listed later.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Division {
     pub split: Split,
@@ -87,7 +87,7 @@ pub struct Keeping {
 }
 
 /// The state of a job that computes again, or has computed again, the outputs that one site had.
-/// Its survey is then the subset of those chunks, and its result has only their receipts.
+/// Meanwhile its survey is the subset of those chunks. Its result has only their receipts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Repair {
     pub lost_at: Site,
@@ -170,6 +170,34 @@ impl Earlier {
         Err(format!("{self}: {why}"))
     }
 
+    /// What has gone into these jobs, besides `all`. Two versions of one job are refused, since no run
+    /// without a loss could give their mixture.
+    pub fn lineage<'a>(
+        jobs: impl IntoIterator<Item = &'a Self>,
+        mut all: Lineage,
+    ) -> Result<Lineage, String> {
+        for earlier in jobs {
+            for (source, version) in earlier.made.iter().flat_map(|made| &made.lineage) {
+                if all.entry(source.clone()).or_insert(*version) != version {
+                    return Err(format!(
+                        "{earlier} and another of the job's inputs come from two versions of job:{}, \
+                         whose lost outputs came out different when they were computed again: run the \
+                         jobs between that one and this one again",
+                        source.0
+                    ));
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether both are one job's, or are saved results with the same bytes.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let bytes = |job: &Self| job.made.as_ref().map(|made| (made.blob, made.range.clone()));
+        (&self.job, &self.result, self.submission) == (&other.job, &other.result, other.submission)
+            || self.keeping().is_none() && bytes(self).is_some() && bytes(self) == bytes(other)
+    }
+
     pub fn removed(&self) -> String {
         format!("{self}: it has been removed")
     }
@@ -229,23 +257,43 @@ impl Divisible {
         self.chain.whole.as_deref().unwrap_or(&self.survey)
     }
 
-    /// What has gone into all that it reads. Two versions of one job are refused, since no run
-    /// without a loss could give their mixture.
-    pub fn lineage(&self) -> Result<Lineage, String> {
-        let mut all = self.survey.lineage.clone();
-        for earlier in self.earlier() {
-            for (source, version) in earlier.made.iter().flat_map(|made| &made.lineage) {
-                if all.entry(source.clone()).or_insert(*version) != version {
-                    return Err(format!(
-                        "{earlier} and another of the job's inputs come from two versions of job:{}, \
-                         whose lost outputs came out different when they were computed again: run the \
-                         jobs between that one and this one again",
-                        source.0
-                    ));
-                }
+    pub fn expected_chunks(&self) -> Option<u64> {
+        self.chain.division.as_ref()?.expected_chunks
+    }
+
+    /// Whether its survey only stands in for an input that has yet to be listed.
+    pub fn awaits_input(&self) -> bool {
+        self.chain.is_waiting && self.chain.whole.is_none() && !self.survey.earlier.is_empty()
+    }
+
+    /// Narrows it to what the exports of its files allow, or says why it cannot obey them.
+    pub fn obey(&mut self, rules: &Rules) -> Result<(), String> {
+        rules.confine(&mut self.needs)?;
+        let Some(keeping) = &mut self.chain.keeping else { return Ok(()) };
+        if !rules.keep {
+            let why = "an export of the job's files lets nothing be kept of them, as a stage or by --intermediate";
+            return Err(why.into());
+        }
+        if let Some(stage) = &keeping.stage {
+            if !rules.relay {
+                let why =
+                    "its export forbids relaying the survey, which the holders of a stage would do";
+                return Err(why.into());
+            }
+            if let Some(site) = stage.holders.iter().find(|&&site| !rules.computes_at(site)) {
+                return Err(format!(
+                    "its export does not let {site} hold the survey: remove the stage, and make it again"
+                ));
             }
         }
-        Ok(all)
+        keeping.rules =
+            keeping.rules.clone().and(Rules { sites: rules.sites.clone(), ..Rules::default() });
+        Ok(())
+    }
+
+    /// What has gone into all that it reads.
+    pub fn lineage(&self) -> Result<Lineage, String> {
+        Earlier::lineage(self.earlier(), self.survey.lineage.clone())
     }
 
     /// Makes it a job on all its input again, if it was computing only lost outputs.

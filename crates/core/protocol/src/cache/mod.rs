@@ -137,6 +137,7 @@ pub struct Warming {
 /// A selection of cache entries to clear.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
+    /// All but kept outputs, of which there may be no other copy.
     All,
     /// Those that this user's jobs used last, but for kept outputs.
     User(User),
@@ -192,7 +193,8 @@ pub enum Request {
     Rename(CachedChunk, Put),
     /// Another host of the site has these entries too. Answered with `()`.
     Remove(Vec<Key>),
-    /// Answered, after heartbeats, with the entry's version if its bytes have just been found sound.
+    /// Answered, after heartbeats, with the entry's version if its bytes have just been found sound,
+    /// or with why the host cannot tell.
     Check(Key),
     /// Answered with whether there is room; then the bytes follow, and whether they were kept.
     Put(Put),

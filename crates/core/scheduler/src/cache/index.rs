@@ -74,6 +74,14 @@ impl Index {
         self.entries.get(&key).map(|(entry, _)| entry)
     }
 
+    pub fn is_kept(&self, key: Key) -> bool {
+        self.entries.get(&key).is_some_and(|(_, id)| self.datasets[id].dataset.kind == Kind::Kept)
+    }
+
+    pub fn has_kept(&self) -> bool {
+        self.datasets.values().any(|members| members.dataset.kind == Kind::Kept)
+    }
+
     pub fn has_object(&self, digest: Digest) -> bool {
         self.objects.contains_key(&digest)
     }
@@ -150,7 +158,10 @@ impl Index {
 
     /// Makes room for `key`'s new bytes, if it can. A `true` is followed by [`Self::release`].
     pub fn reserve(&mut self, key: Key, bytes: u64, in_use: &[DatasetId]) -> bool {
-        self.apply(Change::Remove(key));
+        // The new bytes may never come.
+        if !self.is_kept(key) {
+            self.apply(Change::Remove(key));
+        }
         let (room, bytes) = (self.room(in_use), charge(bytes));
         if bytes > room.free_bytes + room.evictable_bytes {
             return false;
@@ -184,7 +195,7 @@ impl Index {
 
     pub fn clear(&mut self, filter: &Filter) {
         self.remove_where(|entry, dataset| match filter {
-            Filter::All => true,
+            Filter::All => dataset.kind != Kind::Kept,
             Filter::User(user) => dataset.user == *user && dataset.kind != Kind::Kept,
             Filter::Dataset(id) => dataset.id == *id,
             Filter::Export(Export { site, folder }) => (entry.export.as_ref())

@@ -7,16 +7,19 @@
 use std::sync::Arc;
 
 use gridspan_model::{
-    JobId, Site,
-    job::{Divisible, Earlier, JobSpec, Made, Repair, Work},
+    JobId,
+    job::{Divisible, Earlier, JobSpec, Made, Work},
     status::{JobRecord, Outcome},
 };
-use gridspan_protocol::{chain::ChainStep, recovery::Record};
+use gridspan_protocol::chain::ChainStep;
 
-use super::{Catalog, Class, Ending, Entry};
+use super::{Catalog, Class, Ending, Entry, Reopening};
 
-/// Outputs that have been lost so often would be lost again, so their readers fail instead.
-const MOST_REPAIRS: usize = 32;
+/// With the rest of a description, this much fits in one message. A job that could not be sent would
+/// hold up all the due jobs behind it.
+const MOST_LINEAGE_BYTES: usize = 14 << 20;
+/// What an entry of a lineage takes besides its job's id.
+const BYTES_A_SOURCE: usize = 44;
 
 impl Entry {
     /// Its work, if it is open and its description is not finished.
@@ -31,6 +34,12 @@ impl Entry {
 
     pub(crate) fn is_kept(&self) -> bool {
         self.divisible().is_some_and(|work| work.chain.keeping.is_some())
+    }
+
+    fn lineage_bytes_with(&self, news: &[Option<Made>]) -> usize {
+        let known = self.divisible().into_iter().flat_map(|work| work.earlier());
+        let all = known.map(|earlier| &earlier.made).chain(news).flatten();
+        all.flat_map(|made| made.lineage.keys()).map(|(id, _)| id.len() + BYTES_A_SOURCE).sum()
     }
 
     /// In a user's words, if it is waiting.
@@ -57,11 +66,15 @@ impl Catalog {
                     described.iter().all(fits)
                 })
             }
-            &ChainStep::ComputeAgain { lost, reader, .. } => {
+            &ChainStep::ComputeAgain { lost, site, reader } => {
+                self.needs_step(&ChainStep::Repair { lost, site, reader: Some(reader) })
+            }
+            &ChainStep::Repair { lost, reader, .. } => {
                 let has_kept = |entry: &Entry| {
                     entry.is_kept() && entry.ending.is_some() && entry.resumable().is_none()
                 };
-                open(reader).is_some() && self.job(lost).is_some_and(has_kept)
+                reader.is_none_or(|reader| open(reader).is_some())
+                    && self.job(lost).is_some_and(has_kept)
             }
             &ChainStep::StartAgain(job) => open(job).and_then(Entry::divisible).is_some(),
         }
@@ -76,39 +89,18 @@ impl Catalog {
                 .change(job, |entry| Arc::make_mut(&mut entry.spec).work = Work::Divisible(work)),
             ChainStep::Describe(job, Err(why)) => self.fail_in_chain(job, why),
             ChainStep::ComputeAgain { lost, site, reader } => {
-                self.compute_again(lost, site, reader)
+                let job = self.next_job();
+                self.repair(lost, site, Some(reader));
+                // The entries that follow must do what they did, or later jobs would change numbers.
+                self.change(job, |entry| {
+                    entry.before_repair = None;
+                    entry.kept.reads.listings.clear();
+                    entry.kept.reads.settled.clear();
+                });
             }
-            ChainStep::StartAgain(job) => self.renumber(job, Divisible::wait_again),
+            ChainStep::Repair { lost, site, reader } => self.repair(lost, site, reader),
+            ChainStep::StartAgain(job) => self.reopen(job, Reopening::WaitAgain),
         }
-    }
-
-    fn compute_again(&mut self, lost: JobId, site: Site, reader: JobId) {
-        let keeping = self.jobs[&lost].divisible().and_then(|work| work.chain.keeping.as_ref());
-        let keeping = keeping.expect("the step is needed");
-        let mut receipts = keeping.repair.clone().map(|repair| repair.receipts).unwrap_or_default();
-        receipts
-            .extend(self.jobs[&lost].ending.as_ref().and_then(|ending| ending.outcome.result()));
-        if receipts.len() > MOST_REPAIRS {
-            let why = format!(
-                "job:{}: its outputs have been lost {MOST_REPAIRS} times: run it without --intermediate",
-                keeping.job
-            );
-            return self.fail_in_chain(reader, why);
-        }
-        self.renumber(lost, |work| {
-            work.chain.keeping.as_mut().expect("it was just read").repair =
-                Some(Repair { lost_at: site, receipts });
-            work.chain.whole.get_or_insert_with(|| work.survey.clone().into());
-            work.chain.is_waiting = true;
-        });
-    }
-
-    /// Opens the job under a new number, so that nothing counts that was computed under the old one.
-    fn renumber(&mut self, job: JobId, change: impl FnOnce(&mut Divisible)) {
-        let Entry { mut spec, kept, .. } = self.jobs.remove(&job).expect("the step is needed");
-        change(work_of(&mut spec));
-        let began_as = kept.began_as.or(Some(job));
-        self.admit(spec, Record { began_as, ..self.record_after(&kept) });
     }
 
     /// Tells the waiting jobs of those that have ended, and fails those that wait in vain.
@@ -134,6 +126,10 @@ impl Catalog {
         match news {
             Err(why) => self.fail_in_chain(job, why),
             Ok(news) if news.iter().all(Option::is_none) => {}
+            Ok(news) if entry.lineage_bytes_with(&news) > MOST_LINEAGE_BYTES => {
+                let why = "too many intermediate jobs have gone into its inputs: let several jobs each read some of them";
+                self.fail_in_chain(job, why.into());
+            }
             Ok(news) => self.change(job, |entry| {
                 let all = work_of(&mut entry.spec).earlier_mut();
                 let awaited = all.filter(|earlier| earlier.made.is_none());
@@ -149,13 +145,13 @@ impl Catalog {
         earlier.look_at(number, spec, ending.as_ref().map(|ending| &ending.outcome))
     }
 
-    fn fail_in_chain(&mut self, job: JobId, why: String) {
+    pub(super) fn fail_in_chain(&mut self, job: JobId, why: String) {
         let job_record = Arc::new(JobRecord::default());
         self.end(job, Ending { outcome: Outcome::Failed(why), job_record });
     }
 }
 
-fn work_of(spec: &mut Arc<JobSpec>) -> &mut Divisible {
+pub(super) fn work_of(spec: &mut Arc<JobSpec>) -> &mut Divisible {
     match &mut Arc::make_mut(spec).work {
         Work::Divisible(work) => Arc::make_mut(work),
         _ => unreachable!("only divisible jobs are in chains"),

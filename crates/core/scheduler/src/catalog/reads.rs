@@ -12,11 +12,11 @@ use gridspan_model::{
     status::Outcome,
 };
 use gridspan_protocol::{
-    reads::{Depth, Reads, Report, Rule, Ruling, Source, State, Table, Use, Verdict},
+    reads::{Depth, Reads, Report, Rule, Ruling, State, Table, Use, Verdict},
     recovery::Record,
 };
 
-use super::{Catalog, Entry};
+use super::{Catalog, Entry, Reopening};
 
 impl Catalog {
     /// `None` if the report must first be entered in the log.
@@ -49,26 +49,9 @@ impl Catalog {
                 kept.reads.settled.extend(settled.map(|version| (used.clone(), version)));
                 kept.reads.exclude(site, used, report.host, why);
             }
-            Ruling::Overrule(winners) => self.start_again(job, winners),
+            Ruling::Overrule(winners) => self.reopen(job, Reopening::Overrule(winners)),
             Ruling::Fail(why) => kept.misfit = Some(why),
         }
-    }
-
-    /// Gives the job a new number, so that nothing counts that was computed under the old one. A
-    /// partial does not say which sites have gone into it, so none is kept.
-    fn start_again(&mut self, job: JobId, winners: Vec<(Use, (Digest, Source))>) {
-        let Entry { spec, kept, .. } = self.jobs.remove(&job).expect("it is open");
-        let Reads { mut settled, mut exclusions, .. } = kept.reads;
-        exclusions.retain(|exclusion| winners.iter().all(|(used, _)| used.path != exclusion.path));
-        settled.extend(winners);
-        let record = Record {
-            reads: Reads { settled, exclusions, ..Reads::default() },
-            began_as: kept.began_as.or(Some(job)),
-            file_digests: kept.file_digests,
-            keys: kept.keys,
-            ..Record::default()
-        };
-        self.admit(spec, record);
     }
 
     /// Whether `job` is the one that had the number `earlier`, given that they have one name.
@@ -82,14 +65,18 @@ impl Catalog {
         let Some(Entry { spec, kept, ending, .. }) = self.jobs.get_mut(&job) else { return };
         let is_whole =
             matches!(ending, Some(ending) if matches!(ending.outcome, Outcome::Saved(_)));
+        // Outputs that are computed again must fit those that are left.
+        let is_kept = spec.work.divisible().is_some_and(|work| work.chain.keeping.is_some());
         // No later job can take over its work.
-        if is_whole && kept.keys.is_none() {
+        if is_whole && kept.keys.is_none() && !is_kept {
             kept.reads.listings.clear();
         }
         if let Some(work) = spec.work.divisible() {
             summarise(kept, &work.kernel);
         }
-        kept.reads.settled.clear();
+        if !is_kept {
+            kept.reads.settled.clear();
+        }
         let known = self.shared_reads.len();
         for (&site, table) in &mut kept.reads.sites {
             let (software, data): (Table, Table) =

@@ -25,9 +25,14 @@ impl Entry {
 
     /// A job is resumed with the same kernel and files, though its input may have been repaired.
     pub(super) fn keys_for_resumption(&self, spec: &JobSpec) -> Option<Arc<Keys>> {
-        let chunks = spec.work.divisible()?.chunks();
-        let keys = self.kept.keys.as_deref().filter(|keys| keys.are_for(chunks))?;
-        self.has_sound_blocks().then(|| Arc::new(Keys { trusts_stamps: false, ..keys.clone() }))
+        let work = spec.work.divisible()?;
+        let mut keys =
+            self.kept.keys.as_deref().filter(|keys| keys.are_for(work.chunks()))?.clone();
+        // The keys stand for what the job first allowed, so now they must match no later job's.
+        if work.acceptance != self.divisible()?.acceptance {
+            keys.blocks.iter_mut().for_each(|key| key.setting = <_>::default());
+        }
+        self.has_sound_blocks().then(|| Arc::new(Keys { trusts_stamps: false, ..keys }))
     }
 
     /// False if its kernels may have read other files or programs than its keys stand for, or if

@@ -55,6 +55,8 @@ pub(crate) enum Class {
     Waiting,
     /// Its earlier jobs have ended, and its description has yet to be finished.
     Due,
+    /// A finished stage that this site holds, or that any does.
+    Stage(Option<Site>),
 }
 
 /// Queued jobs that are so alike that none need be considered until the one before it has started.
@@ -209,11 +211,17 @@ impl Keys {
             sources: work.survey.stretches.iter().map(|stretch| stretch.site).collect(),
             needs: work.needs.clone(),
         });
+        let keeping = work.and_then(|work| work.chain.keeping.as_ref());
+        let stage = keeping.and_then(|keeping| keeping.stage.as_ref()).filter(|_| entry.is_whole());
+        let holders = stage
+            .into_iter()
+            .flat_map(|stage| stage.holders.iter().copied().map(Some).chain([None]));
         let saved = entry.blobs().filter(|_| has_result);
         Self {
             classes: classes
                 .into_iter()
                 .filter_map(|(class, holds)| holds.then_some(class))
+                .chain(holders.map(Class::Stage))
                 .collect(),
             name: (spec.owner, spec.name.clone()),
             line: line.map(Box::new),

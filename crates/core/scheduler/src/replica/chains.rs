@@ -1,6 +1,6 @@
 //! Answers the daemons that move chains on.
 
-use gridspan_model::{Peer, Role};
+use gridspan_model::{JobId, Peer, Role};
 use gridspan_protocol::{
     chain::{ChainRequest, ChainStep},
     request::Response,
@@ -11,15 +11,25 @@ use crate::catalog::{Catalog, Class, Command};
 
 /// `None` while there is nothing to answer.
 pub(super) fn advance(
-    known: &LeaderView,
+    view: &LeaderView,
     catalog: &Catalog,
     caller: Peer,
     request: &ChainRequest,
 ) -> Option<Next> {
+    let found = |job: Option<JobId>| {
+        Some(Next::Respond(job.map_or(Response::NoSuchJob, |job| view.job(catalog, job, false))))
+    };
     let step = match (request, caller.role) {
         (ChainRequest::NextDue(taken), Role::Replica) => {
             let (job, _) = catalog.of_class(Class::Due).find(|(job, _)| !taken.contains(job))?;
-            return Some(Next::Respond(known.job(catalog, job, false)));
+            return Some(Next::Respond(view.job(catalog, job, false)));
+        }
+        (ChainRequest::Find(user, id), Role::Gateway) => {
+            return found(catalog.named(user.peer(), id));
+        }
+        (ChainRequest::NextStage { holder, known }, Role::Gateway) => {
+            let mut stages = catalog.of_class(Class::Stage(*holder)).map(|(job, _)| job);
+            return found(stages.find(|job| !known.contains(job)));
         }
         (ChainRequest::Take(ChainStep::Describe(job, described)), Role::Replica) => {
             let checked =
@@ -27,7 +37,7 @@ pub(super) fn advance(
             ChainStep::Describe(*job, checked)
         }
         (
-            ChainRequest::Take(step @ (ChainStep::ComputeAgain { .. } | ChainStep::StartAgain(_))),
+            ChainRequest::Take(step @ (ChainStep::Repair { .. } | ChainStep::StartAgain(_))),
             Role::Replica | Role::Gateway,
         ) => step.clone(),
         _ => return Some(Next::Respond(Response::Rejected("only a daemon may ask that".into()))),

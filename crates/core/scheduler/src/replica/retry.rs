@@ -1,7 +1,7 @@
 //! Tells a retry from a different job under the same name.
 
 use gridspan_model::{
-    job::{Divisible, Earlier, Work},
+    job::{Blob, Divisible, Earlier, Origin, Work},
     mpi::{Mpi, SOFTWARE_PATH},
     software::FILE_NAME,
 };
@@ -21,11 +21,7 @@ pub fn difference(earlier: &Work, now: &Work) -> Option<String> {
 /// Gives `now` all that `earlier` has from other jobs, if both read the same ones. Either may have
 /// been described before those jobs had ended.
 fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, String> {
-    let is_same = |(one, other): (&Earlier, &Earlier)| {
-        let bytes = |job: &Earlier| job.made.clone().map(|made| (made.blob, made.range));
-        (&one.job, &one.result, one.submission) == (&other.job, &other.result, other.submission)
-            || one.keeping().is_none() && bytes(one).is_some() && bytes(one) == bytes(other)
-    };
+    let is_same = |(one, other): (&Earlier, &Earlier)| one.is_same_as(other);
     let mut now = now.clone();
     if !now.survey.earlier.is_empty() {
         let names =
@@ -37,13 +33,21 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
         {
             return Err("its input, --split or --chunks differs".into());
         }
+        match now.expected_chunks() {
+            expected if expected.is_none() || expected == earlier.expected_chunks() => {}
+            _ if earlier.awaits_input() => return Err("its --expect-chunks differs".into()),
+            expected => earlier.survey.require_chunks(expected)?,
+        }
         now.survey.clone_from(&earlier.survey);
-        now.chain.division.clone_from(&earlier.chain.division);
     }
+    now.chain.division.clone_from(&earlier.chain.division);
     for (file, known) in now.files.iter_mut().zip(&earlier.files) {
         let jobs = earlier.chain.files.get(&file.name).zip(now.chain.files.get(&file.name));
         if file.name == known.name && jobs.is_some_and(is_same) {
             file.clone_from(known);
+        } else if file.origin == Origin::Uploaded(Blob::STAND_IN) {
+            // All stand-ins are equal, whatever they stand for.
+            return Err(format!("the file `{}` is new or has changed", file.name));
         }
     }
     // The rules of kept outputs narrow a job only as its description is finished.

@@ -12,16 +12,17 @@ use std::{
 };
 
 use gridspan_model::Digest;
-use gridspan_protocol::cache::{Change, DiskUsage, Key, Kind, Put, Version};
+use gridspan_protocol::cache::{Change, DiskUsage, FileKey, Key, Kind, Put, Version};
 use gridspan_scheduler::cache::Index;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 
-use super::log::Log;
+use super::log::{self, Log};
 use crate::{claims, health};
 
 const OBJECTS: &str = "objects";
 pub const LOG: &str = "index";
+const KEPT_LOG: &str = ".gridspan-kept";
 const LOCK: &str = "lock";
 
 /// With no quota from the operator, the cache takes this part of the room that it finds.
@@ -40,6 +41,12 @@ pub struct Disk {
     folder: PathBuf,
     lock: File,
     state: Mutex<(Index, Option<Log>)>,
+    /// A kept output is synced here before the index has it. This lock comes before `state`'s.
+    kept_log: Mutex<Option<Log>>,
+    /// The object that is being entered in `kept_log`, and so must stay although no entry has it.
+    arriving: Mutex<Option<Digest>>,
+    /// Kept outputs whose last read failed. They stay, but are not listed, so they are copied again.
+    doubted: Mutex<BTreeSet<Key>>,
 }
 
 /// An object that is being written, with room set aside for it.
@@ -69,15 +76,24 @@ impl Disk {
         lock.try_lock()?;
         crate::private::keep_from_jobs(folder);
         let mut index = Index::new(u64::MAX, most_entries);
-        for change in Log::read(&folder.join(LOG)) {
+        let mut replay = |change| {
             index.apply(change);
             index.take_changes();
-        }
+        };
+        Log::read(&folder.join(LOG), &mut replay)?;
+        Log::read_kept(&folder.join(KEPT_LOG), &mut replay)?;
         let found = remove_strays(&folder.join(OBJECTS), &index)?;
         index.lose(|digest| !found.contains(&digest));
         let room = health::free_bytes(folder).unwrap_or(0).saturating_add(index.used_bytes());
         index.set_quota(quota_bytes.unwrap_or(room / PARTS_OF_FREE_DISK));
-        let disk = Self { folder: folder.into(), lock, state: Mutex::new((index, None)) };
+        let disk = Self {
+            folder: folder.into(),
+            lock,
+            state: Mutex::new((index, None)),
+            kept_log: Mutex::default(),
+            arriving: Mutex::default(),
+            doubted: Mutex::default(),
+        };
         disk.maintain();
         Ok(disk)
     }
@@ -97,11 +113,54 @@ impl Disk {
     pub fn maintain(&self) {
         let lacking = self.lacking_bytes(0);
         self.with(|index| index.shrink_to(index.used_bytes().saturating_sub(lacking)));
+        if let Ok(mut kept_log) = self.kept_log.try_lock() {
+            drop(self.sound_kept_log(&mut kept_log));
+        }
         let (index, log) = &mut *self.state.lock().unwrap();
         if log.as_ref().is_none_or(Log::is_due_for_rewriting) {
             let (path, drafts) = (self.folder.join(LOG), self.folder.join(OBJECTS));
             *log = Log::create(&path, &drafts, index.history()).ok();
         }
+    }
+
+    /// The log of kept outputs, written afresh if it may lack one.
+    fn sound_kept_log<'a>(&self, log: &'a mut Option<Log>) -> io::Result<&'a mut Log> {
+        let sound = match log.take().filter(|log| !log.is_due_for_rewriting()) {
+            Some(sound) => sound,
+            None => {
+                let kept = self.with(|index| Vec::from_iter(index.history().filter(log::is_kept)));
+                let drafts = self.folder.join(OBJECTS);
+                Log::create(&self.folder.join(KEPT_LOG), &drafts, kept.into_iter())?
+            }
+        };
+        Ok(log.insert(sound))
+    }
+
+    /// Enters a kept output once it would outlast a power cut. Whoever finds it may then rely on it.
+    fn keep(&self, file: NamedTempFile, digest: Digest, put: &Put) -> io::Result<()> {
+        file.as_file().sync_data()?;
+        let mut kept_log = self.kept_log.lock().unwrap();
+        let log = self.sound_kept_log(&mut kept_log)?;
+        self.with(|_| *self.arriving.lock().unwrap() = Some(digest));
+        let outcome = (file.persist(self.path(digest)).map_err(io::Error::from))
+            .and_then(|_| File::open(self.folder.join(OBJECTS))?.sync_all())
+            .and_then(|()| log.append_synced(put.entry(digest)));
+        self.with(|index| {
+            *self.arriving.lock().unwrap() = None;
+            if outcome.is_ok() {
+                index.apply(put.entry(digest));
+                self.doubted.lock().unwrap().remove(&put.key);
+            }
+        });
+        outcome
+    }
+
+    /// The entries of these files, or of all, but for those that could not be read.
+    pub fn list(&self, files: Option<&[FileKey]>) -> Vec<(Key, Version)> {
+        let mut entries = self.with(|index| index.list(files));
+        let doubted = self.doubted.lock().unwrap();
+        entries.retain(|(key, _)| !doubted.contains(key));
+        entries
     }
 
     /// How far into its reserve the disk would be, with that many more bytes on it.
@@ -116,7 +175,8 @@ impl Disk {
     pub fn with<T>(&self, act: impl FnOnce(&mut Index) -> T) -> T {
         let (index, log) = &mut *self.state.lock().unwrap();
         let outcome = act(index);
-        let (changes, orphans) = index.take_changes();
+        let (changes, mut orphans) = index.take_changes();
+        orphans.retain(|&digest| *self.arriving.lock().unwrap() != Some(digest));
         log.iter_mut().zip([changes]).for_each(|(log, changes)| log.append(changes));
         // What cannot be removed now is a stray at the next start.
         orphans.into_iter().for_each(|digest| drop(fs::remove_file(self.path(digest))));
@@ -149,19 +209,36 @@ impl Disk {
         Ok(Reader { bytes: file.metadata()?.len(), file, digest, hasher: blake3::Hasher::new() })
     }
 
-    /// The entry's version, if all of it reads back sound. If not, the entry goes.
-    pub fn check(&self, key: Key) -> Option<Version> {
-        let (version, mut step) = (self.with(|index| Some(index.get(key)?.version))?, Vec::new());
+    /// The entry's version, if all of it reads back sound. If not, the entry goes, unless it is a kept
+    /// output and the failure says nothing of its bytes: that is the error.
+    pub fn check(&self, key: Key) -> io::Result<Option<Version>> {
+        let found = self.with(|index| Some((index.get(key)?.version, index.is_kept(key))));
+        let Some((version, is_kept)) = found else { return Ok(None) };
+        let mut step = Vec::new();
+        let path = self.path(version.digest);
+        let inode = || path.metadata().ok().map(|metadata| metadata.ino());
+        let checked = inode();
         let read = self.read(version.digest).and_then(|mut reader| {
             while !reader.step(&mut step)? {}
             Ok(())
         });
-        if let Err(error) = read {
-            tracing::warn!(folder = ?self.folder, %error, "a cached entry is lost");
-            self.with(|index| index.apply(Change::Remove(key)));
-            return None;
+        self.doubted.lock().unwrap().remove(&key);
+        let Err(error) = read else { return Ok(Some(version)) };
+        let is_lost = matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound);
+        if is_kept && !is_lost {
+            tracing::warn!(folder = ?self.folder, %error, "a kept output cannot be read");
+            self.doubted.lock().unwrap().insert(key);
+            return Err(error);
         }
-        Some(version)
+        tracing::warn!(folder = ?self.folder, %error, "a cached entry is lost");
+        self.with(|index| match is_kept && inode() != checked {
+            // A sound copy has taken its place meanwhile.
+            true => Err(error),
+            false => {
+                index.apply(Change::Remove(key));
+                Ok(None)
+            }
+        })
     }
 
     fn path(&self, digest: Digest) -> PathBuf {
@@ -193,22 +270,24 @@ impl Writer {
         let file = self.file.take().filter(|_| self.hasher.count() == self.put.bytes);
         let file = file.ok_or(io::ErrorKind::UnexpectedEof)?;
         let (put, disk, digest) = (&self.put, &self.disk, Digest(self.hasher.finalize().into()));
-        let is_kept = put.placement.dataset.kind == Kind::Kept;
-        if is_kept {
-            file.as_file().sync_data()?;
+        if put.placement.dataset.kind == Kind::Kept {
+            let outcome = disk.keep(file, digest, put);
+            disk.with(|index| index.release(put.bytes));
+            self.put.bytes = 0;
+            return outcome;
         }
         let outcome = disk.with(|index| {
             index.release(put.bytes);
+            // It may replace a kept output with the same bytes.
+            let is_arriving = *disk.arriving.lock().unwrap() == Some(digest);
+            if is_arriving || index.has_object(digest) && index.has_kept() {
+                file.as_file().sync_data()?;
+            }
             file.persist(disk.path(digest))?;
             index.apply(put.entry(digest));
             Ok(())
         });
         self.put.bytes = 0;
-        if is_kept {
-            File::open(disk.folder.join(OBJECTS))?.sync_all()?;
-            File::open(disk.folder.join(LOG))?.sync_data()?;
-            File::open(&disk.folder)?.sync_all()?;
-        }
         outcome
     }
 }
@@ -242,3 +321,6 @@ impl Reader {
         Ok(is_last)
     }
 }
+
+#[cfg(test)]
+mod tests;

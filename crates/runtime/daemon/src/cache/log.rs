@@ -1,6 +1,8 @@
 //! The history of a cache disk's index: a header, and records of a length, a checksum and a [`Change`].
 //!
-//! It is synced only for kept outputs. Whatever follows a damaged record is lost, and so fetched again.
+//! A disk has two such logs. That of all its entries is not synced, and whatever follows a damaged
+//! record in it is fetched again. Kept outputs cannot be, so they are in a second log too, which is
+//! synced. Each log makes good the damage to the other.
 
 use std::{
     fs::File,
@@ -22,6 +24,9 @@ const SLACK_BYTES: u64 = 1 << 20;
 /// A later layout must write its header twice, so that a damaged digit cannot pass for it.
 const MAGIC: [u8; 10] = *b"gridcache2";
 
+/// No record of a kept output is longer, which bounds the search for one beyond damage.
+const MOST_KEPT_RECORD_BYTES: u64 = 4096;
+
 /// An open log, to which changes are added.
 pub struct Log {
     path: PathBuf,
@@ -31,9 +36,25 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn read(path: &Path) -> impl Iterator<Item = Change> + use<> {
-        let reader = open(path).filter(|(magic, _)| *magic == MAGIC).map(|(_, reader)| reader);
-        reader.into_iter().flat_map(records).map_while(|bytes| wire::decode(&bytes).ok())
+    /// Up to the first damaged record. An error of the disk says nothing of the log, and is passed on.
+    pub fn read(path: &Path, mut apply: impl FnMut(Change)) -> io::Result<()> {
+        let bytes = read_or_empty(path)?;
+        let sound = records(bytes.strip_prefix(&MAGIC).unwrap_or_default());
+        sound.map_while(|bytes| wire::decode(&bytes).ok()).for_each(&mut apply);
+        Ok(())
+    }
+
+    /// Every sound record of a log of kept outputs, even beyond damage.
+    pub fn read_kept(path: &Path, mut apply: impl FnMut(Change)) -> io::Result<()> {
+        let bytes = read_or_empty(path)?;
+        let mut rest = bytes.get(MAGIC.len()..).unwrap_or_default();
+        while !rest.is_empty() {
+            let mut reader = rest.take(MOST_KEPT_RECORD_BYTES);
+            let record = records(&mut reader).next();
+            rest = if record.is_some() { reader.into_inner() } else { &rest[1..] };
+            record.and_then(|bytes| wire::decode(&bytes).ok()).filter(is_kept).map(&mut apply);
+        }
+        Ok(())
     }
 
     /// Fails if another release wrote the log in a form that this one would take for damage.
@@ -74,18 +95,28 @@ impl Log {
     ) -> io::Result<Self> {
         let draft = NamedTempFile::new_in(drafts)?;
         draft.as_file().write_all(&MAGIC)?;
-        let is_kept = |change: &Change| matches!(change, Change::Add(.., dataset) if dataset.kind == Kind::Kept);
         let mut has_kept = false;
         write(draft.as_file(), history.inspect(|change| has_kept |= is_kept(change)))?;
         if has_kept {
             draft.as_file().sync_data()?;
         }
         let file = draft.persist(path)?;
+        if has_kept && let Some(folder) = path.parent() {
+            File::open(folder)?.sync_all()?;
+        }
         Ok(Self { path: path.into(), first_bytes: file.metadata()?.len(), file, has_failed: false })
     }
 
     pub fn append(&mut self, changes: Vec<Change>) {
         self.has_failed |= write(&self.file, changes.into_iter()).is_err();
+    }
+
+    /// After a failure the log must be written afresh, since a second sync would pass over what the
+    /// first has dropped.
+    pub fn append_synced(&mut self, change: Change) -> io::Result<()> {
+        let outcome = write(&self.file, [change].into_iter()).and_then(|()| self.file.sync_data());
+        self.has_failed |= outcome.is_err();
+        outcome
     }
 
     /// Whether it has grown long, missed a change, or been removed.
@@ -97,6 +128,17 @@ impl Log {
             || ours.ino() != there.ino()
             || ours.len() > 2 * self.first_bytes + SLACK_BYTES
     }
+}
+
+pub fn is_kept(change: &Change) -> bool {
+    matches!(change, Change::Add(.., dataset) if dataset.kind == Kind::Kept)
+}
+
+fn read_or_empty(path: &Path) -> io::Result<Vec<u8>> {
+    std::fs::read(path).or_else(|error| match error.kind() {
+        io::ErrorKind::NotFound => Ok(Vec::new()),
+        kind => Err(io::Error::new(kind, format!("{}: {error}", path.display()))),
+    })
 }
 
 fn open(path: &Path) -> Option<([u8; MAGIC.len()], BufReader<File>)> {

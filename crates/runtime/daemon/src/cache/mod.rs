@@ -8,7 +8,7 @@ mod log;
 use std::{
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -53,6 +53,8 @@ pub struct Cache {
     /// `None` until they have first been opened.
     disks: watch::Receiver<Option<Vec<Arc<Disk>>>>,
     folders: Vec<PathBuf>,
+    /// Why one of them is not open, and so may hold anything.
+    trouble: Arc<Mutex<Option<String>>>,
     /// Asks for the next round of maintenance at once.
     maintenance_due: Arc<Notify>,
     /// Told just before entries are cleared on request.
@@ -66,7 +68,7 @@ impl Cache {
             log::Log::check_format(&folder.join(disk::LOG)).map_err(|why| {
                 anyhow::anyhow!(
                     "cannot use the cache in {}: {why}. Nothing has been changed. Go back to that \
-                     release, or remove the folder, which holds only copies",
+                     release, or remove the folder, and with it any named stages and kept outputs in it",
                     folder.display()
                 )
             })?;
@@ -98,8 +100,15 @@ impl Cache {
         let most_entries = (memory_bytes / MEMORY_BYTES_AN_ENTRY) as usize / disks.len().max(1);
         let (sender, disks) = watch::channel(None);
         let maintenance_due = Arc::<Notify>::default();
-        tokio::spawn(maintain(wanted, most_entries, sender, maintenance_due.clone()));
-        Self { disks, folders, maintenance_due, cleared: Arc::default() }
+        let trouble = Arc::<Mutex<_>>::default();
+        tokio::spawn(maintain(
+            wanted,
+            most_entries,
+            sender,
+            trouble.clone(),
+            maintenance_due.clone(),
+        ));
+        Self { disks, folders, trouble, maintenance_due, cleared: Arc::default() }
     }
 
     pub fn folders(&self) -> &[PathBuf] {
@@ -132,7 +141,7 @@ impl Cache {
                 self.remake_removed_folders().await;
                 let listing = self.with_disks(move |disks| {
                     let room: Room = disks.iter().map(|it| it.with(|it| it.room(&in_use))).sum();
-                    let lists = disks.iter().flat_map(|it| it.with(|it| it.list(files.as_deref())));
+                    let lists = disks.iter().flat_map(|it| it.list(files.as_deref()));
                     (room, lists.collect::<Vec<(Key, Version)>>())
                 });
                 let (room, entries) = listing.await;
@@ -173,7 +182,18 @@ impl Cache {
                 reply(stream, &self.with_disks(|disks| disks.iter().for_each(remove)).await).await
             }
             Request::Check(key) => {
-                let check = self.with_disks(move |disks| disks.iter().find_map(|it| it.check(key)));
+                let trouble = self.trouble.clone();
+                let check = self.with_disks(move |disks| {
+                    let mut doubt = trouble.lock().unwrap().clone();
+                    for disk in disks {
+                        match disk.check(key) {
+                            Ok(None) => {}
+                            Ok(found) => return Ok(found),
+                            Err(error) => doubt = Some(error.to_string()),
+                        }
+                    }
+                    doubt.map_or(Ok(None), Err)
+                });
                 heartbeat::answer(stream, check).await
             }
             Request::Put(put) => self.receive(put, stream).await,
@@ -272,23 +292,30 @@ async fn maintain(
     wanted: Vec<(PathBuf, Option<u64>)>,
     most_entries: usize,
     sender: watch::Sender<Option<Vec<Arc<Disk>>>>,
+    trouble: Arc<Mutex<Option<String>>>,
     due: Arc<Notify>,
 ) {
     loop {
         let (wanted, before) = (wanted.clone(), sender.borrow().clone());
         let is_off = wanted.is_empty();
+        let trouble = trouble.clone();
         let round = move || {
-            let (is_first, mut disks) = (before.is_none(), before.unwrap_or_default());
+            let mut disks = before.unwrap_or_default();
+            let mut failure = None;
             disks.retain(|disk| disk.is_in_place());
             disks.iter().for_each(|disk| disk.maintain());
             for (folder, quota) in wanted {
                 if disks.iter().all(|disk| disk.folder() != folder) {
                     match Disk::open(&folder, quota, most_entries) {
                         Ok(disk) => disks.push(Arc::new(disk)),
-                        Err(error) if error.kind() == io::ErrorKind::WouldBlock || !is_first => {}
-                        Err(error) => tracing::warn!(?folder, %error, "cannot open a cache folder"),
+                        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                        Err(error) => failure = Some(format!("{}: {error}", folder.display())),
                     }
                 }
+            }
+            let known = std::mem::replace(&mut *trouble.lock().unwrap(), failure.clone());
+            if let (None, Some(error)) = (known, failure) {
+                tracing::warn!(error, "cannot open a cache folder");
             }
             disks
         };

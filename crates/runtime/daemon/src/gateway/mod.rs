@@ -154,6 +154,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     });
     tokio::spawn(cache::follow_withdrawals(context.clone()));
     tokio::spawn(cache::kept::follow_removals(context.clone()));
+    tokio::spawn(held::keep_stages_whole(context.clone()));
     tokio::spawn(hosts::maintain_export_table(context.clone(), updates));
     tokio::spawn(accounts::keep(context.clone()));
     tokio::spawn(site::govern(context.clone()));

@@ -1,14 +1,12 @@
 //! Lists the chunks in what other jobs have made. Headers are read at a site that holds them.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
     Digest, JobId, Needs, Priority, Site, User,
     export::Access,
-    job::{
-        ChunkLocation, Earlier, GatherKeys, ListingWriter, MAX_CHUNK_BYTES, SiteFile, Split, Survey,
-    },
+    job::{ChunkLocation, Earlier, ListingWriter, MAX_CHUNK_BYTES, SiteFile, Split, Survey},
 };
 use gridspan_protocol::{
     call::{Call, Read},
@@ -55,31 +53,47 @@ pub async fn list(
 ) -> Result<Inspected, Trouble> {
     let mut inspected = Inspected::default();
     let mut listing = ListingWriter::default();
-    let mut gathers = None;
     for (index, earlier) in all.iter().enumerate() {
         let invalid = |why: &str| Trouble::from(ApiError::Invalid(format!("{earlier}: {why}")));
         let stage = earlier.keeping().and_then(|keeping| keeping.stage.as_ref());
         let is_divided = stage.is_some_and(|stage| stage.split == *split);
-        let split = if is_divided { &Split::File } else { split };
+        // A stage's own gathers were checked as it was made, but not against another input's.
+        let needs_keys = all.len() > 1 && matches!(split, Split::Gathers(..));
+        let split = if is_divided && !needs_keys { &Split::File } else { split };
         let question = Question { fabric, user, earlier, split, hashes_chunks };
         let files = files_of(fabric, earlier).await?;
         if let Some(keeping) = earlier.keeping().filter(|_| earlier.is_intermediate()) {
             inspected.lineage.insert((earlier.job.clone(), keeping.dataset), version_of(&files));
         }
-        let files = named(index, files, Survey::MAX_STRETCHES / all.len());
-        if files.is_empty() {
-            return Err(invalid("it is empty"));
+        let empty = files.iter().position(|file| file.bytes() == 0);
+        if let Some(number) = empty.filter(|_| *split == Split::File && files.len() > 1) {
+            return Err(invalid(&format!(
+                "output {number} is empty, and no chunk can be, so the later ones would not have their \
+                 outputs' numbers. To have a chunk of each that is not, use --split bytes:{MAX_CHUNK_BYTES}"
+            )));
         }
+        let files = named(index, files, Survey::MAX_STRETCHES / all.len());
+        let mut is_empty = true;
         let divisions = files.into_iter().map(move |(file, held)| question.divide(file, held));
         let mut divisions = stream::iter(divisions).buffered(FILES_AT_ONCE).boxed();
         while let Some((divided, digests)) = divisions.try_next().await? {
             let (input, keys) = divided.into_parts();
-            if input.runs.iter().any(|run| run.bytes > MAX_CHUNK_BYTES - input.header_bytes) {
-                return Err(invalid("a chunk has more than 64 GiB: use a finer --split"));
+            if input.runs.is_empty() {
+                continue;
             }
-            add_gathers(&mut gathers, keys).map_err(|why| invalid(&why))?;
+            is_empty = false;
+            if let Some(keys) = keys {
+                let name = name_of(earlier, &input.file);
+                match inspected.keys.last_mut() {
+                    Some((last, of_file)) if *last == name => of_file.append(&keys),
+                    _ => inspected.keys.push((name, keys)),
+                }
+            }
             listing.push(&input);
             inspected.digests.extend(digests);
+        }
+        if is_empty {
+            return Err(invalid("it is empty"));
         }
         if let Some(keeping) = earlier.keeping() {
             inspected.rules = inspected.rules.and(keeping.rules.clone());
@@ -109,22 +123,13 @@ fn named(earlier: usize, files: Vec<HeldFile>, stretches: usize) -> Vec<(SiteFil
     files.into_iter().enumerate().filter(|(_, held)| held.bytes() > 0).map(entry).collect()
 }
 
-/// Refuses a gather that lies in two files, since no chunk would have all of it.
-fn add_gathers(seen: &mut Option<GatherKeys>, keys: Option<GatherKeys>) -> Result<(), String> {
-    let Some(keys) = keys else { return Ok(()) };
-    let Some(seen) = seen else {
-        *seen = Some(keys);
-        return Ok(());
-    };
-    if let Some(value) = keys.shared_with(seen) {
-        let value = Vec::from_iter(value.iter().map(i64::to_string)).join(",");
-        return Err(format!(
-            "the gather {value} has traces in two outputs, and would be a chunk in each. Sort them \
-             with --regroup, or if they are two gathers, add `:unsorted` to --split"
-        ));
-    }
-    seen.append(&keys);
-    Ok(())
+/// What a user is told that a file is. The chunks of one staged file have one name.
+fn name_of(earlier: &Earlier, file: &SiteFile) -> PathBuf {
+    PathBuf::from(match earlier.keeping() {
+        None => earlier.to_string(),
+        Some(keeping) if keeping.stage.is_some() => format!("{} in {earlier}", file.path.display()),
+        Some(_) => format!("output {} of {earlier}", Place::of_stamp(file.stamp).file),
+    })
 }
 
 impl Question<'_> {

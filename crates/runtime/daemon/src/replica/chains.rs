@@ -15,6 +15,7 @@ use gridspan_protocol::{
     client_api::ApiError,
     request::{JobStatus, Request, Response},
 };
+use gridspan_storage::input::Asked;
 use gridspan_transport::wire;
 use tempfile::NamedTempFile;
 use tokio::{
@@ -82,7 +83,7 @@ async fn settle(context: &Context, status: Box<JobStatus>) -> JobId {
             Err(_) if began.elapsed() < LOST_AFTER => sleep(RETRY).await,
             Err(Trouble { lost: Some((lost, site)), .. }) => {
                 break vec![
-                    ChainStep::ComputeAgain { lost, site, reader: job },
+                    ChainStep::Repair { lost, site, reader: Some(job) },
                     ChainStep::StartAgain(job),
                 ];
             }
@@ -147,18 +148,21 @@ async fn describe(
     {
         work.survey = lost_chunks(context, work.whole_survey(), keeping, repair.lost_at).await?;
         work.costs = None;
-    } else if let Some(Division { split, chosen, expected_chunks }) = work.chain.division.clone() {
+    } else if let Some(Division { split, chosen, expected_chunks }) = work.chain.division.clone()
+        && work.awaits_input()
+    {
         let earlier = work.survey.earlier;
         let listed = held::list(&context.fabric, owner.user(), &earlier, &split, false).await?;
         let selection = Selection::of_held(split);
-        let summary = Survey::choosing(&listed.listing, &selection, chosen.as_ref());
-        let survey = saved(context, summary).await?;
-        survey.require_chunks(expected_chunks).map_err(ApiError::Invalid)?;
-        listed.rules.confine(&mut work.needs).map_err(ApiError::Forbidden)?;
-        if let Some(keeping) = &mut work.chain.keeping {
-            keeping.rules = keeping.rules.clone().and(listed.rules);
-        }
+        let asked = Asked {
+            selection: &selection,
+            chosen: chosen.as_ref(),
+            expected_chunks,
+            earlier: &earlier,
+        };
+        let survey = saved(context, asked.admit(&listed.listing, &listed.keys)).await?;
         work.survey = Survey { earlier, lineage: listed.lineage, ..survey };
+        work.obey(&listed.rules).map_err(ApiError::Forbidden)?;
     }
     for file in work.files.iter_mut().filter(|file| file.origin == Origin::Uploaded(Blob::STAND_IN))
     {

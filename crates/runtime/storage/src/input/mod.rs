@@ -1,5 +1,6 @@
 //! Finds a user's input files, and the chunks in them. An error is a message that names the file.
 
+mod admission;
 mod bytes;
 mod hashing;
 mod label;
@@ -23,6 +24,7 @@ use gridspan_model::{
     volume::MARKER,
 };
 
+pub use self::admission::{Asked, cut_gather};
 pub use self::bytes::{divide_bytes, hash_bytes};
 pub use self::label::Label;
 use self::pattern::expand;

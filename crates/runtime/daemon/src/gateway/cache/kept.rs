@@ -3,24 +3,32 @@
 //! Each output ranks the cache hosts in an order of its own, and lies on the first that had room. So
 //! any gateway finds it at once, with no directory.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{
-    Peer, Role, User,
+    Digest, User,
     job::{Blob, Keeping},
 };
 use gridspan_protocol::{
     cache::{Dataset, DatasetId, FileKey, Filter, Host, Key, Kind, Placement, Put},
+    chain::ChainRequest,
     request::{Request, Response},
 };
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::time::sleep;
 
-use super::{Context, Sink, check, get, hosts, usage};
-use crate::{gateway::relay, get::Answer};
+use super::{Context, Sink, ask_each, check, chunks::list, get, hosts, usage};
+use crate::{gateway::relay, get::Answer, transfer::INTER_SITE_STALL};
 
 /// The outputs of a removed job go within twice this time.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+
+const SICKNESS_POLL: Duration = Duration::from_secs(1);
 
 /// The user is in the key, since to know an output's digest must not be enough to read it.
 fn file_key(user: User, dataset: u64) -> FileKey {
@@ -30,6 +38,11 @@ fn file_key(user: User, dataset: u64) -> FileKey {
 
 fn dataset_id(user: User, dataset: u64) -> DatasetId {
     DatasetId::of_file(*file_key(user, dataset).keys().start())
+}
+
+pub fn dataset(user: User, keeping: &Keeping) -> Dataset {
+    let id = dataset_id(user, keeping.dataset);
+    Dataset { id, kind: Kind::Kept, size: (0, 0), name: keeping.job.clone(), user }
 }
 
 fn key(user: User, dataset: u64, output: Blob) -> Key {
@@ -47,7 +60,19 @@ fn hosts_for(context: &Context, output: Blob) -> Vec<Host> {
 }
 
 async fn has(context: &Context, host: Host, key: Key, output: Blob) -> bool {
-    matches!(check(context, host, key).await, Ok(Some(version)) if version.digest == output.digest)
+    // A host sends heartbeats for as long as its disk hangs.
+    let until_sick = async {
+        while {
+            sleep(SICKNESS_POLL).await;
+            hosts(context).contains(&host)
+        } {}
+    };
+    tokio::select! {
+        checked = check(context, host, key) => {
+            matches!(checked, Ok(Some(version)) if version.digest == output.digest)
+        }
+        () = until_sick => false,
+    }
 }
 
 /// Fails for good only if all the site's cache hosts are full.
@@ -60,19 +85,12 @@ pub async fn put(
 ) -> Result<(), SourceFault> {
     let site = context.fabric.peer().site;
     let key = key(user, keeping.dataset, output);
-    let dataset = Arc::new(Dataset {
-        id: dataset_id(user, keeping.dataset),
-        kind: Kind::Kept,
-        size: (0, 0),
-        name: keeping.job.clone(),
-        user,
-    });
+    let dataset = Arc::new(dataset(user, keeping));
     let mut fault = SourceFault::Fatal(format!(
         "the cache at {site} has no room to keep {} more bytes: see `gridspan cache`",
         output.bytes
     ));
     for host in hosts_for(context, output) {
-        // A host drops an entry as soon as it is offered again, and that offer might break off.
         if output.bytes == 0 || has(context, host, key, output).await {
             return Ok(());
         }
@@ -102,6 +120,14 @@ pub async fn open(context: &Context, user: User, dataset: u64, output: Blob) -> 
     None
 }
 
+/// The digests of a dataset's outputs that the hosts in reach have listed.
+pub async fn digests(context: &Context, user: User, dataset: u64) -> BTreeSet<Digest> {
+    let ask = |host| list(context, host, Some(vec![file_key(user, dataset)]));
+    let answers = ask_each(hosts(context), INTER_SITE_STALL, ask).await;
+    let entries = answers.into_iter().flat_map(|(_, (_, entries))| entries);
+    entries.map(|(_, version)| version.digest).collect()
+}
+
 /// Clears the outputs of removed jobs. Each site polls, so one that was away finds out on its return.
 pub async fn follow_removals(context: Arc<Context>) {
     let me = context.fabric.peer();
@@ -125,9 +151,9 @@ pub async fn follow_removals(context: Arc<Context>) {
     }
 }
 
-async fn is_removed(context: &Context, dataset: &Dataset) -> bool {
-    let owner = Peer { site: dataset.user.site, role: Role::User, name: dataset.user.name };
-    match relay::ask(context, owner, Request::Status(dataset.name.clone())).await {
+pub async fn is_removed(context: &Context, dataset: &Dataset) -> bool {
+    let request = Request::Chain(ChainRequest::Find(dataset.user, dataset.name.clone()));
+    match relay::ask(context, context.fabric.peer(), request).await {
         Response::NoSuchJob => true,
         Response::Job(status) => {
             let keeping = status.spec.work.divisible().and_then(|work| work.chain.keeping.as_ref());

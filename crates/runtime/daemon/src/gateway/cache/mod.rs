@@ -184,7 +184,8 @@ async fn ask<T: DeserializeOwned>(
 
 /// The entry's version, if the host has just read all of it and found it sound.
 async fn check(context: &Context, host: Host, key: Key) -> io::Result<Option<Version>> {
-    heartbeat::listen(&mut call(context, host, Request::Check(key)).await?).await
+    let mut stream = call(context, host, Request::Check(key)).await?;
+    heartbeat::listen::<Result<_, String>>(&mut stream).await?.map_err(io::Error::other)
 }
 
 /// The answers of those hosts that give one in time.

@@ -1,5 +1,7 @@
 //! Shows a user what their own jobs have made, as an input.
 
+use std::time::Duration;
+
 use gridspan_model::{
     Needs, Peer,
     export::Access,
@@ -7,12 +9,19 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::Read,
+    chain::{COMPUTED_AGAIN, ChainRequest, ChainStep},
     client_api::{ApiError, Inspected},
-    request::{Request, Response},
+    request::{JobStatus, Request, Response},
+};
+use tokio::time::{Instant, sleep};
+
+use super::{Context, no_result, one_chunk, relay};
+use crate::{
+    gateway::held::HeldInputs,
+    held::{self, LOST_AFTER, Trouble},
 };
 
-use super::{Context, one_chunk, relay};
-use crate::{gateway::held::HeldInputs, held};
+const RETRY: Duration = Duration::from_millis(500);
 
 pub async fn list(
     context: &Context,
@@ -22,9 +31,8 @@ pub async fn list(
     hashes_chunks: bool,
 ) -> Result<Inspected, ApiError> {
     require_own(context, user, &earlier).await?;
-    held::list(&context.fabric, user.user(), &earlier, &split, hashes_chunks)
-        .await
-        .map_err(|trouble| trouble.error)
+    let list = || held::list(&context.fabric, user.user(), &earlier, &split, hashes_chunks);
+    unless_lost(context, user, &earlier, list).await
 }
 
 pub async fn file(
@@ -33,16 +41,81 @@ pub async fn file(
     earlier: Earlier,
     file: SiteFile,
 ) -> Result<one_chunk::Source<'_>, ApiError> {
-    let mut needs = Needs { sites: [context.fabric.peer().site].into(), ..Needs::default() };
-    if let Some(keeping) = earlier.keeping() {
-        keeping.rules.confine(&mut needs).map_err(ApiError::Forbidden)?;
-    }
+    let needs = Needs { sites: [context.fabric.peer().site].into(), ..Needs::default() };
+    let number =
+        earlier.made.as_ref().filter(|_| earlier.is_intermediate()).map(|made| made.number);
     let earlier = [earlier];
-    require_own(context, user, &earlier).await?;
+    release(context, user, &earlier).await?;
     let chunk = ChunkLocation { range: 0..file.bytes, header_bytes: 0, file };
     let read = Read { chunk, access: Access::new(user.user(), &needs).into() };
-    let read = HeldInputs::new(&earlier).direct(&context.fabric, read).await;
-    one_chunk::export(context, read.map_err(one_chunk::refusal)?).await
+    let inputs = HeldInputs::new(&earlier);
+    let read = inputs.direct(&context.fabric, read).await.map_err(one_chunk::refusal)?;
+    let lost = number.map(|number| (number, read.file.site));
+    let open = || async {
+        let opened = one_chunk::from_any_holder(context, &inputs, read.clone()).await;
+        opened.map_err(|error| Trouble { error, lost })
+    };
+    unless_lost(context, user, &earlier, open).await
+}
+
+/// The one check before held bytes go to a user's machine: they are that user's own, and the exports
+/// that they come from allow this site.
+pub async fn release(context: &Context, user: Peer, all: &[Earlier]) -> Result<(), ApiError> {
+    require_own(context, user, all).await?;
+    let mut needs = Needs { sites: [context.fabric.peer().site].into(), ..Needs::default() };
+    for earlier in all {
+        let Some(named) = earlier.keeping() else { continue };
+        // The rules are the log's, since a client may have written these.
+        let status = status_of(context, user, earlier).await?;
+        let keeping = status.spec.work.divisible().and_then(|work| work.chain.keeping.as_ref());
+        let keeping = keeping.filter(|keeping| keeping.dataset == named.dataset);
+        let keeping = keeping.ok_or_else(|| ApiError::Invalid(earlier.removed()))?;
+        keeping.rules.confine(&mut needs).map_err(ApiError::Forbidden)?;
+    }
+    Ok(())
+}
+
+async fn status_of(
+    context: &Context,
+    user: Peer,
+    earlier: &Earlier,
+) -> Result<Box<JobStatus>, ApiError> {
+    match relay::ask(context, user, Request::Status(earlier.job.clone())).await {
+        Response::Job(status) if status.spec.owner == user => Ok(status),
+        Response::Job(_) | Response::NoSuchJob => Err(ApiError::Invalid(earlier.removed())),
+        other => Err(no_result(other, &earlier.job)),
+    }
+}
+
+/// Repeats the attempt for as long as a job would, and then has what it misses computed again.
+async fn unless_lost<T, F: Future<Output = Result<T, Trouble>>>(
+    context: &Context,
+    user: Peer,
+    all: &[Earlier],
+    attempt: impl Fn() -> F,
+) -> Result<T, ApiError> {
+    let began = Instant::now();
+    let (why, (lost, site)) = loop {
+        match attempt().await {
+            Err(Trouble { error: ApiError::Unavailable(why), lost: Some(lost) }) => {
+                if began.elapsed() >= LOST_AFTER {
+                    break (why, lost);
+                }
+            }
+            outcome => return outcome.map_err(|trouble| trouble.error),
+        }
+        sleep(RETRY).await;
+    };
+    for earlier in all {
+        // The client has written the number, which may be that of somebody else's job.
+        if earlier.made.as_ref().is_some_and(|made| made.number == lost)
+            && status_of(context, user, earlier).await?.job == lost
+        {
+            let step = ChainRequest::Take(ChainStep::Repair { lost, site, reader: None });
+            relay::ask(context, context.fabric.peer(), Request::Chain(step)).await;
+        }
+    }
+    Err(ApiError::Invalid(format!("{why}, {COMPUTED_AGAIN}")))
 }
 
 /// The client has written the digests, and a digest is no secret.

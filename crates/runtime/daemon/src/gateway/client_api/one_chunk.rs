@@ -1,6 +1,6 @@
 //! Shows a user one chunk of their job: what it printed, and all that its kernel is given.
 
-use std::{io, ops::Range, path::PathBuf};
+use std::{collections::BTreeMap, io, ops::Range, path::PathBuf, sync::Arc};
 
 use gridspan_model::{
     Chunk, Peer, Priority, Route,
@@ -17,11 +17,15 @@ use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::{Fabric, heartbeat, wire};
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufReader};
 
-use super::{Context, unavailable, unfinished::look_up};
+use super::{Context, held::release, unavailable, unfinished::look_up};
 use crate::{
     blob_store,
-    gateway::{accounts::queries, chunk_logs, manifest::ManifestReader, peers::gateway_of, relay},
+    gateway::{
+        accounts::queries, chunk_logs, held::HeldInputs, manifest::ManifestReader,
+        peers::gateway_of, relay,
+    },
     get::Answer,
+    held::Place,
     transfer::STEP_BYTES,
 };
 
@@ -57,9 +61,13 @@ pub async fn input(
     job: String,
     chunk: Chunk,
 ) -> Result<Source<'_>, ApiError> {
-    let (_, work, _) = look_up(context, user, &job).await?;
+    let work = finished_work(context, user, &job).await?;
     let manifest = ManifestReader::new(&work.survey, access(context, user, &work));
-    export(context, manifest.locate(&context.fabric, chunk).await.map_err(refusal)?).await
+    let read = manifest.locate(&context.fabric, chunk).await.map_err(refusal)?;
+    if let Some(earlier) = work.survey.earlier.get(Place::of_stamp(read.file.stamp).earlier) {
+        release(context, user, std::slice::from_ref(earlier)).await?;
+    }
+    from_any_holder(context, &manifest.held, read).await
 }
 
 pub async fn file(
@@ -69,7 +77,7 @@ pub async fn file(
     name: String,
     range: Range<u64>,
 ) -> Result<Source<'_>, ApiError> {
-    let (_, work, _) = look_up(context, user, &job).await?;
+    let work = finished_work(context, user, &job).await?;
     let fits = |bytes| range.start <= range.end && range.end <= bytes;
     match work.files.iter().find(|file| file.name == name).map(|file| file.origin.clone()) {
         Some(Origin::Uploaded(blob)) if fits(blob.bytes) => {
@@ -83,6 +91,28 @@ pub async fn file(
     }
 }
 
+/// The user's own job, once nothing in it is a stand-in. A colleague may read a job's result, but not
+/// what has gone into it.
+async fn finished_work(
+    context: &Context,
+    user: Peer,
+    job: &str,
+) -> Result<Arc<Divisible>, ApiError> {
+    let status = match relay::ask(context, user, Request::Status(job.into())).await {
+        Response::Job(status) => status,
+        other => return Err(super::no_result(other, job)),
+    };
+    let why = match status.spec.work.divisible() {
+        _ if status.spec.owner != user => "is shared with you only for reading its result",
+        None => "is an MPI program, and has no chunks",
+        Some(work) if work.chain.is_waiting => {
+            "has no chunks until the jobs that it reads have ended"
+        }
+        Some(work) => return Ok(work.clone()),
+    };
+    Err(ApiError::Invalid(format!("job {job} {why}")))
+}
+
 /// The user's machine counts as one of this site. No result is made from what it reads, so a file
 /// that has only been touched will do.
 fn access(context: &Context, user: Peer, work: &Divisible) -> Access {
@@ -90,7 +120,28 @@ fn access(context: &Context, user: Peer, work: &Divisible) -> Access {
     Access { sites, on_touch: OnTouch::Read, ..Access::new(user.user(), &work.needs) }
 }
 
-pub async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
+/// Asks each of the sites that should have the bytes, once.
+pub async fn from_any_holder<'a>(
+    context: &'a Context,
+    held: &HeldInputs,
+    read: Read,
+) -> Result<Source<'a>, ApiError> {
+    let mut refusals = BTreeMap::new();
+    loop {
+        let read = held.direct(&context.fabric, read.clone()).await.map_err(refusal)?;
+        let site = read.file.site;
+        if let Some(refusal) = refusals.remove(&site) {
+            return Err(refusal);
+        }
+        match export(context, read).await {
+            Err(refusal @ ApiError::Unavailable(_)) => refusals.insert(site, refusal),
+            outcome => return outcome,
+        };
+        held.note_failure(site);
+    }
+}
+
+async fn export(context: &Context, read: Read) -> Result<Source<'_>, ApiError> {
     let (site, path) = (read.file.site, read.file.path.clone());
     let place = format!("{site}:{}", path.display());
     let from =

@@ -109,6 +109,10 @@ impl HeldInputs {
         })
     }
 
+    pub fn note_failure(&self, site: Site) {
+        self.failures.lock().unwrap().insert(site, Instant::now());
+    }
+
     /// Runs `fetch` on a gateway of the site that `read` names, for as long as that is in reach.
     pub async fn fetch<F: Future<Output = Result<(), SourceFault>>>(
         &self,
@@ -134,7 +138,7 @@ impl HeldInputs {
             self.missed.lock().unwrap().remove(&place);
             return outcome;
         };
-        self.failures.lock().unwrap().insert(site, Instant::now());
+        self.note_failure(site);
         let since = *self.missed.lock().unwrap().entry(place).or_insert_with(Instant::now);
         let Source { earlier, recovering, .. } = &self.sources[place.earlier];
         let is_lost = earlier.keeping().is_some() && since.elapsed() >= LOST_AFTER;
@@ -175,7 +179,7 @@ impl HeldInputs {
         let number = made.number;
         let again = source.again.lock().unwrap().as_ref().map(|&(number, _)| number);
         let step = if again.or(earlier.made.as_ref().map(|first| first.number)) == Some(number) {
-            ChainStep::ComputeAgain { lost: number, site, reader: job.id }
+            ChainStep::Repair { lost: number, site, reader: Some(job.id) }
         } else {
             let renewed = Earlier { made: Some(made), ..earlier.clone() };
             let files = files_of(&context.fabric, &renewed).await.map_err(fault_of)?;

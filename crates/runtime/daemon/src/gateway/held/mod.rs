@@ -6,6 +6,7 @@
 mod inputs;
 mod keeping;
 mod serving;
+mod upkeep;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ pub use self::{
     inputs::{HeldInputs, chunks_at_home},
     keeping::{keep, keep_copy},
     serving::{divide, serve},
+    upkeep::keep_stages_whole,
 };
 use super::Context;
 

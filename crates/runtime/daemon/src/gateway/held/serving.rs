@@ -5,7 +5,7 @@ use std::{io, ops::Range, sync::Arc};
 use bytes::Bytes;
 use gridspan_model::{
     Digest,
-    job::{Blob, Held, Segment, Split},
+    job::{Blob, Held, Input, Segment, Split},
 };
 use gridspan_protocol::{
     call::Read,
@@ -74,10 +74,19 @@ pub async fn divide(
     let opened = Opened::open(context, &whole).await;
     let opened =
         opened.map_err(|fault| ApiError::Unavailable(io::Error::from(fault).to_string()))?;
+    let is_kept = matches!(whole.access.held, Some(Held::Kept { .. }));
     let mut file = opened.into_file(whole.file.bytes);
     blocking(move || {
         let divide = || {
-            let (input, keys) = input::divide_bytes(whole.chunk.file, &mut file, &split)?;
+            let (input, keys) = match input::divide_bytes(whole.file.clone(), &mut file, &split) {
+                // A filter may leave nothing of a shot. That would add nothing to a saved result either.
+                Err(why) if is_kept && why == gridspan_seismic::Error::NoTraces.to_string() => {
+                    let nothing =
+                        Input { file: whole.chunk.file, header_bytes: 0, runs: Vec::new() };
+                    return Ok((Divided::new(nothing, None), Vec::new()));
+                }
+                divided => divided?,
+            };
             let all = Segment { offset: input.header_bytes, input };
             let digests = match hashes_chunks && all.input.chunks() <= MAX_HASHED_CHUNKS {
                 true => input::hash_bytes(&all, &mut file).map_err(|error| error.to_string())?,

@@ -1,0 +1,178 @@
+//! Opens a job again under a new number, so that nothing counts that is still sent under the old one.
+//!
+//! Its old work is kept with all the evidence of what made it, or else none of that work counts.
+
+use std::sync::Arc;
+
+use gridspan_model::{
+    Digest, JobId, Site,
+    job::{Blob, JobSpec, Repair},
+    status::{Outcome, Progress},
+};
+use gridspan_protocol::{
+    reads::{Reads, Source, Use},
+    recovery::{Inheritance, Record},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Ending, Entry, chains::work_of};
+
+/// Outputs that have been lost so often would be lost again, so their readers fail instead.
+const MOST_REPAIRS: usize = 32;
+
+/// Why a job is opened again.
+pub(super) enum Reopening {
+    /// Its user carries it on, with this description and these partials.
+    Resume(Arc<JobSpec>, Arc<Inheritance>),
+    /// The outputs that one site had are computed again, and the others stay.
+    Repair(Repair),
+    /// Work has used the wrong versions of these. A partial does not say which sites have gone into it,
+    /// so none is kept, and nor is any output.
+    Overrule(Vec<(Use, (Digest, Source))>),
+    /// An output that it reads has been computed again, and is not what it was.
+    WaitAgain,
+}
+
+/// A kept job as it was when a reader missed some of its outputs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BeforeRepair {
+    spec: Arc<JobSpec>,
+    ending: Ending,
+    kept: Record,
+}
+
+impl BeforeRepair {
+    pub(super) fn blobs(&self) -> impl Iterator<Item = Blob> {
+        self.spec.work.uploads().into_iter().chain(self.ending.outcome.result())
+    }
+
+    /// Its description for all its input, with these earlier receipts.
+    fn whole_spec(&self, repair: Option<Repair>) -> Arc<JobSpec> {
+        let mut spec = self.spec.clone();
+        let work = work_of(&mut spec);
+        work.abandon_repair();
+        work.chain.keeping.as_mut().expect("only kept jobs are repaired").repair = repair;
+        spec
+    }
+}
+
+impl Catalog {
+    pub(super) fn reopen(&mut self, job: JobId, why: Reopening) {
+        let entry = self.jobs.remove(&job).expect("the caller has found it");
+        let evidence = self.record_after(&entry.kept);
+        let began_as = entry.kept.began_as.or(Some(job));
+        let mut before_repair = entry.before_repair.clone();
+        let mut from_nothing = before_repair
+            .as_ref()
+            .map_or_else(|| entry.spec.clone(), |before| before.whole_spec(None));
+        let (spec, record) = match why {
+            Reopening::Resume(spec, mut inheritance) => {
+                if entry.kept.is_discredited {
+                    Arc::make_mut(&mut inheritance).partials.clear();
+                }
+                let keys = entry.keys_for_resumption(&spec);
+                let kept =
+                    if inheritance.partials.is_empty() { Record::default() } else { evidence };
+                (spec, Record { inheritance: Some(inheritance), keys, ..kept })
+            }
+            Reopening::Repair(repair) => {
+                let Entry { mut spec, ending, kept, .. } = entry;
+                // The catalog's lists of software last only while a job's own record names them.
+                let kept =
+                    Record { reads: evidence.reads.clone(), shared_reads: <_>::default(), ..kept };
+                before_repair =
+                    ending.map(|ending| BeforeRepair { spec: spec.clone(), ending, kept }.into());
+                let work = work_of(&mut spec);
+                work.chain.keeping.as_mut().expect("it is kept").repair = Some(repair);
+                work.chain.whole.get_or_insert_with(|| work.survey.clone().into());
+                work.chain.is_waiting = true;
+                (spec, Record { began_as, ..evidence })
+            }
+            Reopening::Overrule(winners) => {
+                let Record { reads, file_digests, keys, .. } = entry.kept;
+                let Reads { mut settled, mut exclusions, .. } = reads;
+                exclusions.retain(|exclusion| {
+                    winners.iter().all(|(used, _)| used.path != exclusion.path)
+                });
+                settled.extend(winners);
+                let reads = Reads { settled, exclusions, ..Reads::default() };
+                (from_nothing, Record { reads, began_as, file_digests, keys, ..Record::default() })
+            }
+            Reopening::WaitAgain => {
+                work_of(&mut from_nothing).wait_again();
+                (from_nothing, Record { began_as, ..evidence })
+            }
+        };
+        let job = self.next_job();
+        self.admit(spec, record);
+        self.change(job, |entry| entry.before_repair = before_repair);
+    }
+
+    /// Has the outputs that `lost` kept at `site` computed again, or fails the reader if that is in vain.
+    pub(super) fn repair(&mut self, lost: JobId, site: Site, reader: Option<JobId>) {
+        let entry = &self.jobs[&lost];
+        let keeping = entry.divisible().and_then(|work| work.chain.keeping.as_ref());
+        let keeping = keeping.expect("the step is needed");
+        let mut receipts = keeping.repair.clone().map(|repair| repair.receipts).unwrap_or_default();
+        receipts.extend(entry.ending.as_ref().and_then(|ending| ending.outcome.result()));
+        let began_as = reader.map(|reader| self.jobs[&reader].kept.began_as.unwrap_or(reader));
+        let why = match &entry.failed_repair {
+            // For a later reader it is tried again, since the user may have mended the cause.
+            Some((why, later)) if began_as.is_some_and(|reader| reader < *later) => {
+                format!("an output is lost, and cannot be computed again: {why}")
+            }
+            _ if receipts.len() > MOST_REPAIRS => {
+                format!(
+                    "its outputs have been lost {MOST_REPAIRS} times: run it without --intermediate"
+                )
+            }
+            _ => return self.reopen(lost, Reopening::Repair(Repair { lost_at: site, receipts })),
+        };
+        if let Some(reader) = reader {
+            self.fail_in_chain(reader, format!("job:{}: {why}", keeping.job));
+        }
+    }
+
+    /// For when `job` has ended. If it was a repair, it is a job on all its input again. If that has
+    /// failed, it is as it was before, since the outputs that were missed may yet come back.
+    pub(super) fn end_repair(&mut self, job: JobId) {
+        let later = self.next_job();
+        let Some(entry) = self.jobs.get_mut(&job) else { return };
+        let (Some(before), Some(ending)) = (entry.before_repair.take(), &mut entry.ending) else {
+            return;
+        };
+        let why = match &ending.outcome {
+            Outcome::Saved(_) => {
+                let keeping =
+                    entry.spec.work.divisible().and_then(|work| work.chain.keeping.as_ref());
+                if let Some(repair) = keeping.and_then(|keeping| keeping.repair.clone()) {
+                    // After a repair by release 0.5, only that repair's figures are left.
+                    let was_whole =
+                        before.spec.work.divisible().is_some_and(|work| work.chain.whole.is_none());
+                    let inputs = before.ending.job_record.progress.inputs.filter(|_| was_whole);
+                    entry.spec = before.whole_spec(Some(repair));
+                    let chunks = work_of(&mut entry.spec).chunks();
+                    let progress = &mut Arc::make_mut(&mut ending.job_record).progress;
+                    *progress = Progress {
+                        chunks,
+                        computed: chunks,
+                        saved: chunks,
+                        inputs,
+                        ..progress.clone()
+                    };
+                }
+                return;
+            }
+            Outcome::Failed(why) => why.clone(),
+            Outcome::Incomplete { .. } => "its kernel has failed on some of them".into(),
+            Outcome::Cancelled => "that was cancelled".into(),
+        };
+        *ending = before.ending;
+        entry.spec = before.spec;
+        entry.kept = Record { began_as: entry.kept.began_as, ..before.kept };
+        entry.failed_repair = Some((why, later));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,119 @@
+use gridspan_model::{
+    InputDigest,
+    job::{Earlier, Keeping},
+};
+use gridspan_protocol::{
+    chain::ChainStep,
+    recovery::Resumption,
+    series::{Key, Keys, Reuse},
+};
+
+use super::*;
+use crate::{catalog::Command, replica::tests::spec};
+
+const SAVED: Outcome = Outcome::Saved(Blob { digest: Digest([1; 32]), bytes: 1 });
+
+fn end(catalog: &mut Catalog, job: u64, outcome: Outcome) {
+    catalog.apply(Command::End {
+        job: JobId(job),
+        ending: Ending { outcome, job_record: Arc::default() },
+    });
+}
+
+fn resume(catalog: &mut Catalog, job: u64, spec: Arc<JobSpec>) {
+    let inheritance = Arc::new(Inheritance { from: JobId(job), partials: Vec::new() });
+    catalog.apply(Command::Resume(Resumption { spec, inheritance }));
+}
+
+fn outcome(catalog: &Catalog, job: u64) -> Option<Outcome> {
+    catalog.jobs[&JobId(job)].ending.clone().map(|ending| ending.outcome)
+}
+
+fn kept_job() -> Arc<JobSpec> {
+    let (job, rules) = ("kept".into(), <_>::default());
+    let keeping = Keeping { dataset: 1, job, traces: None, rules, stage: None, repair: None };
+    spec("kept", |work| work.chain.keeping = Some(keeping))
+}
+
+/// Job 1 is kept, and job 2 is open.
+fn with_a_reader() -> Catalog {
+    let mut catalog = Catalog::default();
+    catalog.apply(Command::Submit(kept_job()));
+    end(&mut catalog, 1, SAVED);
+    catalog.apply(Command::Submit(spec("reader", |_| {})));
+    catalog
+}
+
+#[test]
+fn a_failed_repair_fails_its_readers_and_is_tried_again_for_later_ones() {
+    let mut catalog = with_a_reader();
+    let repair = |lost, reader| {
+        Command::Chain(ChainStep::Repair {
+            lost: JobId(lost),
+            site: "b".parse().unwrap(),
+            reader: Some(JobId(reader)),
+        })
+    };
+    catalog.apply(repair(1, 2));
+    end(&mut catalog, 3, Outcome::Failed("no input".into()));
+    assert_eq!((outcome(&catalog, 3), &catalog.jobs[&JobId(3)].spec), (Some(SAVED), &kept_job()));
+    catalog.apply(repair(3, 2));
+    assert!(
+        matches!(outcome(&catalog, 2), Some(Outcome::Failed(why)) if why.ends_with("no input"))
+    );
+    catalog.apply(Command::Submit(spec("later", |_| {})));
+    catalog.apply(repair(3, 4));
+    assert_eq!(outcome(&catalog, 5), None);
+}
+
+#[test]
+fn a_log_of_release_0_5_gives_its_jobs_the_numbers_that_they_had() {
+    let mut catalog = with_a_reader();
+    let step =
+        ChainStep::ComputeAgain { lost: JobId(1), site: "b".parse().unwrap(), reader: JobId(2) };
+    catalog.apply(Command::Chain(step));
+    end(&mut catalog, 3, Outcome::Cancelled);
+    resume(&mut catalog, 3, kept_job());
+    assert_eq!(catalog.next_job(), JobId(5));
+}
+
+#[test]
+fn a_series_keeps_its_keys_only_while_its_job_allows_no_more() {
+    for allows_more in [false, true] {
+        let mut catalog = Catalog::default();
+        let job = |site_builds| {
+            spec("monday", |work| {
+                work.series = Some("night".into());
+                work.acceptance.allowed.site_builds = site_builds;
+            })
+        };
+        let setting = InputDigest::of_all(&[Digest([1; 32])]);
+        let keys = Arc::new(Keys::of(&[Key { setting, stamp: setting }; 10], false));
+        let reuse =
+            Reuse { keys: Some(keys.clone()), inheritance: None, file_digests: <_>::default() };
+        catalog.apply(Command::SubmitToSeries(job(false), reuse));
+        end(&mut catalog, 1, Outcome::Cancelled);
+        resume(&mut catalog, 1, job(allows_more));
+        end(&mut catalog, 2, SAVED);
+        let offered = catalog.series(job(false).owner, "night");
+        assert_eq!(offered.iter().any(|earlier| earlier.keys == keys), !allows_more);
+    }
+}
+
+#[test]
+fn a_waiting_job_fails_before_it_outgrows_a_message() {
+    for (sources, fails) in [(1000, false), (100_000, true)] {
+        let mut catalog = Catalog::default();
+        let source = |dataset| (("x".repeat(128), dataset), Digest([0; 32]));
+        catalog.apply(Command::Submit(spec("wide", |work| {
+            work.survey.lineage = (0..sources).map(source).collect()
+        })));
+        catalog.apply(Command::Submit(spec("reader", |work| {
+            work.survey.earlier =
+                vec![Earlier { job: "wide".into(), result: None, submission: None, made: None }];
+            work.chain.is_waiting = true;
+        })));
+        end(&mut catalog, 1, SAVED);
+        assert_eq!(outcome(&catalog, 2).is_some(), fails);
+    }
+}
