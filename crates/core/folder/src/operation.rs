@@ -20,6 +20,9 @@ pub const TOO_LONG: &str = "a path in the job's folder may have at most 4,096 by
 /// The longest name that a rank can give, with its slash.
 const MAX_STEP_BYTES: usize = 256;
 
+/// The bits of a folder's mode that let its owner change its names.
+const CHANGING: u32 = 0o300;
+
 /// A change to names. Unlike a write it can be refused, so a rank waits for the sequencer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
@@ -79,6 +82,20 @@ impl Tree {
 
     pub fn look_up(&self, at: &Place) -> Result<InodeId, Refusal> {
         self.entries(at.folder)?.get(&at.name).copied().ok_or(Refusal::Missing)
+    }
+
+    /// As [`decide`](Self::decide), for a rank's own call, which must obey the folders' modes.
+    pub fn decide_for_rank(
+        &self,
+        operation: Operation,
+    ) -> Result<(InodeId, Option<Change>), Refusal> {
+        let (inode, change) = self.decide(operation)?;
+        let (_, taken, given) = change.as_ref().map(Change::touches).unwrap_or_default();
+        let is_protected = |at: &Place| self.inodes[&at.folder].mode & CHANGING != CHANGING;
+        if taken.into_iter().chain(given).any(is_protected) {
+            return Err(Refusal::Denied("the folder is write-protected".into()));
+        }
+        Ok((inode, change))
     }
 
     /// The inode that the operation is about, and the change that it takes, if any.

@@ -13,7 +13,7 @@ use gridspan_model::{
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Inode, InodeId, Place, Source, Store, Tree};
+use crate::{Found, Inode, InodeId, Place, Source, Store, Tree};
 
 /// Of one site, in one checkpoint. Every pack is named in the replicated log.
 const MOST_SMALL_PACKS: usize = 16;
@@ -295,13 +295,21 @@ impl Tree {
                 (path, (!self.found.contains_key(&id)).then(|| self.inodes[&id].bytes))
             })
             .unzip();
-        self.found.iter().any(|(id, file)| {
-            file.original.kind == Kind::File
-                && file.original.bytes > 0
-                && !self.inodes.contains_key(id)
-                && !paths.contains(&file.path)
-                && !new_sizes.contains(&Some(file.original.bytes))
+        self.gone_originals().any(|file| {
+            !paths.contains(&file.path) && !new_sizes.contains(&Some(file.original.bytes))
         })
+    }
+
+    /// Whether a file of the user's is gone, and another is in its place.
+    pub fn has_replaced_an_original(&self) -> bool {
+        let paths = BTreeSet::from_iter(self.paths().into_iter().map(|(path, _)| path));
+        self.gone_originals().any(|file| paths.contains(&file.path))
+    }
+
+    fn gone_originals(&self) -> impl Iterator<Item = &Found> {
+        let gone = self.found.iter().filter(|(id, _)| !self.inodes.contains_key(id));
+        let gone = gone.map(|(_, file)| &**file);
+        gone.filter(|file| file.original.kind == Kind::File && file.original.bytes > 0)
     }
 
     fn is_original(&self, path: &RawPath, id: InodeId) -> bool {

@@ -96,6 +96,9 @@ pub struct InPlace {
     /// The user's own software.
     pub readable: Vec<PathBuf>,
     pub blind: BlindHosts,
+    /// The user's home. A rank's own has links to whatever is writable there.
+    #[serde(default)]
+    pub home: Option<PathBuf>,
 }
 
 /// The hosts of a site that cannot see a job's folders, and so get none of its ranks.

@@ -153,6 +153,8 @@ pub enum FromRankLauncher {
     Failed(Failure),
     Lost(String),
     Stopped,
+    /// Its ranks have been killed, and their stores through mappings are still arriving.
+    Storing,
 }
 
 /// Where a rank has printed.

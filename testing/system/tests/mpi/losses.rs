@@ -4,7 +4,7 @@ use std::{fs, process::Stdio, thread, time::Duration};
 
 use gridspan_lab::testing::{site, wait_until};
 
-use crate::{User, signal};
+use crate::{User, files::at_first, signal};
 
 #[test]
 fn files_beside_the_working_directory_or_at_home_fail_the_job_but_caches_and_scratch_do_not() {
@@ -46,10 +46,67 @@ fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
     let filter = "cp survey /tmp; false </tmp/survey >survey";
     user.fails(&format!("--id filter -n 1 sh -c '{filter}'"), 1, "survey.before-filter");
     assert_eq!(user.read("survey.before-filter"), "shots\n");
-    // A job that succeeds has meant what it did.
-    user.run("echo shots >survey");
-    user.mpirun("-n 1 sh -c 'mv survey $TMPDIR'");
-    assert!(!user.path("survey").exists());
+    for options in ["", "--no-shared-folder"] {
+        user.run("echo shots >survey");
+        user.fails(&format!("{options} -n 1 sh -c 'mv survey $TMPDIR'"), 5, "survey");
+        assert_eq!(user.read("survey"), "shots\n");
+        // A job that succeeds has meant to replace a file, or to remove its copy too.
+        user.mpirun(&format!(
+            "{options} -n 1 sh -c 'mv survey $TMPDIR; wc <$TMPDIR/survey >survey'"
+        ));
+        user.mpirun(&format!("{options} -n 1 sh -c 'mv survey $TMPDIR; rm $TMPDIR/survey'"));
+        assert!(!user.path("survey").exists());
+    }
+}
+
+#[test]
+fn ranks_destroy_nothing_that_is_write_protected() {
+    let user = User::at("north");
+    user.run("mkdir raw; echo shots | tee raw/a raw/b raw/c >d; chmod -R a-w raw d");
+    let careless =
+        "rm -f raw/a; sed -i s/s/t/ raw/b; mv raw/c .; touch raw/e; perl -e 'truncate d, 0'";
+    fs::write(user.path("careless.sh"), careless).unwrap();
+    for options in ["", "--no-shared-folder"] {
+        user.mpirun(&format!("{options} -n 1 sh careless.sh"));
+        assert_eq!(user.run("echo $(ls raw; cat raw/* d)"), "a b c shots shots shots shots\n");
+    }
+    let inside = user.run("cd raw; timeout 300 gridspan mpirun -n 1 rm -f a; echo $?; cat a");
+    assert_eq!(inside, "5\nshots\n");
+    user.mpirun("-n 1 sh -c 'chmod u+w raw; rm -f raw/a; chmod u-w raw'");
+    user.mpirun("--no-shared-folder -n 1 sh -c 'chmod u+w raw; rm -f raw/b'");
+    assert_eq!(user.run("ls raw"), "c\n");
+}
+
+#[test]
+fn a_share_in_the_users_home_is_in_that_of_ranks_that_work_in_place() {
+    let job = "timeout 300 gridspan mpirun --in-place --share ~/done -n 1 sh -c 'mv shot ~/done/'";
+    let script =
+        format!("HOME=$PWD; mkdir done run; cd run; echo shots >shot; {job} && cat ~/done/shot");
+    assert_eq!(User::at("north").run(&script), "shots\n");
+}
+
+/// The first start's write fails unchecked. The disk is full for long enough to be seen under load.
+#[test]
+fn a_disk_that_has_been_full_costs_neither_a_checkpoint_nor_a_file() {
+    let user = User::with_small_disks("north");
+    let when_full = |write| format!("cat /dev/zero >$TMPDIR/all; {write}; sleep 3; rm $TMPDIR/all");
+    let (gate, take) = (user.gate(), user.lab.checkpoint());
+    let first = at_first(&format!(
+        "echo 1 >state; {take}; until [ -e {gate} ]; do sleep .05; done; {}; {take}; exit 9",
+        when_full("seq 9999 >new; mv new state")
+    ));
+    let script = format!("cd $GRIDSPAN_CHECKPOINT; {first}; cat state");
+    let mut job = user.start("job", &format!("-n 1 sh -c '{script}'"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    user.open_gate();
+    job.expect_exit(0);
+    assert_eq!(job.output(), "1\n");
+
+    user.run("seq 9999 >table");
+    let reverse = "tac table >new; mv new table";
+    let first = at_first(&format!("{}; exit", when_full(reverse)));
+    user.mpirun(&format!("--no-shared-folder -n 1 sh -c '{first}; {reverse}'"));
+    user.run("seq 9999 | tac | cmp - table");
 }
 
 #[test]

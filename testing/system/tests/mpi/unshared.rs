@@ -198,6 +198,9 @@ fn a_file_that_a_rank_has_moved_to_scratch_and_changed_outlasts_a_failure() {
     let script = "mv survey $TMPDIR; gzip $TMPDIR/survey; exit 3";
     user.fails(&format!("{COPIED} -n 1 sh -c '{script}'"), 3, "survey");
     assert_eq!(user.read("survey"), "shots\n");
+    let begun_anew = script.replace("exit", "echo header >survey; exit");
+    user.fails(&format!("{COPIED} --id anew -n 1 sh -c '{begun_anew}'"), 3, "survey.before-anew");
+    user.run("mv survey.before-anew survey");
     user.fails(&format!("{COPIED} -n 1 sh -c 'echo >$TMPDIR/note; mv survey used; exit 3'"), 3, "");
     assert_eq!(user.run("cat used; [ ! -e survey ]"), "shots\n");
 }

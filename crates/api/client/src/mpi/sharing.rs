@@ -146,7 +146,7 @@ impl Client {
                 self.site
             )));
         }
-        Ok(InPlace { writable, readable, blind })
+        Ok(InPlace { writable, readable, blind, home: folder.home.clone() })
     }
 }
 

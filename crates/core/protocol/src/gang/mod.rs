@@ -140,6 +140,9 @@ pub struct GangStatus {
     /// The gateway's own disk has had no room for the gang.
     #[serde(default)]
     pub is_gateway_full: bool,
+    /// Grows while nodes here still take in what their stopped ranks had stored through mappings.
+    #[serde(default)]
+    pub stopping_progress: u32,
 }
 
 /// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`, added up.

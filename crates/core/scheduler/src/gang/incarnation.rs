@@ -17,6 +17,8 @@ pub struct LiveIncarnation {
     work: Arc<Mpi>,
     sites: BTreeMap<Peer, Member>,
     command: Option<GangCommand>,
+    /// A site has come nearer to stopping its ranks since this was last asked.
+    has_progressed: bool,
 }
 
 struct Member {
@@ -36,15 +38,26 @@ impl LiveIncarnation {
     pub fn new(now: Time, work: Arc<Mpi>, parts: &[Part]) -> Self {
         let member =
             |part: &Part| (part.gateway, Member { reported_at: now, status: None, listed: None });
-        Self { work, sites: parts.iter().map(member).collect(), command: None }
+        Self {
+            work,
+            sites: parts.iter().map(member).collect(),
+            command: None,
+            has_progressed: false,
+        }
     }
 
     pub fn handle_report(&mut self, now: Time, gateway: Peer, mut status: GangStatus) {
         if let Some(member) = self.sites.get_mut(&gateway) {
             member.reported_at = now;
             member.listed = status.listed.take().or(member.listed.take());
+            let earlier = member.status.as_ref().map_or(0, |status| status.stopping_progress);
+            self.has_progressed |= status.stopping_progress > earlier;
             member.status = Some(status);
         }
+    }
+
+    pub fn take_stopping_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_progressed)
     }
 
     pub fn has_reported(&self, gateway: Peer) -> bool {

@@ -33,8 +33,8 @@ const COUNTING_TIME: Duration = Duration::from_secs(6);
 /// Ends a program that takes a checkpoint and is killed at every start, and never gets further.
 const MOST_RESTARTS: usize = 100;
 
-/// A cancelled job whose ranks have not been stopped by now ends without its files. The saving that
-/// follows takes as long as the links need.
+/// A cancelled job whose ranks come no nearer to stopping for this long ends without its files. The
+/// saving that follows takes as long as the links need.
 const CANCELLING_TIME: Duration = Duration::from_secs(60);
 
 /// One open MPI job, at the scheduler.
@@ -235,14 +235,16 @@ impl GangJob {
     /// Why a cancelled job must end without saving its files, if it must. It waits for a silent site
     /// for as long as a running job would, but is never restarted.
     fn obstacle_to_saving(&mut self, now: Time, record: &Record) -> Option<String> {
-        let Some((_, run)) = &self.run else {
+        let Some((_, run)) = &mut self.run else {
             let halted = record.incarnations.last().and_then(|it| it.halted.clone());
             return Some(halted.unwrap_or_default());
         };
         if run.has_stopped() {
             return None;
         }
-        if run.silences(now).any(|(_, silence)| silence >= COUNTING_TIME) {
+        if run.take_stopping_progress()
+            || run.silences(now).any(|(_, silence)| silence >= COUNTING_TIME)
+        {
             self.stopping_since = None;
         }
         let is_late = now - *self.stopping_since.get_or_insert(now) > CANCELLING_TIME;

@@ -488,6 +488,20 @@ fn a_cancelled_job_takes_as_long_to_list_its_files_as_the_links_need() {
 }
 
 #[test]
+fn a_cancel_waits_while_stores_still_arrive() {
+    let mut all = Consortium::running();
+    let gang = GangId { job: JOB, incarnation: Incarnation(0) };
+    all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+    for _ in 0..5 {
+        all.pass(30);
+        assert_eq!(all.outcome(), None);
+        all.set_status(1, |status| status.stopping_progress += 1);
+    }
+    all.pass(70);
+    assert_eq!(all.outcome(), Some(Outcome::Cancelled));
+}
+
+#[test]
 fn a_cancelled_job_that_cannot_save_its_files_says_so() {
     let folder = SharedFolder {
         exports: Vec::new(),

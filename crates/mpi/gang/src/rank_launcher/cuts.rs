@@ -66,7 +66,7 @@ pub async fn obey(launcher: &RankLauncher, sweep: Sweep) {
 
 /// A write that failed for lack of room leaves a file that is cut short, and closes well.
 async fn require_room(launcher: &RankLauncher) -> Result<()> {
-    if launcher.node.services.is_disk_full(None).await {
+    if launcher.may_have_lacked_room().await {
         // The error itself must tell, since the disk may have room again when it is judged.
         return Err(io::Error::from_raw_os_error(libc::ENOSPC)).context("the node's disk is full");
     }

@@ -17,6 +17,7 @@ mod private;
 mod program;
 mod ranks;
 mod reads;
+mod room;
 mod scratch;
 mod service;
 mod snapshots;
@@ -78,6 +79,7 @@ struct RankLauncher {
     mux: Mux,
     outbox: mpsc::Sender<FromRankLauncher>,
     scratch: Scratch,
+    room: room::RoomWatch,
     directory: Mutex<Directory>,
     inboxes: BTreeMap<Rank, Inbox>,
     snapshots: Snapshots,
@@ -209,6 +211,7 @@ impl RankLauncher {
     ) -> Result<Self> {
         Ok(Self {
             scratch: Scratch::new(&node, gang)?,
+            room: room::RoomWatch::start(&node.scratch)?,
             directory: Mutex::new(Directory::new(gang, &spec)),
             inboxes: spec.ranks.keys().map(|&rank| (rank, Inbox::new())).collect(),
             snapshots: Snapshots::new(spec.checkpoint),
@@ -249,6 +252,11 @@ impl RankLauncher {
 
     async fn say(&self, message: FromRankLauncher) {
         let _ = self.outbox.send(message).await;
+    }
+
+    /// Whether a write of the ranks' to this node's disk may have failed for lack of room.
+    async fn may_have_lacked_room(&self) -> bool {
+        self.room.has_been_full() || self.node.services.is_disk_full(None).await
     }
 
     /// Called when the ranks have ended.

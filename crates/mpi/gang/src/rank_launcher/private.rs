@@ -144,6 +144,14 @@ impl PrivateFolders {
         sizes
     }
 
+    /// The same after a good end. A rank that has emptied these folders has itself removed its copies.
+    pub fn sizes_left(&self) -> BTreeSet<u64> {
+        let may_hold_one =
+            |(place, size): (usize, Option<u64>)| place == MAX_SIZED || size.is_some();
+        let is_used = |folder: &PathBuf| self.sizes_in(folder).enumerate().any(may_hold_one);
+        if self.scratch.iter().any(is_used) { self.sizes() } else { BTreeSet::new() }
+    }
+
     /// For each name in a folder, its size if it is a file in which ranks have put bytes.
     fn sizes_in(&self, folder: &Path) -> impl Iterator<Item = Option<u64>> {
         WalkDir::new(folder).follow_root_links(false).into_iter().map(|entry| {

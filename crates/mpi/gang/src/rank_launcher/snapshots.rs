@@ -168,7 +168,13 @@ pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
                 return launcher.say(FromRankLauncher::Lost(launcher.locate(&error))).await;
             }
         },
-        FileSet::Outputs | FileSet::Printed => Contents::default(),
+        FileSet::Outputs | FileSet::Printed => {
+            let mut left = Contents::default();
+            if let Some(private) = launcher.private.get().cloned() {
+                left.scratch_sizes.extend(blocking(move || private.sizes_left()).await);
+            }
+            left
+        }
     };
     match contents(&launcher).await {
         Ok(mut contents) => {

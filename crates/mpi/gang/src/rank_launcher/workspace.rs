@@ -76,13 +76,16 @@ impl Workspace {
             }
             (Some(folder), _) => {
                 let sandbox = Folder::mount(launcher, &mut policy).await?;
-                link_from_home(folder, &work.directory, &sandbox.home())?;
+                let shared = [folder.shared_paths(), vec![work.directory.clone()]].concat();
+                link_from_home(folder.home.as_deref(), shared, &sandbox.home())?;
                 sandbox
             }
             (None, terms) => {
                 let terms = terms.as_ref().context("the job has no folder")?;
                 in_place::grant(launcher, terms, &mut policy).await?;
-                Sandbox::start(&policy).await?
+                let sandbox = Sandbox::start(&policy).await?;
+                link_from_home(terms.home.as_deref(), terms.writable.clone(), &sandbox.home())?;
+                sandbox
             }
         };
         let _ = launcher.view.set(sandbox.view().clone());
@@ -205,10 +208,8 @@ fn moved(text: &str, from: &Path, to: &Path) -> String {
 }
 
 /// Lets `~/NAME` lead to whatever the user shares from their own home.
-fn link_from_home(folder: &SharedFolder, directory: &Path, home: &Path) -> Result<()> {
-    let Some(users) = &folder.home else { return Ok(()) };
-    let mut shared = folder.shared_paths();
-    shared.push(directory.into());
+fn link_from_home(users: Option<&Path>, mut shared: Vec<PathBuf>, home: &Path) -> Result<()> {
+    let Some(users) = users else { return Ok(()) };
     shared.retain(|path| path.iter().all(|part| part != ".."));
     shared.sort();
     // Nothing may be made by way of an earlier link, which leads to this host's own files.

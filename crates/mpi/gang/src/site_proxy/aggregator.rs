@@ -179,6 +179,7 @@ impl<'a> Aggregator<'a> {
                 self.status.failure = self.status.failure.take().into_iter().chain([failure]).min();
             }
             FromRankLauncher::Lost(why) => drop(self.status.loss.get_or_insert(why)),
+            FromRankLauncher::Storing => self.status.stopping_progress += 1,
             FromRankLauncher::Stopped => {
                 let stopped = self.stopped.get_or_insert_default();
                 stopped.insert(node);

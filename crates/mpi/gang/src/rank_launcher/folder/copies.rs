@@ -230,6 +230,7 @@ impl Folder {
         is_left_out: impl Fn(&Path) -> bool,
     ) -> Result<()> {
         let (mut folders, mut others) = (vec![(PathBuf::new(), top)], Vec::new());
+        let mut protected = Vec::new();
         while let Some((name, inode)) = folders.pop() {
             let entries = match self.entries(inode).await {
                 Err(Errno::EACCES) if inode != top => continue,
@@ -239,8 +240,10 @@ impl Folder {
             let made = identity(&copy.root.join(&name).metadata()?);
             lock(&copy.folders).extend((inode != top).then(|| (name.clone(), made)));
             // If a rank moves the folder, it comes back with the mode that it has here.
-            let mode = self.attributes(inode).await.map_err(failure)?.mode & 0o3777 | 0o700;
-            fs::set_permissions(copy.root.join(&name), Permissions::from_mode(mode))?;
+            let mode = self.attributes(inode).await.map_err(failure)?.mode & 0o3777 | 0o500;
+            fs::set_permissions(copy.root.join(&name), Permissions::from_mode(mode | 0o200))?;
+            protected
+                .extend((mode & 0o200 == 0 && inode != top).then(|| (name.clone(), inode, mode)));
             copy.note(&name, inode, original(&copy.root.join(&name))?);
             for (entry, inode, kind) in entries.into_iter().skip(2) {
                 match (name.join(&*entry), kind) {
@@ -275,7 +278,14 @@ impl Folder {
             copy.note(&name, inode, original(&path)?);
             Ok(())
         };
-        stream::iter(others).map(each).buffer_unordered(FILES_AT_ONCE).try_collect().await
+        let filled: Result<()> =
+            stream::iter(others).map(each).buffer_unordered(FILES_AT_ONCE).try_collect().await;
+        filled?;
+        for (name, inode, mode) in protected {
+            fs::set_permissions(copy.root.join(&name), Permissions::from_mode(mode))?;
+            copy.note(&name, inode, original(&copy.root.join(&name))?);
+        }
+        Ok(())
     }
 
     /// The ranks have ended. Does nothing for ranks that never started.
@@ -300,9 +310,10 @@ impl Folder {
         }
         let launcher = self.launcher.upgrade().context("the ranks have ended")?;
         // A program that does not check its writes has then left short files, and ended well.
-        if !differences.is_empty() && launcher.node.services.is_disk_full(None).await {
+        if !differences.is_empty() && launcher.may_have_lacked_room().await {
             ensure!(is_cancelled, io::Error::from_raw_os_error(libc::ENOSPC));
-            let note = format!("rank {rank}'s disk is full, so its last files may be cut short");
+            let note =
+                format!("rank {rank}'s disk has been full, so its last files may be cut short");
             print_note(&launcher, &note).await;
         }
         let made = differences.iter().filter_map(|(name, now)| Some((name.clone(), now.clone()?)));

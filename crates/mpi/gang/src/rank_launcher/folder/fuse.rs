@@ -203,7 +203,8 @@ impl Filesystem for Mount {
                         "files in the job's folder cannot be given to another owner",
                     ));
                 }
-                folder.admit(&present, libc::O_WRONLY, true)?;
+                // Only a truncation by path needs the file's mode to allow writing.
+                folder.admit(&present, libc::O_WRONLY, set.size.is_none() || number.is_some())?;
                 let modified = set.mtime.map(|time| match time {
                     TimeOrNow::SpecificTime(time) => nanoseconds(time),
                     TimeOrNow::Now => nanoseconds(SystemTime::now()),

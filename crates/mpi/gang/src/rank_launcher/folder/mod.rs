@@ -68,8 +68,7 @@ const START_PATIENCE: Duration = Duration::from_secs(5);
 const KILLING_TIME: Duration = Duration::from_secs(1);
 
 /// A killed rank's stores through mappings are written back as it dies. They are given up once none
-/// has arrived for this long. A cancelled job has only this long in all, since it would lose all of
-/// its files if its ranks took a minute to stop.
+/// has arrived for this long. Until then the scheduler hears this often that a cancel must wait.
 const STORING_TIME: Duration = Duration::from_secs(30);
 
 /// A program that keeps trying must not flood the log.
@@ -220,9 +219,10 @@ impl Folder {
         loop {
             self.has_stored.store(false, Relaxed);
             sleep(STORING_TIME).await;
-            if !self.has_stored.load(Relaxed) || launcher.is_cancelled().await {
+            if !self.has_stored.load(Relaxed) {
                 return self.storing_ended.cancel();
             }
+            launcher.say(FromRankLauncher::Storing).await;
         }
     }
 

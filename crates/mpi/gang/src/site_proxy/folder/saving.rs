@@ -158,11 +158,9 @@ pub async fn list(
     packed.compact(PACK_BYTES / 8);
     let lacking = own.iter().flat_map(|span| packed.lacking(span)).collect();
     pack(proxy, lacking, &mut packed).await?;
-    // No node sees a file leave a rank's copy, so it may be any file in scratch, whatever its size now.
     let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
     *contents.has_strays = proxy.launch.checkpoint.contents.tells_of_strays()
-        || tree.may_have_moved_away(&scratch_sizes)
-        || is_copied && !scratch_sizes.is_empty() && tree.lacks_an_original();
+        || may_be_in_scratch(&tree, file_set, &scratch_sizes, is_copied);
     let has_strays = contents.tells_of_strays();
     let part = |packed, is_last| Submission::Packed { file_set, packed, is_last, has_strays };
     for page in own.chunks(PAGE) {
@@ -209,6 +207,27 @@ pub async fn list(
     }
     let proxy = proxy.clone();
     spawn_blocking(move || write_manifests(&proxy, file_set, &tree, changes, left_out)).await?
+}
+
+/// Whether the only copy of a file of the user's may be in a folder that goes with the job, where
+/// files have or had these sizes.
+fn may_be_in_scratch(
+    tree: &Tree,
+    file_set: FileSet,
+    sizes: &BTreeSet<u64>,
+    is_copied: bool,
+) -> bool {
+    // No node sees a file leave a rank's copy, so it may be any file in scratch, whatever its size now.
+    let may_be_any = is_copied && !sizes.is_empty();
+    let is_likely = tree.may_have_moved_away(sizes);
+    match file_set {
+        FileSet::Checkpoint(_) => is_likely || may_be_any && tree.lacks_an_original(),
+        // A job that ends well has finished whatever it has put in a file's place.
+        FileSet::Outputs => (is_likely || may_be_any) && tree.lacks_an_original(),
+        FileSet::Printed => {
+            is_likely || may_be_any && (tree.lacks_an_original() || tree.has_replaced_an_original())
+        }
+    }
 }
 
 /// Lets a fetch into another folder tell copies of the user's files from their namesakes.

@@ -136,7 +136,11 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
             });
         }
         Submission::Operate(operation) => {
-            let decision = turn.folder.state().mirror.head().decide(operation);
+            // In a rank's copy Linux has checked the modes, as they were at the time.
+            let is_copied =
+                proxy.launch.work.folder.as_ref().is_some_and(|folder| folder.is_copied());
+            let decide = if is_copied { Tree::decide } else { Tree::decide_for_rank };
+            let decision = decide(turn.folder.state().mirror.head(), operation);
             decision.map(|(inode, change)| {
                 change.into_iter().for_each(|it| turn.append(site, number, logged(it)));
                 let state = turn.folder.state();
