@@ -9,7 +9,11 @@
 **Fix.** Each node compares its own rights below the folder with those of the account that owns the mark, by modes and POSIX access lists. It mounts read-only what the user may not change,
 and refuses the job for what she may not read or enter, or if it has no namespaces. Such a folder was hidden at first. The review then got a sum over an empty folder, with exit 0, for a user whose group the node did not know.
 
-**Still open.** The search covers 20,000 entries, once, so a user who sets out to can bury a folder or rename it meanwhile. A mark that a rank has made is the nodes' own, and passes for that of a site with one account.
+A mark of the nodes' own account used to skip the search, as that of a site with one account. But one job's rank could make the next job's mark. It now stands for an account with no groups.
+So a site with one account searches too, and is refused a colleague's file that only a group may read. A secret in the mark would not help, since the user knows it. A setuid file beside it, which no rank can make,
+would spare such sites, at the price of a second file to make and clear up; it was not built. Nodes that run as root still believe root's mark.
+
+**Still open.** The search covers 20,000 entries, once, so a user who sets out to can bury a folder or rename it meanwhile.
 What the nodes' account owns is not withheld. Only ranks that run under their user's account would close all of this, and that needs root.
 
 **Test.** `what_a_colleague_has_opened_only_to_the_nodes_is_found` in `crates/mpi/gang/src/rank_launcher/colleagues.rs`.

@@ -12,8 +12,10 @@ so do the copies of logs in it. A moved folder no longer gains its new parent's 
 Under `--no-shared-folder` a node tells a folder that was made again by its inode and birth time, and marks it as renewed. To remove and make it in the job's folder
 was rejected: the usual `rm -r out; mkdir out` by rank 0 would then conflict with every other rank that returns a file into `out`.
 
-What remains: while the job runs, the copy of a log lies in the old folder and is open to its group.
-A moved folder that replaces another keeps that one's group after a `fetch` into
+While the job runs, the copy of a log lies in the old folder, and was open to its group. The site now reports all below such a folder as for its owner alone.
+To change the copy's group would have left the old folder's access lists on it.
+
+What remains: a moved folder that replaces another keeps that one's group after a `fetch` into
 another folder, or if the delivery is killed in the midst of this step, since its old path then no longer tells what it had.
 
 **Test.** `a_folder_takes_no_rules_from_the_one_that_it_replaces` in `testing/system/tests/mpi/deliveries.rs`.

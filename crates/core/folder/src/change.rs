@@ -109,6 +109,10 @@ pub enum Change {
     /// In its copy, a rank has put a new folder in this one's place. It keeps its inode here, since
     /// other ranks return their files into it.
     Renew(InodeId),
+    /// A rank has listed one of the user's folders.
+    Browsed(InodeId),
+    /// A rank has found one of the user's files, folders or links by its name.
+    Seen(InodeId),
 }
 
 /// A change, with the rank that made it and its site's time.
@@ -164,6 +168,8 @@ impl Change {
             Self::Listed { .. }
             | Self::Read(_)
             | Self::Missed(_)
+            | Self::Browsed(_)
+            | Self::Seen(_)
             | Self::Cut { .. }
             | Self::Ended(_) => (None, None, None),
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use gridspan_model::{
-    folder::{Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath},
+    folder::{Browsed, Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath},
     job::Blob,
 };
 use rangemap::RangeMap;
@@ -251,7 +251,27 @@ impl Tree {
             .missed
             .iter()
             .filter_map(|at| Some(RawPath::new(self.found.get(&at.folder)?.path.join(&*at.name))));
-        (ChangeSet { changes, inputs, missed: missed.collect() }, left_out)
+        let seen = self.seen.as_ref().map(|seen| {
+            let seen = seen.iter().filter_map(|id| self.found.get(id));
+            let unread = seen.filter(|found| !self.read.contains(&found.path));
+            unread.map(|found| (found.path.clone(), found.original.clone())).collect()
+        });
+        let browsed = self.browsed();
+        (ChangeSet { changes, inputs, missed: missed.collect(), browsed, seen }, left_out)
+    }
+
+    fn browsed(&self) -> Vec<Browsed> {
+        let mut folders = BTreeMap::new();
+        for found in self.browsed.iter().filter_map(|id| self.found.get(id)) {
+            let folder = Browsed { path: found.path.clone(), names: BTreeSet::new() };
+            folders.insert(&*found.path, folder);
+        }
+        for found in self.found.values() {
+            if let Some(folder) = found.path.parent().and_then(|parent| folders.get_mut(parent)) {
+                folder.names.extend(found.path.file_name().map(RawPath::new));
+            }
+        }
+        folders.into_values().collect()
     }
 
     /// Has a delivery keep the user's files that ranks have read and then removed or rewritten. That

@@ -42,6 +42,12 @@ pub struct Tree {
     /// The names that ranks have looked for in vain, and have not given to anything since.
     #[serde(default)]
     pub(crate) missed: BTreeSet<Place>,
+    /// The user's folders that ranks have listed.
+    #[serde(default)]
+    pub(crate) browsed: BTreeSet<InodeId>,
+    /// All of the user's that they have found by name. `None` if an earlier release began the tree.
+    #[serde(default)]
+    pub(crate) seen: Option<BTreeSet<InodeId>>,
 }
 
 /// One of the user's files, and its absolute path.
@@ -164,6 +170,19 @@ impl Freed {
 }
 
 impl Tree {
+    /// The absolute paths of the user's folders that ranks have moved, removed or made again.
+    pub fn displaced_folders(&self) -> impl Iterator<Item = &Path> {
+        let is_in_place = |id, path: &Path| {
+            let Some(inode) = self.inodes.get(&id).filter(|it| !it.is_renewed) else {
+                return false;
+            };
+            let parent = self.found.get(&inode.parent);
+            inode.parent == id || parent.is_some_and(|it| it.path.join(&*inode.name) == path)
+        };
+        let folders = self.found.iter().filter(|(_, it)| it.original.kind == Kind::Directory);
+        folders.filter(move |(id, it)| !is_in_place(**id, &it.path)).map(|(_, it)| &*it.path)
+    }
+
     /// Holds `$GRIDSPAN_CHECKPOINT` for a job with restart files. It is in no folder, so checkpoints
     /// have it and the result does not.
     pub const OWN_FOLDERS: InodeId = InodeId(1 << 60);
@@ -184,6 +203,8 @@ impl Tree {
             overrun: BTreeSet::new(),
             repeated: BTreeSet::new(),
             missed: BTreeSet::new(),
+            browsed: BTreeSet::new(),
+            seen: Some(BTreeSet::new()),
         };
         let original = Original {
             kind: Kind::Directory,
@@ -239,6 +260,8 @@ impl Tree {
             overrun,
             repeated,
             missed,
+            browsed: BTreeSet::new(),
+            seen: Some(BTreeSet::new()),
         };
         changes.for_each(|it| alone.apply(it, &mut Vec::new()));
         alone.inodes.remove(&id)
@@ -249,6 +272,8 @@ impl Tree {
         change.touches().2.inspect(|given| _ = self.missed.remove(given));
         match change {
             Change::Missed(at) => self.missed.extend(self.at(at).is_none().then(|| at.clone())),
+            &Change::Seen(inode) => self.seen.iter_mut().for_each(|seen| _ = seen.insert(inode)),
+            &Change::Browsed(folder) => _ = self.browsed.insert(folder),
             Change::Listed { folder, first, entries, is_last } => {
                 self.list(*folder, *first, entries, *is_last)
             }

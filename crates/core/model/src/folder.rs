@@ -70,6 +70,9 @@ impl SharedFolder {
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RawPath(#[serde(with = "serde_bytes")] Vec<u8>);
 
+/// Python keeps bytecode here, and uses it only while its source is unchanged.
+pub const BYTECODE_FOLDER: &str = "__pycache__";
+
 /// A file's time of writing, in nanoseconds since the Unix epoch.
 pub type Modified = i64;
 
@@ -118,6 +121,19 @@ pub struct ChangeSet {
     /// Those that they have looked for in vain.
     #[serde(default)]
     pub missed: Vec<RawPath>,
+    #[serde(default)]
+    pub browsed: Vec<Browsed>,
+    /// All that they have found by name, and not read. `None` for a job of an earlier release.
+    #[serde(default)]
+    pub seen: Option<Vec<(RawPath, Original)>>,
+}
+
+/// One of the user's folders that ranks have listed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Browsed {
+    pub path: RawPath,
+    /// What it held before the job changed it.
+    pub names: std::collections::BTreeSet<RawPath>,
 }
 
 /// One path that differs from what the job found.

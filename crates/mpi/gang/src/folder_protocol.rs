@@ -46,6 +46,8 @@ pub enum Request {
     Entries {
         folder: InodeId,
         after: Option<RawPath>,
+        /// Whether a rank is to learn them.
+        is_browsing: bool,
     },
     /// Whether a change must be announced.
     Role(Intent),

@@ -128,3 +128,19 @@ for name in 'new', 'swapped', 'shared':
     let in_copy = left_by("by-copy", &format!("{mpirun} --no-shared-folder"), make);
     assert_eq!(of_new(in_copy), of_new(left_by("by-hand-again", "", make)));
 }
+
+#[test]
+fn the_copy_of_a_log_is_private_while_it_lies_in_a_folder_that_the_job_has_replaced() {
+    let logs = "moved/log moved/step/log removed/log kept/log";
+    let rank = format!(
+        "mv moved earlier; rmdir removed; mkdir -p moved/step removed; echo row | tee {logs}; exec sleep 600"
+    );
+    let modes = User::at("north").run(&format!(
+        "umask 027; mkdir moved removed kept
+         timeout 300 gridspan mpirun --id job -n 1 sh -c '{rank}' >&2 &
+         for log in {logs}; do until [ -s $log ]; do kill -0 $! || exit; sleep .05; done; done
+         echo $(stat -c %a {logs} moved/step); gridspan cancel job >&2; wait
+         echo $(stat -c %a {logs} moved/step)"
+    ));
+    assert_eq!(modes, "600 600 600 640 700\n640 640 640 640 750\n");
+}

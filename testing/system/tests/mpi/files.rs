@@ -147,6 +147,105 @@ fn an_id_does_not_attach_once_a_file_has_come_that_its_ranks_missed() {
     user.fails(job, 2, "settings, which its ranks looked for");
 }
 
+#[test]
+fn an_id_does_not_attach_once_a_folder_that_its_ranks_listed_has_other_names() {
+    let user = User::at("north");
+    user.run(
+        r#"mkdir shots; touch shots/1; echo 'import os; print(os.listdir("shots"))' >count.py
+           echo 'import json' >>count.py; echo 'import json, glob; glob.glob("*")' >top.py"#,
+    );
+    let job = |script| format!("--id {script} -n 2 --sites east /usr/bin/python3 {script}.py");
+    let (count, top) = (job("count"), job("top"));
+    let copied = "--id copied -n 1 --no-shared-folder sh -c 'ls >listing'";
+    // Neither a job's own files nor its logs make it another.
+    for job in [&*count, &*top, copied] {
+        user.run(&format!("gridspan mpirun {job} && gridspan mpirun {job} >log && rm log"));
+        user.run("touch notes");
+        // Even for `count`, whose only listing of the working folder is Python's search for modules.
+        user.fails(job, 2, "notes has come or gone");
+        user.run(&format!("rm notes; gridspan mpirun {job}"));
+    }
+    user.run(&format!("gridspan wait count && rm listing && gridspan mpirun {count}"));
+    for (change, named) in [
+        ("touch json.py", "json.py has"),
+        ("mv json.py shots/2", "shots/2 has"),
+        ("rm shots/*", "shots/1 has"),
+    ] {
+        user.run(change);
+        user.fails(&count, 2, named);
+    }
+}
+
+#[test]
+fn an_id_does_not_attach_once_a_file_that_its_job_wrote_has_changed_again() {
+    let user = User::at("north");
+    user.run("echo 1 >state; echo 1 >inbox; echo 1 >rows; echo 1 >dated");
+    for (id, script, change) in [
+        ("state", "n=$(cat $0); echo 1$n >$0", "echo 22 >state"),
+        ("inbox", "cat $0; rm $0", "echo 22 >inbox"),
+        ("restart", "cat $0 || echo 1 >$0; ln $0 twin; ln -s $0 soft", "echo 22 >restart"),
+        ("rows", "echo 2 >>$0; mkdir made; cat $0", "rm rows"),
+        ("dated", "cat $0; touch $0", "echo 22 >dated"),
+    ] {
+        // No word of the command names the file.
+        let (start, end) = id.split_at(2);
+        let script = script.replace("$0", &format!("{start}$(echo {end})"));
+        let job = format!("--id {id} -n 1 --sites east sh -c '{script}'");
+        assert_eq!(user.mpirun(&job), user.mpirun(&job));
+        user.run(change);
+        user.fails(&job, 2, &format!("{id} has changed since the job"));
+    }
+    assert_eq!(user.run("gridspan wait state >&2; cat state inbox restart"), "22\n22\n22\n");
+}
+
+#[test]
+fn an_id_does_not_attach_once_a_module_has_changed_whose_bytecode_its_ranks_read() {
+    let user = User::at("north");
+    user.run(
+        "mkdir own; echo 'print(1)' >own/part.py; echo 'import own.part' >main.py
+         /usr/bin/python3 -m compileall own",
+    );
+    let job = "--id one -n 1 --sites east /usr/bin/python3 main.py";
+    assert_eq!([user.mpirun(job), user.mpirun(job)], [["1"], ["1"]]);
+    user.run("echo 'print(22)' >own/part.py");
+    user.fails(job, 2, "part.py");
+}
+
+#[test]
+fn an_id_does_not_attach_once_anything_that_its_ranks_looked_at_has_changed() {
+    let user = User::at("north");
+    let make =
+        "echo 1 >v1; echo 2 >v2; touch -d 2020-01-01 v?; ln -s v1 link1; : >empty1; : >flag1";
+    let script = "n=1; cat link$n empty$n; [ -e flag$n ]";
+    let changes = ["ln -sf v2 link1", "echo 3 >empty1", "rm flag1", "cp -p v2 v1"];
+    for (kind, options) in ["", "--no-shared-folder"].iter().enumerate() {
+        for (number, change) in changes.iter().enumerate() {
+            let id = format!("job{kind}{number}");
+            let job =
+                format!("timeout 300 gridspan mpirun --id {id} {options} -n 1 sh -c '{script}'");
+            let run =
+                format!("mkdir {id}; cd {id}; {make}; {job} && {job} && {change}; {job}; echo $?");
+            assert_eq!(user.run(&run), "1\n1\n2\n", "{options} {change}");
+        }
+    }
+    user.mpirun("--id here --in-place -n 1 true");
+    user.fails("--id here --in-place -n 1 true", 2, "gridspan wait here");
+}
+
+#[test]
+fn an_input_that_was_empty_at_the_first_look_fails_the_job_once_it_is_filled() {
+    let user = User::at("north");
+    user.run(": >picks");
+    let script =
+        format!("ls -d pick*; until [ -e {} ]; do sleep .05; done; cat pick*", user.gate());
+    let mut job = user.start("job", &format!("-n 1 sh -c '{script}'"));
+    job.wait_for_lines(1);
+    user.run("seq 9 >picks");
+    user.open_gate();
+    job.expect_exit(1);
+    assert!(user.read("job.err").contains("picks has changed"));
+}
+
 /// Has one rank do `save` in its checkpoint's folder, and after a restart `load`, which prints.
 fn across_a_restart(save: &str, load: &str) -> String {
     let user = User::at("north");

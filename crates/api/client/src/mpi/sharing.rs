@@ -173,6 +173,10 @@ fn files_to_leave_out(directory: &Path) -> Result<Vec<PathBuf>, Error> {
             )));
         }
     }
-    let outputs = ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::read_link);
-    Ok(outputs.filter(|path| path.starts_with(directory)).collect())
+    Ok(own_outputs().filter(|path| path.starts_with(directory)).collect())
+}
+
+/// Where this command's standard output and error go.
+pub(super) fn own_outputs() -> impl Iterator<Item = PathBuf> {
+    ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::read_link)
 }

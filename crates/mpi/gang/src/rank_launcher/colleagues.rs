@@ -39,8 +39,12 @@ pub struct Account {
 
 impl Account {
     /// Nodes need not know users' accounts, so the mark and its folder are evidence of groups too.
-    pub fn of(mark: &Metadata, folder: &Metadata) -> Self {
+    pub fn of(mark: &Metadata, folder: &Metadata, nodes: u32) -> Self {
         let id = mark.uid();
+        // Any user's rank may have made this mark, so it proves no right that everybody lacks.
+        if id == nodes {
+            return Self { id, groups: Vec::new() };
+        }
         let listed = Command::new("id").args(["-G", &id.to_string()]).output();
         let listed = listed.map(|it| it.stdout).unwrap_or_default();
         let mut groups: Vec<u32> =
@@ -133,6 +137,15 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    #[test]
+    fn a_mark_that_a_rank_could_have_made_gives_none_of_the_nodes_groups() {
+        let top = tempfile::tempdir().unwrap();
+        fs::set_permissions(&top, fs::Permissions::from_mode(0o770)).unwrap();
+        let mark = top.path().metadata().unwrap();
+        assert!(Account::of(&mark, &mark, mark.uid() + 1).groups.contains(&mark.gid()));
+        assert!(Account::of(&mark, &mark, mark.uid()).groups.is_empty());
+    }
 
     #[test]
     fn what_a_colleague_has_opened_only_to_the_nodes_is_found() {

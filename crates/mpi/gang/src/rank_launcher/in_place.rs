@@ -60,12 +60,12 @@ pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy
 fn withhold(folder: PathBuf, mark: &str, is_writable: bool, policy: &mut Policy) -> Result<()> {
     let (mark, nodes) =
         (folder.join(mark).symlink_metadata()?, rustix::process::geteuid().as_raw());
-    if policy.isolation == Isolation::None || [0, nodes].contains(&mark.uid()) {
+    if policy.isolation == Isolation::None || mark.uid() == 0 {
         return Ok(());
     }
     let listed =
         Vec::from_iter(policy.exports.iter().chain(&policy.common).flat_map(fs::canonicalize));
-    let found = Account::of(&mark, &folder.metadata()?).excesses(
+    let found = Account::of(&mark, &folder.metadata()?, nodes).excesses(
         &folder,
         is_writable,
         nodes,
@@ -95,9 +95,10 @@ fn withhold(folder: PathBuf, mark: &str, is_writable: bool, policy: &mut Policy)
             // What is hidden seems empty, and the user may have a right that the node cannot see.
             _ => bail!(
                 "ranks may not work in {}: {} is another account's, and more open to the nodes \
-                 than to you. Use a folder of its own",
+                 than to {}. Use a folder of its own, or leave --in-place out",
                 folder.display(),
-                path.display()
+                path.display(),
+                if mark.uid() == nodes { "everybody" } else { "you" }
             ),
         }
     }

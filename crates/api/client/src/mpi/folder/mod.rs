@@ -229,6 +229,11 @@ impl Client {
         committing.await.expect("it does not panic")
     }
 
+    /// Whether the job's folder may have copies of its logs, or half of its changes.
+    pub(super) fn is_amid_delivery(&self, id: &str, work: &Mpi) -> bool {
+        Target::new(&work.directory, id, self.secrets()).has_state()
+    }
+
     /// The job, if it shares a folder that this machine has.
     fn own_folder<'a>(&self, job: &'a JobStatus) -> Option<(&'a Mpi, &'a SharedFolder)> {
         let Work::Mpi(work) = &job.spec.work else { return None };

@@ -232,7 +232,8 @@ impl Folder {
         let (mut folders, mut others) = (vec![(PathBuf::new(), top)], Vec::new());
         let mut protected = Vec::new();
         while let Some((name, inode)) = folders.pop() {
-            let entries = match self.entries(inode).await {
+            // Nothing shows what a rank looks for in its copy.
+            let entries = match self.browse(inode).await {
                 Err(Errno::EACCES) if inode != top => continue,
                 entries => entries.map_err(failure)?,
             };
@@ -255,6 +256,9 @@ impl Folder {
         }
         let each = |(name, inode, kind): (PathBuf, InodeId, Kind)| async move {
             let path = copy.root.join(&name);
+            let at = copy.place(&name).context("its folder was not copied")?;
+            // By its name, so that it counts as seen.
+            let _ = self.look_up(at).await;
             let attributes = self.attributes(inode).await.map_err(failure)?;
             if attributes.maker.is_some_and(|maker| maker != rank) {
                 lock(&copy.of_others).insert(inode);
@@ -451,7 +455,7 @@ impl Folder {
     async fn remove_bytecode(&self, rank: Rank, folder: InodeId) -> Result<(), Errno> {
         let at = Place { folder, name: RawPath::new(COMPILED) };
         let cache = self.look_up(at.clone()).await?.id;
-        for (name, inode, kind) in self.entries(cache).await? {
+        for (name, inode, kind) in self.entries(cache, false).await? {
             if kind == Kind::File && name.extension().is_some_and(|it| it == "pyc") {
                 self.record(rank, Change::Remove { inode, at: Place { folder: cache, name } });
             }

@@ -540,7 +540,7 @@ impl Filesystem for Mount {
                 let known = lock(&it.listings).1.get(&number.0).filter(|_| offset > 0).cloned();
                 let entries = match known {
                     Some(entries) => entries,
-                    None => Arc::new(it.folder.entries(it.id(inode)).await?),
+                    None => Arc::new(it.folder.browse(it.id(inode)).await?),
                 };
                 lock(&it.listings).1.insert(number.0, entries.clone());
                 Ok(entries)

@@ -177,6 +177,13 @@ impl Folder {
         match found.and_then(|it| self.admit(&it, flags, is_new).map(|()| it)) {
             Ok(attributes) => {
                 let version = attributes.version;
+                // Linux asks for no bytes of an empty file.
+                if let Some(found) = &attributes.found
+                    && (version, attributes.bytes) == (0, 0)
+                    && flags & libc::O_ACCMODE != libc::O_WRONLY
+                {
+                    self.note_input(id, found);
+                }
                 let role = match flags & libc::O_ACCMODE {
                     libc::O_RDONLY => None,
                     _ => self.role_in(&Intent::Continue(id)).await,

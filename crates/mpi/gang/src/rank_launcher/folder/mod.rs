@@ -33,7 +33,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use fuser::Errno;
 use gridspan_executor::sandbox::{Policy, Programs, Sandbox};
-use gridspan_folder::{Change, Freed, InodeId, Refusal, mount_points};
+use gridspan_folder::{Change, Found, Freed, InodeId, Refusal, mount_points};
 use gridspan_model::mpi::{Rank, Trigger};
 use gridspan_rank::protocol::FOLDER_LOCK_MARK;
 use tokio::{
@@ -290,6 +290,13 @@ impl Folder {
     /// Sends a change without waiting for its answer. It reaches the site before any later request.
     fn record(&self, rank: Rank, change: Change) {
         drop(self.proxy.ask(Request::Submit(rank, Submission::Record(change))));
+    }
+
+    /// A rank reads one of the user's files, which must not change from now on.
+    fn note_input(&self, id: InodeId, found: &Found) {
+        if lock(&self.read).insert(id, found.original.bytes).is_none() {
+            self.record(0, Change::Read(found.path.clone()));
+        }
     }
 
     /// The bytes of a file that has been removed stay for as long as it is open here.

@@ -92,7 +92,16 @@ impl Folder {
         }
     }
 
-    pub(super) async fn entries(&self, folder: InodeId) -> Outcome<Vec<(RawPath, InodeId, Kind)>> {
+    /// As [`Self::entries`], for a rank's own call.
+    pub(super) async fn browse(&self, folder: InodeId) -> Outcome<Vec<(RawPath, InodeId, Kind)>> {
+        self.entries(folder, true).await
+    }
+
+    pub(super) async fn entries(
+        &self,
+        folder: InodeId,
+        is_browsing: bool,
+    ) -> Outcome<Vec<(RawPath, InodeId, Kind)>> {
         let parent = self.attributes(folder).await.map_or(folder, |it| it.parent);
         let dots = [(".", folder), ("..", parent)];
         let mut all = Vec::from(dots.map(|(name, id)| (RawPath::new(name), id, Kind::Directory)));
@@ -101,7 +110,8 @@ impl Folder {
         }
         loop {
             let after = all[2..].last().map(|it| it.0.clone());
-            match self.ask(|| Request::Entries { folder, after: after.clone() }).await {
+            match self.ask(|| Request::Entries { folder, after: after.clone(), is_browsing }).await
+            {
                 Ok(Reply::Entries(page)) if !page.is_empty() => all.extend(page),
                 Ok(_) => break,
                 Err(refusal) => return Err(self.errno(refusal)),

@@ -475,10 +475,8 @@ impl OpenFile {
     ) -> Outcome<bool> {
         match store {
             Store::Original(id) => {
-                let Found { path, original } = found.ok_or(Errno::EIO)?;
-                if lock(&folder.read).insert(id, original.bytes).is_none() {
-                    folder.record(0, Change::Read(path.clone()));
-                }
+                let found @ Found { path, original } = found.ok_or(Errno::EIO)?;
+                folder.note_input(id, found);
                 match folder.base.read(path, original, range).await {
                     Ok(bytes) if bytes.len() == to.len() => to.copy_from_slice(&bytes),
                     Err(base::Refusal::Denied(_)) => return Err(Errno::EACCES),

@@ -5,6 +5,7 @@
 //! folder until its mirror has caught up with the clock.
 
 mod blocks;
+mod looks;
 mod mounts;
 pub mod recall;
 mod saving;
@@ -12,15 +13,13 @@ pub mod sequencer;
 pub mod written;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     io,
     sync::{Arc, Mutex, MutexGuard},
     time::SystemTime,
 };
 
-use gridspan_folder::{
-    Arming, Change, Clock, Freed, InodeId, Logged, Mirror, Place, RestartFiles, Tree,
-};
+use gridspan_folder::{Arming, Change, Clock, Freed, InodeId, Logged, Mirror, RestartFiles, Tree};
 use gridspan_model::{NodeId, Peer, Priority, Route, mpi::Rank, version::Requires};
 use gridspan_protocol::{
     call::Call,
@@ -47,9 +46,6 @@ use crate::{
     },
     lock,
 };
-
-/// Bounds a checkpoint's list of the names that one site's ranks have looked for in vain.
-const MOST_MISSED: usize = 16_384;
 
 /// One site's part in a shared folder.
 pub struct Folder {
@@ -79,7 +75,7 @@ struct State {
     /// This site's changes to each file, with their tickets, until the mirror shows them.
     pending: HashMap<InodeId, VecDeque<(u64, Logged)>>,
     mounts: BTreeMap<NodeId, UnboundedSender<ToMount>>,
-    missed: BTreeSet<Place>,
+    looks: looks::Looks,
 }
 
 impl Folder {
@@ -89,9 +85,9 @@ impl Folder {
         let tree = Tree::new(&launch.work.directory, &shared.others(), shared.shared_paths());
         let site = launch.parts.iter().position(|part| part.gateway == me)? as u16;
         let (outbox, to_send) = mpsc::unbounded_channel();
-        let (waiting, pending, mounts, missed) = Default::default();
+        let (waiting, pending, mounts, looks) = Default::default();
         let (mirror, to_send) = (Mirror::new(tree, launch.checkpoint.number), Some(to_send));
-        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts, missed };
+        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts, looks };
         // `mpirun` refuses a pattern that is invalid.
         let restart_files =
             RestartFiles::new(&launch.work.trigger, &launch.work.restart_files).ok().flatten();
@@ -115,18 +111,6 @@ impl Folder {
         self.submit(0, Submission::Record(Change::Ended(self.site)));
     }
 
-    /// So that the job is not taken for the same once the user has such a file.
-    fn note_miss(&self, at: &Place) {
-        let mut state = self.state();
-        let is_news = state.mirror.head().found(at.folder).is_some()
-            && state.missed.len() < MOST_MISSED
-            && state.missed.insert(at.clone());
-        drop(state);
-        if is_news {
-            self.submit(0, Submission::Record(Change::Missed(at.clone())));
-        }
-    }
-
     /// Returns once the mirror has these tickets.
     pub async fn wait_for(&self, clock: &Clock) {
         let _ = self.applied.subscribe().wait_for(|applied| applied.covers(clock)).await;
@@ -148,8 +132,11 @@ impl Folder {
             state.pending.entry(inode).or_default().push_back((number, logged));
         }
         if submission.is_certain() {
-            // No rank can see a miss, so none need wait for it.
-            if !matches!(submission, Submission::Record(Change::Missed(_))) {
+            // No rank can see another's look, so none need wait for it.
+            if !matches!(
+                submission,
+                Submission::Record(Change::Missed(_) | Change::Browsed(_) | Change::Seen(_))
+            ) {
                 self.known.send_modify(|known| known.raise(self.site, number));
             }
             let _ = answering.send(Ok(Reply::Done));

@@ -87,8 +87,10 @@ impl Folder {
         match request {
             Request::LookUp(at) => loop {
                 let id = self.state().mirror.head().look_up(&at);
-                if id == Err(Refusal::Missing) {
-                    self.note_miss(&at);
+                match id {
+                    Ok(id) => self.note_find(id),
+                    Err(Refusal::Missing) => self.note_miss(&at),
+                    Err(_) => {}
                 }
                 match self.describe(id?, 0, 0).await {
                     // Another file has taken its name meanwhile, or none.
@@ -99,7 +101,10 @@ impl Folder {
             Request::Describe { inode, from, stretches } => {
                 self.describe(inode, from, stretches).await
             }
-            Request::Entries { folder, after } => {
+            Request::Entries { folder, after, is_browsing } => {
+                if is_browsing {
+                    self.note_listing(folder);
+                }
                 let state = self.state();
                 let (tree, after) =
                     (state.mirror.head(), after.map_or(Bound::Unbounded, Bound::Excluded));

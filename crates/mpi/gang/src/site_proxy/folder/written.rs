@@ -1,6 +1,10 @@
 //! Shows the user's command the files that the ranks are writing, so that it can follow their logs.
 
-use std::{collections::VecDeque, io, path::Path};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    path::Path,
+};
 
 use gridspan_folder::{InodeId, Place, Tree, mount_points};
 use gridspan_model::folder::{Kind, RawPath};
@@ -35,18 +39,28 @@ pub async fn serve(proxy: &SiteProxy, user: &mut Stream) -> io::Result<()> {
     }
 }
 
+/// Until the job's end, a copy lies in the folder that the user had at its path, and gets that one's
+/// group. So where the job has another folder there, the copy is for the user alone.
 fn list(proxy: &SiteProxy, tree: &Tree) -> Vec<Written> {
-    let top = find(proxy, tree, Path::new("")).map(|id| (RawPath::default(), Vec::new(), id));
+    let displaced = BTreeSet::from_iter(tree.displaced_folders());
+    let top = find(proxy, tree, Path::new("")).map(|id| (RawPath::default(), Vec::new(), !0, id));
     let (mut folders, mut files, mut room) =
         (VecDeque::from_iter(top), Vec::new(), SEARCHED_ENTRIES);
-    while let Some((folder, above, id)) = folders.pop_front() {
+    while let Some((folder, above, most, id)) = folders.pop_front() {
         for (name, &id) in tree.entries(id).into_iter().flatten().take(room) {
             let path = || RawPath::new(folder.join(&**name));
-            let modes = |own: u32| [&above[..], &[own]].concat();
+            let modes = |own: u32| [&above[..], &[own & most]].concat();
             room -= 1;
             match tree.inode(id) {
                 Some(it) if it.kind == Kind::Directory => {
-                    folders.push_back((path(), modes(it.mode), id))
+                    let is_another =
+                        displaced.contains(&*proxy.launch.work.directory.join(&*path()));
+                    folders.push_back((
+                        path(),
+                        modes(it.mode),
+                        if is_another { 0o700 } else { most },
+                        id,
+                    ))
                 }
                 Some(it) if it.version > 0 && files.len() < LISTED_FILES => files.push(Written {
                     path: path(),
