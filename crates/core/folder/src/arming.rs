@@ -12,6 +12,7 @@ use std::{
 };
 
 use gridspan_model::mpi::Rank;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +30,15 @@ pub enum Intent {
     Continue(InodeId),
 }
 
+/// How far a rank has come in its program, as MPI shows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Calls {
+    /// Its blocking collective calls of all ranks.
+    pub collective: u64,
+    /// Its sends and receives since the last of those.
+    pub messages: u64,
+}
+
 /// The sequencer's view of the restart files since the last cut.
 pub struct Arming {
     files: RestartFiles,
@@ -39,6 +49,10 @@ pub struct Arming {
     history: History,
     /// Two files of one rank whose steps the pattern does not tell, until the user hears of them.
     unmarked: Option<[String; 2]>,
+    /// The present step began with a change of [`Role::State`], and so not with a restart file.
+    was_begun_by_state: bool,
+    /// The files that a step begins by emptying. To write over one only completes it, as with a header.
+    emptied: BTreeSet<InodeId>,
 }
 
 /// One rank that changes restart files.
@@ -51,6 +65,10 @@ struct Writer {
     names: BTreeSet<StepName>,
     /// Those may be of several steps.
     is_unclear: bool,
+    /// It has ever finished two that differ in a number, of which the pattern says nothing.
+    is_numbering: bool,
+    /// What it has written to restart files since it began the present ones.
+    written: BTreeMap<InodeId, RangeSet<u64>>,
     /// The first that it finished since the ranks started. A step of several files begins with that one.
     first: Option<PathBuf>,
     aftermath: Option<Aftermath>,
@@ -58,9 +76,9 @@ struct Writer {
     is_ahead: bool,
     /// How many sets of restart files it has finished since the last cut.
     steps: u64,
-    /// How many collective calls of all ranks came before its latest set, and before the one before.
-    calls: u64,
-    earlier_calls: u64,
+    /// Those before its latest set, and before the one before.
+    calls: Calls,
+    earlier_calls: Calls,
 }
 
 /// What has been done to other files since a restart file was finished.
@@ -129,27 +147,69 @@ impl Arming {
             others: None,
             history: History::default(),
             unmarked: None,
+            was_begun_by_state: false,
+            emptied: BTreeSet::new(),
         }
     }
 
-    /// Returns whether the change fires a cut, which must be concluded before the change is made.
-    /// One that has [`Role::Restart`] is unfinished until its rank [ends](Self::end) it.
-    pub fn announce(&mut self, tree: &Tree, rank: Rank, role: Role, intent: &Intent) -> bool {
-        let begins = role == Role::State || self.begins(tree, rank, intent);
+    /// Whether a cut may be made just before this change.
+    pub fn may_fire(&self, tree: &Tree, rank: Rank, role: Role, intent: &Intent) -> bool {
+        let writers = || self.writers.values();
         // To remove an earlier step's file just after a later one is the worst instant of all.
-        let may_be_tidying = role == Role::Restart
-            && self.takes_away(tree, intent)
-            && self.writers.values().any(|writer| writer.is_unclear);
-        let fires = begins && !may_be_tidying && self.is_armed();
+        let may_be_tidying =
+            || self.takes_away(tree, intent) && writers().any(|writer| writer.is_unclear);
+        // A numbered file may have begun the step already, unless this is the one that all begin with.
+        let may_be_late = || {
+            let path = self.path_in(tree, intent);
+            writers().any(|writer| writer.is_numbering)
+                && writers().all(|writer| writer.first != path)
+        };
+        self.is_armed()
+            && (role == Role::State
+                || self.begins(tree, rank, intent) && !may_be_tidying() && !may_be_late())
+    }
+
+    /// If the change `fires` a cut, that must be concluded before the change is made. One that has
+    /// [`Role::Restart`] is unfinished until its rank [ends](Self::end) it.
+    pub fn announce(&mut self, tree: &Tree, rank: Rank, role: Role, intent: &Intent, fires: bool) {
+        let begins = role == Role::State || self.begins(tree, rank, intent);
+        if begins {
+            self.was_begun_by_state = role == Role::State;
+            if let &Intent::Truncate(inode, 0) = intent {
+                self.emptied.insert(inode);
+            }
+        }
         let writer = self.writers.entry(rank).or_default();
         writer.unfinished += u32::from(role == Role::Restart);
         if begins && !fires && !writer.finished.is_empty() {
             (writer.is_ahead, writer.aftermath) = (true, None);
             writer.finished.clear();
             writer.names.clear();
+            writer.written.clear();
             writer.is_unclear = false;
         }
-        fires
+    }
+
+    /// The path of the restart file that a change is about.
+    fn path_in(&self, tree: &Tree, intent: &Intent) -> Option<PathBuf> {
+        let place = match intent {
+            Intent::Write(inode, _) | Intent::Truncate(inode, _) | Intent::Continue(inode) => {
+                return tree.path_of(*inode);
+            }
+            Intent::Operate(Operation::Move { from, to, .. }) => {
+                if self.takes_away(tree, intent) {
+                    from
+                } else {
+                    to
+                }
+            }
+            Intent::Operate(
+                Operation::Make { at, .. }
+                | Operation::Link { at, .. }
+                | Operation::Remove { at, .. },
+            ) => at,
+        };
+        Some(tree.path_of(place.folder)?.join(&*place.name))
     }
 
     fn takes_away(&self, tree: &Tree, intent: &Intent) -> bool {
@@ -162,10 +222,6 @@ impl Arming {
         }
     }
 
-    fn step_at(&self, tree: &Tree, rank: Rank, place: &Place) -> Option<StepName> {
-        self.files.step_at(tree, place, (self.files.is_for_each && self.ranks > 1).then_some(rank))
-    }
-
     /// Two restart files between which no cut was made, since the pattern has no [`crate::STEP_MARK`].
     pub fn take_unmarked(&mut self) -> Option<[String; 2]> {
         self.unmarked.take()
@@ -176,23 +232,32 @@ impl Arming {
     fn begins(&self, tree: &Tree, rank: Rank, intent: &Intent) -> bool {
         let own = self.writers.get(&rank).filter(|writer| !writer.finished.is_empty());
         let is_present = |inode| self.writers.values().any(|it| it.finished.contains(&inode));
-        let is_first = |inode| own.is_some_and(|writer| writer.first == tree.path_of(inode));
+        let is_first = |inode| {
+            !self.was_begun_by_state
+                && own.is_some_and(|writer| writer.first == tree.path_of(inode))
+        };
         let is_restart = |place| self.files.role_at(tree, place) == Some(Role::Restart);
         let is_next = |place: &Place| {
-            // A file whose step is unknown may have begun the next one already.
-            let mut names = self.writers.values().flat_map(|writer| &writer.names);
-            let name = self.step_at(tree, rank, place);
+            let name = self.files.step_at(tree, place);
             own.zip(name).is_some_and(|(writer, name)| name.follows(&writer.names))
-                && !names.any(|name| name.is_ambiguous)
         };
         match intent {
             Intent::Continue(_) => false,
             &Intent::Write(inode, _) | &Intent::Truncate(inode, _) if self.files.is_marked() => {
                 !is_present(inode) && tree.place_of(inode).is_some_and(|place| is_next(&place))
             }
+            Intent::Write(inode, _) if self.emptied.contains(inode) => false,
+            // To write other bytes of the file, after opening it again, adds to the present step.
+            Intent::Write(inode, range)
+                if own.is_some_and(|writer| writer.finished.contains(inode)) =>
+            {
+                let mut written =
+                    self.writers.values().filter_map(|writer| writer.written.get(inode));
+                written.any(|written| written.overlaps(range))
+            }
             Intent::Write(inode, range) => {
                 let stretches = tree.inode(*inode).map(|file| file.stretches(range.clone()));
-                (own.is_some_and(|writer| writer.finished.contains(inode)) || is_first(*inode))
+                is_first(*inode)
                     && stretches.into_iter().flatten().any(|(_, source)| source.is_some())
             }
             &Intent::Truncate(inode, bytes) => {
@@ -212,9 +277,9 @@ impl Arming {
         }
     }
 
-    /// Ends an announced change, which may have `finished` a file after so many collective `calls`.
-    pub fn end(&mut self, tree: &Tree, rank: Rank, finished: Option<InodeId>, calls: u64) {
-        let name = finished.and_then(|inode| self.step_at(tree, rank, &tree.place_of(inode)?));
+    /// Ends an announced change, which may have `finished` a file after so many `calls`.
+    pub fn end(&mut self, tree: &Tree, rank: Rank, finished: Option<InodeId>, calls: Calls) {
+        let name = finished.and_then(|inode| self.files.step_at(tree, &tree.place_of(inode)?));
         let writer = self.writers.entry(rank).or_default();
         writer.unfinished = writer.unfinished.saturating_sub(1);
         let Some(inode) = finished else { return };
@@ -228,6 +293,7 @@ impl Arming {
             if let Some(other) = writer.names.iter().find(|other| name.is_unclear_beside(other)) {
                 writer.is_unclear = true;
                 if !name.is_known() {
+                    writer.is_numbering = true;
                     self.unmarked = Some([other, &name].map(|name| name.path().into()));
                 }
             }
@@ -248,23 +314,65 @@ impl Arming {
     }
 
     fn is_armed(&self) -> bool {
-        let finishers = || self.writers.values().filter(|writer| !writer.finished.is_empty());
-        let Some(first) = finishers().next() else { return false };
-        // Only the collective calls tell a rank that had nothing to write at one step from one that lags.
-        let is_in_step = || {
-            finishers().all(|writer| writer.calls == first.calls)
-                && (finishers().all(|writer| writer.calls > writer.earlier_calls)
-                    || finishers().all(|writer| writer.steps == first.steps))
-        };
+        self.are_all_finished() && (!self.files.is_for_each || self.are_in_step())
+    }
+
+    /// Every rank has finished its restart file, but nothing shows that they are of one step.
+    pub fn is_in_doubt(&self) -> bool {
+        self.are_all_finished() && !self.is_armed()
+    }
+
+    fn finishers(&self) -> impl Iterator<Item = &Writer> {
+        self.writers.values().filter(|writer| !writer.finished.is_empty())
+    }
+
+    fn are_all_finished(&self) -> bool {
         self.writers.values().all(|writer| writer.unfinished == 0 && !writer.is_ahead)
-            && (!self.files.is_for_each
-                || finishers().count() == self.ranks as usize && is_in_step())
+            && self.finishers().count()
+                >= if self.files.is_for_each { self.ranks as usize } else { 1 }
+    }
+
+    /// To count the ranks' files is not enough, since one may have had nothing to write at a step.
+    fn are_in_step(&self) -> bool {
+        let Some(first) = self.finishers().next() else { return false };
+        let all = |holds: &dyn Fn(&Writer) -> bool| self.finishers().all(holds);
+        let is_of_another_step =
+            |name: &StepName| first.names.iter().all(|other| name.is_of_another_step(other));
+        let by_names_or_counts = || match all(&|writer| writer.names.iter().any(StepName::is_known))
+        {
+            true => all(&|writer| !writer.names.iter().any(is_of_another_step)),
+            false => all(&|writer| (writer.steps, writer.calls) == (first.steps, first.calls)),
+        };
+        all(&|writer| writer.calls.collective == first.calls.collective)
+            && (all(&|writer| writer.calls.collective > writer.earlier_calls.collective)
+                && !self.files.is_marked()
+                || by_names_or_counts())
     }
 
     /// Must be shown each change of the log before `tree` has it.
     pub fn observe(&mut self, tree: &Tree, Logged { rank, change, .. }: &Logged) {
         self.judge(tree, *rank, change);
+        self.note_written(tree, *rank, change);
         self.history.record(tree, change);
+    }
+
+    fn note_written(&mut self, tree: &Tree, rank: Rank, change: &Change) {
+        let (Change::Write { inode, .. } | Change::Append { inode, .. }) = change else { return };
+        let writer = self.writers.get_mut(&rank).filter(|writer| writer.unfinished > 0);
+        if let Some((writer, file)) = writer.zip(tree.inode(*inode))
+            && self.files.role_of(tree, *inode) == Some(Role::Restart)
+        {
+            let written = writer.written.entry(*inode).or_default();
+            match change {
+                Change::Write { stretches, .. } => written.extend(
+                    stretches
+                        .iter()
+                        .map(|(range, _)| range.clone())
+                        .filter(|range| !range.is_empty()),
+                ),
+                _ => written.extend(change.span(file.bytes)),
+            }
+        }
     }
 
     fn judge(&mut self, tree: &Tree, rank: Rank, change: &Change) {
@@ -300,8 +408,8 @@ impl Arming {
         let mut aftermaths = Vec::from_iter(self.others.take());
         for writer in self.writers.values_mut() {
             aftermaths.extend(writer.aftermath.take());
-            let Writer { unfinished, calls, first, .. } = std::mem::take(writer);
-            *writer = Writer { unfinished, calls, first, ..Writer::default() };
+            let Writer { unfinished, calls, first, is_numbering, .. } = std::mem::take(writer);
+            *writer = Writer { unfinished, calls, first, is_numbering, ..Writer::default() };
         }
         self.history = History::default();
         match aftermaths.iter_mut().find_map(|aftermath| aftermath.spoiled_by.take()) {

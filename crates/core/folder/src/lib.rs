@@ -18,7 +18,7 @@ mod steps;
 mod tests;
 mod tree;
 
-pub use arming::{Arming, Intent};
+pub use arming::{Arming, Calls, Intent};
 pub use change::*;
 pub use clock::Clock;
 pub use joins::{Joins, MOST_SEPARATE_STORES, join};

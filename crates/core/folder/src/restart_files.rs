@@ -3,10 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use glob::{MatchOptions, Pattern, PatternError};
-use gridspan_model::{
-    folder::Kind,
-    mpi::{Rank, Trigger},
-};
+use gridspan_model::{folder::Kind, mpi::Trigger};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -105,21 +102,13 @@ impl RestartFiles {
         self.marked.is_some()
     }
 
-    /// `rank` is the file's writer, if the name of the file has to tell it from other ranks.
-    pub(crate) fn step_at(
-        &self,
-        tree: &Tree,
-        place: &Place,
-        rank: Option<Rank>,
-    ) -> Option<StepName> {
+    pub(crate) fn step_at(&self, tree: &Tree, place: &Place) -> Option<StepName> {
         let (whole, top) = self.locate(tree, place)?;
         let path = whole.strip_prefix(&top).unwrap_or(&whole).to_string_lossy().into_owned();
         let matches = |glob: &Glob, path: &Path| glob.matches(path, path.strip_prefix(&top).ok());
         Some(match &self.marked {
             Some(glob) => StepName::marked(path, |other| matches(glob, &top.join(other))),
-            None => StepName::unmarked(path, rank.filter(|_| top == *tree.directory), |other| {
-                matches(&self.restart, &top.join(other))
-            }),
+            None => StepName::unmarked(path),
         })
     }
 

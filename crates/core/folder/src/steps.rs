@@ -14,9 +14,6 @@ pub fn without_step_mark(pattern: &str) -> String {
 /// Stands for the step in both a pattern and a path. No real path has it.
 pub(crate) const BLANK: &str = "\0";
 
-/// The digits of these endings number nothing.
-const FORMATS: [&str; 4] = [".h5", ".hdf5", ".nc4", ".bz2"];
-
 /// What the pattern makes of one restart file's path.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StepName {
@@ -25,8 +22,6 @@ pub(crate) struct StepName {
     series: String,
     /// Each text that may be its step. None if the pattern does not say.
     readings: BTreeSet<String>,
-    /// The pattern leaves several of its numbers open.
-    pub(crate) is_ambiguous: bool,
 }
 
 impl StepName {
@@ -44,36 +39,13 @@ impl StepName {
                 }
             }
         }
-        Self { path, series: String::new(), readings, is_ambiguous: false }
+        Self { path, series: String::new(), readings }
     }
 
-    /// For any other pattern the step is the number that it leaves open, if there is only one,
-    /// not counting that of the file's `rank`. `matches` tells whether it would match a path.
-    pub(crate) fn unmarked(
-        path: String,
-        rank: Option<u32>,
-        matches: impl Fn(&str) -> bool,
-    ) -> Self {
-        let is_open = |number: &Range<usize>| {
-            let (before, after) = (&path[..number.end - 1], &path[number.end..]);
-            (0..=9).filter(|digit| matches(&format!("{before}{digit}{after}"))).count() > 1
-        };
-        let stem = FORMATS.iter().find_map(|ending| path.strip_suffix(ending)).unwrap_or(&path);
-        let open = numbers_in(stem).into_iter().filter(is_open);
-        let mut open = Vec::from_iter(open.map(|number| path[number].to_owned()));
-        if let Some(rank) = rank.filter(|_| open.len() > 1)
-            && let Some(index) = open.iter().position(|number| number.parse() == Ok(rank))
-        {
-            open.remove(index);
-        }
-        let is_ambiguous = open.len() > 1;
-        let readings = BTreeSet::from_iter(open.pop().filter(|_| open.is_empty()));
-        Self {
-            series: path.replace(|letter: char| letter.is_ascii_digit(), ""),
-            path,
-            readings,
-            is_ambiguous,
-        }
+    /// For any other pattern. No number tells a step: `part1` may follow `part0` within one.
+    pub(crate) fn unmarked(path: String) -> Self {
+        let series = path.replace(|letter: char| letter.is_ascii_digit(), "");
+        Self { path, series, readings: BTreeSet::new() }
     }
 
     /// Whether a new file of this name certainly belongs to a later step than the `finished` ones.
@@ -97,7 +69,7 @@ impl StepName {
         &self.path
     }
 
-    fn is_of_another_step(&self, other: &Self) -> bool {
+    pub(crate) fn is_of_another_step(&self, other: &Self) -> bool {
         self.is_known() && other.is_known() && self.readings.is_disjoint(&other.readings)
     }
 }

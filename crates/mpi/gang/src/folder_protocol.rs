@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_folder::{
-    Change, Clock, Found, Freed, InodeId, Intent, Lock, Logged, Operation, Packed, PieceId, Place,
-    Refusal, Role, Store, Stretch,
+    Calls, Change, Clock, Found, Freed, InodeId, Intent, Lock, Logged, Operation, Packed, PieceId,
+    Place, Refusal, Role, Store, Stretch,
 };
 use gridspan_model::{
     folder::{Kind, Modified, RawPath},
@@ -78,10 +78,10 @@ pub enum Submission {
     TestLock(Lock),
     /// A rank is about to change the restart state. Answered once any cut that this fires is made.
     Announce(Role, Intent),
-    /// Ends a change of [`Role::Restart`], after so many collective calls of all ranks.
+    /// Ends a change of [`Role::Restart`], after so many calls.
     End {
         finished: Option<InodeId>,
-        calls: u64,
+        calls: Calls,
     },
     /// Where a site has put its ranks' bytes.
     Packed {

@@ -84,8 +84,9 @@ pub enum ChannelToLauncher {
     Input,
     /// A block of what a rank here has written. It comes back as a sent file.
     Block(PieceId, u64),
-    /// Answered with `()` once it is done, as is the next.
+    /// Answered once it is done, with whether a restart file that seems finished is still open there.
     Sweep(Sweep),
+    /// Answered with `()` once it is done.
     Recall(Recall),
 }
 
@@ -101,7 +102,8 @@ pub enum Sweep {
     Skipped,
 }
 
-/// What one site proxy asks of another about checkpoints. Each is answered with the callee's clock.
+/// What one site proxy asks of another about checkpoints. Each is answered with the callee's clock,
+/// and with what its nodes have answered to a sweep.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CutCall {
     /// As [`ChannelToProxy::Arrive`], with a clock that covers what the rank has written.

@@ -14,7 +14,9 @@ use gridspan_model::mpi::Abi;
 use gridspan_rank::protocol::Request;
 
 use crate::{
-    HOOKS, NODE, Word, abi, answer, fail, ucx,
+    HOOKS, NODE, Word, abi, answer,
+    checkpoint::counting,
+    fail, ucx,
     waiting::{waiting, without_sleeping},
     windows::{self, on_window},
 };
@@ -41,13 +43,18 @@ forward! { starting; Init(a b) Init_thread(a b c d) }
 
 forward! { finishing; Finalize() }
 
-forward! { waiting;
+forward! { counting; Isend(a b c d e f g) Issend(a b c d e f g) Irecv(a b c d e f g) }
+
+forward! { exchanging;
     Send(a b c d e f) Ssend(a b c d e f) Rsend(a b c d e f) Recv(a b c d e f g) Mrecv(a b c d e)
-    Sendrecv(a b c d e f g h i j k l) Sendrecv_replace(a b c d e f g h i) Buffer_detach(a b)
-    Probe(a b c d) Mprobe(a b c d e)
+    Sendrecv(a b c d e f g h i j k l) Sendrecv_replace(a b c d e f g h i)
     Neighbor_allgather(a b c d e f g) Neighbor_allgatherv(a b c d e f g h)
     Neighbor_alltoall(a b c d e f g) Neighbor_alltoallv(a b c d e f g h i)
     Neighbor_alltoallw(a b c d e f g h i)
+}
+
+forward! { waiting;
+    Buffer_detach(a b) Probe(a b c d) Mprobe(a b c d e)
     Comm_dup(a b) Comm_dup_with_info(a b c) Intercomm_create(a b c d e f) Comm_disconnect(a)
     File_set_view(a b c d e f) File_set_size(a b) File_preallocate(a b) File_sync(a) File_close(a)
     File_set_info(a b) File_set_atomicity(a b) File_seek_shared(a b c)
@@ -100,10 +107,14 @@ fn starting(call: impl FnOnce() -> c_int) -> c_int {
         crate::errands::avoid_polls();
     }
     if let (0, Some(hooks)) = (code, HOOKS.get()) {
-        (hooks.started)();
+        crate::uncounted(hooks.started);
     }
     IN_MPI.store(if code == 0 { std::process::id() } else { 0 }, Relaxed);
     code
+}
+
+fn exchanging(call: impl FnOnce() -> c_int) -> c_int {
+    counting(|| waiting(call))
 }
 
 /// Whether the program has asked for `MPI_THREAD_MULTIPLE`.

@@ -23,6 +23,8 @@ use crate::{NODE, Word, answer, files::world_communicator, yielding};
 static WATCH: OnceLock<Watch> = OnceLock::new();
 
 static COLLECTIVE_CALLS: AtomicU64 = AtomicU64::new(0);
+/// The sends and receives since the last of those.
+static MESSAGES: AtomicU64 = AtomicU64::new(0);
 
 /// The names that restart files may have.
 struct Watch {
@@ -53,6 +55,21 @@ pub fn prepare_to_follow() {
 /// The program is making a blocking collective call on a communicator of all ranks.
 pub fn count_collective_call() {
     COLLECTIVE_CALLS.fetch_add(1, Relaxed);
+    MESSAGES.store(0, Relaxed);
+}
+
+/// Makes a call that sends or receives.
+pub fn counting(call: impl FnOnce() -> c_int) -> c_int {
+    MESSAGES.fetch_add(1, Relaxed);
+    call()
+}
+
+/// Makes a call in which this library itself may send and receive, which not all ranks do alike.
+pub fn uncounted<T>(call: impl FnOnce() -> T) -> T {
+    let messages = MESSAGES.load(Relaxed);
+    let outcome = call();
+    MESSAGES.store(messages, Relaxed);
+    outcome
 }
 
 fn watch() -> Option<&'static Watch> {
@@ -80,9 +97,10 @@ impl Watch {
     /// A restart goes on after this file, so rows that were still buffered would be in no output.
     fn prepare_to_finish(&self) {
         buffers::flush();
-        let calls = COLLECTIVE_CALLS.load(Relaxed);
-        if let Some(node) = NODE.get().filter(|_| self.is_for_each && calls > 0) {
-            answer::<()>(node.ask(&Request::CollectiveCalls(calls)));
+        let collective = COLLECTIVE_CALLS.load(Relaxed);
+        let messages = MESSAGES.load(Relaxed);
+        if let Some(node) = NODE.get().filter(|_| self.is_for_each && collective + messages > 0) {
+            answer::<()>(node.ask(&Request::Progress { collective, messages }));
         }
     }
 }

@@ -43,7 +43,7 @@ use gridspan_rank::{Node, World};
 pub use {
     abi::is,
     calls::yielding,
-    checkpoint::count_collective_call,
+    checkpoint::{count_collective_call, uncounted},
     waiting::{waiting, without_sleeping},
 };
 

@@ -3,7 +3,7 @@
 
 use std::{ffi::c_int, sync::Arc};
 
-use gridspan_interpose::waiting;
+use gridspan_interpose::{uncounted, waiting};
 
 use crate::{
     arguments::{Arguments, Blocks, Even},
@@ -38,7 +38,7 @@ fn gather<const N: usize>(on: &Communicator, mut mine: [i64; N]) -> Vec<[i64; N]
 /// # Safety
 /// `made` is where `construct` puts a communicator.
 unsafe fn child_of(parent: Handle, made: *mut Handle, construct: impl FnOnce() -> c_int) -> c_int {
-    let code = without_inheriting(|| waiting(construct));
+    let code = without_inheriting(|| uncounted(|| waiting(construct)));
     // SAFETY: promised by the caller.
     unsafe {
         match (code == SUCCESS).then(|| (ours(parent), ours(*made))) {

@@ -2,7 +2,7 @@
 
 use std::{ffi::c_int, sync::Arc};
 
-use gridspan_interpose::{count_collective_call, timing::timed};
+use gridspan_interpose::{count_collective_call, timing::timed, uncounted};
 
 use crate::{
     arguments::Arguments,
@@ -37,7 +37,7 @@ pub unsafe fn dispatch(
         count_collective_call();
     }
     // SAFETY: promised by the caller.
-    unsafe { run(process, communicator, kind, arguments, vendor) }
+    uncounted(|| unsafe { run(process, communicator, kind, arguments, vendor) })
 }
 
 /// # Safety

@@ -79,9 +79,9 @@ pub enum Request {
     /// The process that is entering `MPI_Init`, by the id that it sees. A script may have started
     /// it. Answered with `()`.
     Process(u32),
-    /// The rank may be finishing a restart file after so many blocking collective calls of all ranks.
-    /// Answered with `()`.
-    CollectiveCalls(u64),
+    /// The rank may be finishing a restart file after so many blocking collective calls of all ranks,
+    /// and so many sends and receives since the last of those. Answered with `()`.
+    Progress { collective: u64, messages: u64 },
 }
 
 /// How many calls a rank reports at once.

@@ -69,7 +69,8 @@ fn compare_with_a_crash(mpi: &str, ways: [&'static str; 4]) {
         assert!(ran.status.success(), "{ran:?}");
 
         let trigger = if way == "each" { "each" } else { "on" };
-        let options = format!("-n 3 {TWO_SITES} --mpi {mpi} --checkpoint-{trigger} 'restart.*'");
+        let pattern = if way == "numbered" { "restart.{step}" } else { "restart.*" };
+        let options = format!("-n 3 {TWO_SITES} --mpi {mpi} --checkpoint-{trigger} '{pattern}'");
         user.run(&format!("mkdir {way}"));
         let mut job = user.start(way, &format!("{options} sh -c 'cd {way}; exec ../solver {way}'"));
         job.wait_for_lines(3 * 7);
@@ -133,6 +134,28 @@ fn the_numbered_parts_of_a_step_are_saved_together_or_not_at_all() {
     wait_for_words(&job, "unmarked/part.1.1 and unmarked/part.1.2 may be two steps, or parts");
     let job = across_restart((user, "marked"), "--checkpoint-on 'part.{step}.*'", script, (2, 0));
     assert_eq!(job.output(), "part.1.1 part.1.2 part.2.1 part.2.2\n");
+    let script = ["echo 1 >state0; echo 1 >state1; echo 2 >state0; echo 2 >state1", "cat state*"];
+    let job = across_restart((user, "parts"), "--checkpoint-on 'state*'", script, (1, 0));
+    assert_eq!(job.output(), "1\n1\n");
+}
+
+/// Each command in the braces closes a duplicate of the descriptor.
+#[test]
+fn no_checkpoint_holds_a_restart_file_that_is_still_open() {
+    let user = &User::at("north");
+    let first = "{ env echo head; :>field; env echo body; } >state; :>state";
+    let options = "--checkpoint-on state --restart-files field";
+    let job = across_restart((user, "open"), options, [first, "cat state"], (1, 0));
+    assert_eq!(job.output(), "head\nbody\n");
+    wait_for_words(&job, "a restart file was still open");
+}
+
+#[test]
+fn a_line_that_has_not_ended_is_in_the_checkpoint() {
+    let user = &User::at("north");
+    let script = [":>state; printf %04000d 0; :>state", "echo 1"];
+    let job = across_restart((user, "line"), "--checkpoint-on state", script, (1, 0));
+    assert!(job.output() == "0".repeat(4000) + "1\n");
 }
 
 /// Each program takes whatever it finds for a whole step. On one machine it is killed before its `rest`.
@@ -140,7 +163,6 @@ fn the_numbered_parts_of_a_step_are_saved_together_or_not_at_all() {
 fn a_program_that_trusts_half_a_step_finds_the_same_half_after_a_crash_on_one_machine() {
     let user = &User::at("north");
     for (id, start, rest) in [
-        ("parts", "echo 1 >state0", "echo 1 >state1"),
         ("header", "echo 0 cells >state", "printf 1 1<>state"),
         ("backup", "echo 1 >state; mv state state.old", "echo 2 >state"),
     ] {

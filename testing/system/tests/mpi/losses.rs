@@ -171,7 +171,8 @@ fn a_restart_file_is_not_taken_for_the_one_before_it_that_was_moved_to_scratch()
     user.run("echo 1 >restart.1");
     let script = "case $GRIDSPAN_RESTARTS in 2) exit;; 0) echo 2 >restart.2; :>restart.3;; \
                   1) cat restart.1 >&2; rm restart.1; echo 3 >restart.3; :>restart.4; esac; exec sleep 600";
-    let mut job = user.start("job", &format!("-n 1 --checkpoint-on 'restart.*' sh -c '{script}'"));
+    let mut job =
+        user.start("job", &format!("-n 1 --checkpoint-on 'restart.{{step}}' sh -c '{script}'"));
     for checkpoint in [1, 2] {
         wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == checkpoint);
         job.kill_rank(0);

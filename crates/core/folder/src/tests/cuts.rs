@@ -54,7 +54,8 @@ impl Job {
     /// Returns how the cut ended that this fired, if it fired one.
     fn announce(&mut self, rank: Rank, role: Role, intent: Intent) -> Option<Result<(), PathBuf>> {
         let arming = self.arming.as_mut().unwrap();
-        let fires = arming.announce(self.mirror.head(), rank, role, &intent);
+        let fires = arming.may_fire(self.mirror.head(), rank, role, &intent);
+        arming.announce(self.mirror.head(), rank, role, &intent, fires);
         let concluded = fires.then(|| arming.conclude())?;
         Some(concluded.map(|grown| self.log(0, Change::Cut { grown })))
     }
@@ -63,14 +64,24 @@ impl Job {
         let removal = Operation::Remove { at: self.place(path).unwrap(), is_folder: false };
         let fired = self.announce(rank, Role::Restart, Intent::Operate(removal));
         self.perform(rank, &Act::Remove(path.into())).unwrap();
-        self.arming.as_mut().unwrap().end(self.mirror.head(), rank, None, 0);
+        self.arming.as_mut().unwrap().end(self.mirror.head(), rank, None, Calls::default());
         fired
     }
 
     /// Writes a restart file from its start, after so many collective calls, and closes it.
-    fn save(&mut self, rank: Rank, path: &str, calls: u64) -> Option<Result<(), PathBuf>> {
+    fn save(&mut self, rank: Rank, path: &str, collective: u64) -> Option<Result<(), PathBuf>> {
+        self.save_at(rank, path, 0, Calls { collective, messages: 0 })
+    }
+
+    fn save_at(
+        &mut self,
+        rank: Rank,
+        path: &str,
+        offset: u64,
+        calls: Calls,
+    ) -> Option<Result<(), PathBuf>> {
         let intent = match (self.find(path), self.place(path).unwrap()) {
-            (Some((inode, _)), _) => Intent::Write(inode, 0..3),
+            (Some((inode, _)), _) => Intent::Write(inode, offset..offset + 3),
             (None, at) => Intent::Operate(Operation::Make {
                 at,
                 kind: Kind::File,
@@ -79,7 +90,7 @@ impl Job {
             }),
         };
         let fired = self.announce(rank, Role::Restart, intent);
-        self.perform(rank, &write(path, Some(0)));
+        self.perform(rank, &write(path, Some(offset)));
         let finished = self.find(path).map(|(inode, _)| inode);
         let arming = self.arming.as_mut().unwrap();
         arming.end(self.mirror.head(), rank, finished, calls);
@@ -218,10 +229,10 @@ fn a_step_of_several_restart_files_is_cut_before_its_first() {
     for trigger in [Trigger::On, Trigger::Each] {
         for steps in [
             "step field | step field | step field | step field",
-            "step1 field1 | step2 field2 | step3 field3 | step4 field4",
-            "state1 state1.done | state2 state2.done | state3 state3.done | state4 state4.done",
-            // Until it is written again, the first looks like an earlier step's.
-            "part0 | part1 | part0 part1 | part0 part1 | part0 part1",
+            "part0 part1 | part0 part1 | part0 part1 | part0 part1",
+            // Nothing says that the number is the step.
+            "step1 field1 step2 field2 step3 field3 step4 field4",
+            "state1 latest state2 latest state3 latest state4 latest",
         ] {
             let mut job = Job::watching(trigger("*".into()), &[]);
             let mut found = Vec::new();
@@ -240,12 +251,13 @@ fn a_step_of_several_restart_files_is_cut_before_its_first() {
 fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() {
     let (on, each): (fn(_) -> _, fn(_) -> _) = (Trigger::On, Trigger::Each);
     for (trigger, pattern, steps, is_explained) in [
-        (on, "0/r.*", "r.1 | r.2 -r.1 | r.3 | -r.3 r.4", false),
-        (on, "0/r2d.*.h5", "r2d.1.h5 | r2d.2.h5", false),
+        (on, "0/r.*", "r.1 r.2 -r.1 r.3 -r.2 r.4", true),
+        (on, "0/r.{step}", "r.1 | r.2 -r.1 | r.3 | -r.3 r.4", false),
+        (on, "0/r2d.{step}.h5", "r2d.1.h5 | r2d.2.h5", false),
         (on, "0/r.*", "r.1.1 r.1.2 r.2.1 r.2.2 r.3.1", true),
         (on, "0/r.*", "r.1.1 r.1.2 r.2.1 -r.1.1 r.2.2 -r.1.2 r.3.1 -r.2.1 r.3.2 -r.2.2", true),
         (on, "0/r.*", "r.7.0 r.7.1 | r.7.0 r.7.1 | r.7.0", true),
-        (on, "0/r.*", "r.1.h5 r.1.dat | r.2.h5 r.2.dat | r.3.h5", false),
+        (on, "0/r.{step}.[a-z]*", "r.1.h5 r.1.dat | r.2.h5 r.2.dat | r.3.h5", false),
         (on, "0/r.*", "r.1.f32 r.1.dat r.2.f32 r.2.dat r.3.f32 r.3.dat", true),
         (on, "0/r*", "r1a2 r1b r2a2 -r1a2 r2b -r1b r3a2 -r2a2 r3b -r2b r4a2 -r3a2 r4b", true),
         (on, "r.{step}.*", "r.1.1 r.1.2 | r.2.1 -r.1.1 r.2.2 -r.1.2 | r.3.1", false),
@@ -255,7 +267,7 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
         (on, "r.{step}", "r.0.5 | r.0.75 | r.1", false),
         (on, "r.{step}.*", "r.0.5.1 r.0.5.2 r.0.7.1 r.0.7.2 | r.1.1 r.1.2", false),
         (on, "d0?_{step}", "d01_01-31_18:00 d02_01-31_18:00 | d01_02-01_00:00", false),
-        (each, "0/r.*", "r.0.R | r.1.R | r.2.R", false),
+        (each, "0/r.{step}.*", "r.0.R | r.1.R | r.2.R", false),
         (each, "0/r.*", "r.R.1.1 r.R.1.2 r.R.2.1", true),
         (each, "r.?.{step}.?", "r.R.1.1 r.R.1.2 | r.R.2.1", false),
     ] {
@@ -276,5 +288,59 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
         assert_eq!(found.join(" "), steps, "{pattern}");
         let unmarked = job.arming.as_mut().unwrap().take_unmarked();
         assert_eq!(unmarked.is_some(), is_explained, "{pattern}: {steps}");
+    }
+}
+
+/// A step writes up to three records, each in an `open` of its own, and may first change a file of
+/// the restart state.
+#[test]
+fn whatever_a_step_writes_it_is_cut_before_its_first_change_and_nowhere_else() {
+    let records = [("state", 0), ("state", 3), ("state.bak", 0), ("state0", 0), ("state1", 0)];
+    for (length, has_field) in
+        [1, 2, 3].into_iter().flat_map(|length| [(length, false), (length, true)])
+    {
+        sequences(&records, length, |step| {
+            if std::collections::BTreeSet::from_iter(step).len() < step.len() {
+                return;
+            }
+            let mut job = Job::watching(Trigger::On("state*".into()), &["1"]);
+            let field = Intent::Continue(job.find("1/a").unwrap().0);
+            for number in 0..4 {
+                let mut cuts =
+                    Vec::from_iter(has_field.then(|| job.announce(0, Role::State, field.clone())));
+                // The first step has nothing to back up.
+                let is_made = |(path, _): &&(&str, u64)| {
+                    number > 0 || !has_field || length == 1 || *path != "state.bak"
+                };
+                for &(path, offset) in step.iter().filter(is_made) {
+                    cuts.push(job.save_at(0, path, offset, Calls::default()));
+                }
+                let places = Vec::from_iter((0..cuts.len()).filter(|&place| cuts[place].is_some()));
+                assert_eq!(
+                    places,
+                    Vec::from_iter((number > 0).then_some(0)),
+                    "{step:?} {has_field} {number}"
+                );
+            }
+        });
+    }
+}
+
+/// The ranks exchange a message at each step, and rank 1 has nothing to write at the second.
+#[test]
+fn a_rank_that_skips_a_step_is_not_paired_with_the_others_earlier_one() {
+    for (pattern, expected) in [("own.?", vec![1]), ("own.?.{step}", vec![1, 3, 4])] {
+        let mut job = Job::watching(Trigger::Each(pattern.into()), &[]);
+        let mut saved = [0; 2];
+        let mut cuts = Vec::new();
+        let turns = (1..=5).flat_map(|step| [(1, step), (0, step)]);
+        for (rank, step) in turns.filter(|&turn| turn != (1, 2)) {
+            let name =
+                pattern.replace('?', &format!("{rank}")).replace("{step}", &format!("{step}"));
+            let calls = Calls { collective: 0, messages: step };
+            cuts.extend(job.save_at(rank, &name, 0, calls).map(|_| saved));
+            saved[rank as usize] = step;
+        }
+        assert_eq!(cuts, Vec::from_iter(expected.into_iter().map(|step| [step; 2])), "{pattern}");
     }
 }

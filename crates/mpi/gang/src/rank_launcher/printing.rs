@@ -148,17 +148,40 @@ async fn send_all(
         }
         let end = match request.reason {
             Reason::Everything => pending.len(),
-            Reason::WholeLines | Reason::Checkpoint(_) => whole_lines(&pending),
+            Reason::WholeLines => whole_lines(&pending),
+            Reason::Checkpoint(_) => finish_line(&mut source, &mut pending).await,
         };
         sender.send(pending.split_to(end).freeze()).await;
         if let Reason::Checkpoint(number) = request.reason {
             sender.stream = Stream::Output(number);
+            sender.send(pending.split_to(whole_lines(&pending)).freeze()).await;
         }
     }
     let mut rest = Vec::new();
     let _ =
         timeout(FINAL_OUTPUT_TIME, source.take(FINAL_OUTPUT_BYTES).read_to_end(&mut rest)).await;
     send_lines(sender, &rest[..], &mut pending, std::future::pending::<()>()).await;
+}
+
+/// How much of what is pending belongs before a checkpoint: all that has been printed, and the rest
+/// of its last line if that comes soon, so that no other rank's rows cut into it.
+async fn finish_line(source: &mut pipe::Receiver, pending: &mut BytesMut) -> usize {
+    let printed = pending.len();
+    let Some(last) = printed.checked_sub(1) else { return 0 };
+    let line_end = async {
+        let mut searched = last;
+        loop {
+            if let Some(place) = pending[searched..].iter().position(|&byte| byte == b'\n') {
+                return searched + place + 1;
+            }
+            searched = pending.len();
+            pending.reserve(READ_BYTES);
+            if searched > LONGEST_LINE_BYTES || !matches!(source.read_buf(pending).await, Ok(1..)) {
+                return printed;
+            }
+        }
+    };
+    timeout(PROMPT_PATIENCE, line_end).await.unwrap_or(printed)
 }
 
 /// Sends lines to the end of `source`, unless told to `stop`, which leaves the start of a line

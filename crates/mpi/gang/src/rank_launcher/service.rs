@@ -27,7 +27,7 @@ use crate::{
     folder_protocol::send_block,
     lock,
     mux::{Channel, Incoming},
-    protocol::{ChannelToLauncher, ChannelToProxy},
+    protocol::{ChannelToLauncher, ChannelToProxy, Sweep},
     pump::pump,
     transfer,
 };
@@ -99,7 +99,11 @@ pub async fn answer_site_proxy(launcher: Arc<RankLauncher>, incoming: Incoming) 
             }
             (ChannelToLauncher::Sweep(sweep), mut channel) => {
                 cuts::obey(&launcher, sweep).await;
-                wire::write(&mut channel, &()).await?;
+                let is_open = match launcher.folder.get().filter(|_| sweep == Sweep::Prepare) {
+                    Some(folder) => folder.keeps_restart_file_open().await,
+                    None => false,
+                };
+                wire::write(&mut channel, &is_open).await?;
                 channel.shutdown().await
             }
             (ChannelToLauncher::Recall(recall), mut channel) => {
@@ -190,8 +194,9 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             lock(&launcher.in_mpi).insert(from, id);
             wire::write(&mut stream, &()).await
         }
-        Request::CollectiveCalls(calls) => {
-            launcher.folder.get().inspect(|folder| folder.note_collective_calls(from, calls));
+        Request::Progress { collective, messages } => {
+            let calls = gridspan_folder::Calls { collective, messages };
+            launcher.folder.get().inspect(|folder| folder.note_calls(from, calls));
             wire::write(&mut stream, &()).await
         }
         Request::ClientApi => relay(launcher, &mut stream, ChannelToProxy::ClientApi).await,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::future::{join_all, try_join_all};
-use gridspan_folder::{Clock, InodeId, Intent, Role, STEP_MARK};
+use gridspan_folder::{Calls, Clock, InodeId, Intent, Role, STEP_MARK};
 use gridspan_model::{Peer, Priority, Route, mpi::Rank};
 use gridspan_protocol::{call::Call, gang::GangCall};
 use gridspan_transport::{Stream, wire};
@@ -62,10 +62,29 @@ pub async fn leave(proxy: &Arc<SiteProxy>) {
 /// Returns once a rank may change a file of the restart state.
 pub async fn announce(proxy: &Arc<SiteProxy>, rank: Rank, role: Role, intent: Intent) {
     let mut latest = proxy.cuts.latest.lock().await;
-    if !sequencer::with_arming(proxy, |arming, tree| arming.announce(tree, rank, role, &intent)) {
+    let (may_fire, is_in_doubt) = sequencer::with_arming(proxy, |arming, tree| {
+        (arming.may_fire(tree, rank, role, &intent), arming.is_in_doubt())
+    });
+    if is_in_doubt {
+        let why = format!(
+            "the ranks' restart files may be of different steps. Have all ranks make a collective \
+             call in each step, or mark the step in the pattern, as in 'restart.{STEP_MARK}.*'"
+        );
+        explain(proxy, &why);
+    }
+    let is_open = may_fire && sweep(proxy, Sweep::Prepare).await;
+    let fires = may_fire && !is_open;
+    sequencer::with_arming(proxy, |arming, tree| arming.announce(tree, rank, role, &intent, fires));
+    if is_open {
+        explain(
+            proxy,
+            "a restart file was still open when the next was begun, and may not be whole. Close it first",
+        );
+        sweep(proxy, Sweep::Skipped).await;
+    }
+    if !fires {
         return;
     }
-    sweep(proxy, Sweep::Prepare).await;
     match sequencer::cut(proxy, false) {
         Ok(()) => count(proxy, &mut latest).await,
         Err(name) => {
@@ -78,13 +97,13 @@ pub async fn announce(proxy: &Arc<SiteProxy>, rank: Rank, role: Role, intent: In
                     name.display()
                 ),
             );
-            sweep(proxy, Sweep::Skipped).await
+            sweep(proxy, Sweep::Skipped).await;
         }
     }
 }
 
 /// Returns once whatever any rank does next comes after the end of a change to a restart file.
-pub async fn end(proxy: &Arc<SiteProxy>, rank: Rank, finished: Option<InodeId>, calls: u64) {
+pub async fn end(proxy: &Arc<SiteProxy>, rank: Rank, finished: Option<InodeId>, calls: Calls) {
     let _turn = proxy.cuts.latest.lock().await;
     sequencer::with_arming(proxy, |arming, tree| arming.end(tree, rank, finished, calls));
     if let Some([first, second]) = sequencer::with_arming(proxy, |arming, _| arming.take_unmarked())
@@ -106,21 +125,24 @@ pub async fn serve(proxy: &Arc<SiteProxy>, from: Peer, mut stream: Stream) -> io
     if proxy.launch.parts.iter().all(|part| part.gateway != from) {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
-    let clock = answer(proxy, wire::read(&mut stream).await?).await;
-    wire::write(&mut stream, &clock).await?;
+    let answer = answer(proxy, wire::read(&mut stream).await?).await;
+    wire::write(&mut stream, &answer).await?;
     stream.shutdown().await
 }
 
-async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> Clock {
+async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> (Clock, bool) {
     match call {
         CutCall::Arrive(rank, clock) => {
             catch_up(proxy, &clock).await;
             meet(proxy, rank).await;
         }
         CutCall::Leave => _ = proxy.cuts.meetings.send_replace(None),
-        CutCall::Sweep(sweep) => sweep_site(proxy, sweep).await,
+        CutCall::Sweep(sweep) => {
+            let is_open = sweep_site(proxy, sweep).await;
+            return (clock(proxy), is_open);
+        }
     }
-    clock(proxy)
+    (clock(proxy), false)
 }
 
 async fn meet(proxy: &Arc<SiteProxy>, rank: Rank) {
@@ -169,30 +191,37 @@ fn explain(proxy: &SiteProxy, why: &str) {
 }
 
 /// Returns once all nodes have obeyed, and the log has what they have published.
-async fn sweep(proxy: &Arc<SiteProxy>, sweep: Sweep) {
+/// Tells whether a restart file that seems finished is still open on any.
+async fn sweep(proxy: &Arc<SiteProxy>, sweep: Sweep) -> bool {
     let sites = proxy.launch.parts.iter().map(|part| async move {
-        catch_up(proxy, &require(proxy, part.gateway, CutCall::Sweep(sweep)).await).await
+        let (clock, is_open) = require(proxy, part.gateway, CutCall::Sweep(sweep)).await;
+        catch_up(proxy, &clock).await;
+        is_open
     });
-    join_all(Vec::from_iter(sites)).await;
+    join_all(Vec::from_iter(sites)).await.contains(&true)
 }
 
-async fn sweep_site(proxy: &SiteProxy, sweep: Sweep) {
+async fn sweep_site(proxy: &SiteProxy, sweep: Sweep) -> bool {
     let nodes = proxy.launchers.values().map(|launcher| async move {
         let mut node =
             proxy.mux_of(launcher.ranks[0])?.open(&ChannelToLauncher::Sweep(sweep)).await?;
-        wire::read::<()>(&mut node).await
+        wire::read::<bool>(&mut node).await
     });
-    if let Err(error) = try_join_all(Vec::from_iter(nodes)).await {
-        // The node's own death is the better reason, if it is known by now.
-        tokio::time::sleep(crate::protocol::HEARTBEAT).await;
-        let why = format!("a node at {} took no part in a checkpoint: {error}", proxy.me().site);
-        proxy.note(super::event::Event::Lost(why));
-        std::future::pending().await
+    match try_join_all(Vec::from_iter(nodes)).await {
+        Ok(answers) => answers.contains(&true),
+        Err(error) => {
+            // The node's own death is the better reason, if it is known by now.
+            tokio::time::sleep(crate::protocol::HEARTBEAT).await;
+            let why =
+                format!("a node at {} took no part in a checkpoint: {error}", proxy.me().site);
+            proxy.note(super::event::Event::Lost(why));
+            std::future::pending().await
+        }
     }
 }
 
 /// No checkpoint can be taken without the answer, so the job is halted if none comes.
-async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> Clock {
+async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> (Clock, bool) {
     match ask(proxy, gateway, call).await {
         Ok(clock) => clock,
         Err(error) => {
@@ -202,7 +231,7 @@ async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> Clock 
     }
 }
 
-async fn ask(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> io::Result<Clock> {
+async fn ask(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> io::Result<(Clock, bool)> {
     if gateway == proxy.me() {
         return Ok(answer(proxy, call).await);
     }

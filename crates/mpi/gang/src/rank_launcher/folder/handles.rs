@@ -31,7 +31,7 @@ pub struct Handle {
     pub flags: i32,
     /// Only if it can write.
     pub role: Option<Role>,
-    /// Closing one of its descriptors has finished a restart file.
+    /// Closing one of its descriptors has finished a restart file, and others may still be open.
     pub has_finished: bool,
     /// The file's version when it was opened, until Linux has surely dropped any older pages.
     version: Option<u64>,
@@ -105,6 +105,10 @@ impl Handles {
     pub fn is_written(&self, id: InodeId) -> bool {
         let mut numbers = self.files.get(&id).into_iter().flat_map(|file| &file.handles);
         numbers.any(|number| self.handles[number].flags & libc::O_ACCMODE != libc::O_RDONLY)
+    }
+
+    pub fn has_any_finished(&self) -> bool {
+        self.handles.values().any(|handle| handle.has_finished)
     }
 
     /// Who may hold a lock on an open file, and through which handle.
@@ -257,6 +261,7 @@ impl Folder {
     /// The last descriptor and the last mapping of a handle are gone.
     pub(super) async fn release(self: &Arc<Self>, number: u64) {
         let Ok(Handle { file, rank, role, .. }) = self.handle(number) else { return };
+        lock(&self.handles).handles.entry(number).and_modify(|handle| handle.has_finished = false);
         file.publish(self, Some(rank)).await;
         // Linux reports this late, when the rank may be writing the file through its next handle.
         let is_only = || !lock(&self.handles).is_written_by(file.id, rank, Some(number));

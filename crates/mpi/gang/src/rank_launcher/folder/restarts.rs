@@ -6,17 +6,18 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
 use anyhow::Result;
 use fuser::Errno;
 use futures::future::{join_all, try_join_all};
-use gridspan_folder::{InodeId, Intent, Operation, Role, Tree};
+use gridspan_folder::{Calls, InodeId, Intent, Operation, Role, Tree};
 use gridspan_model::{
     folder::Kind,
     mpi::{Rank, Trigger},
 };
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::sleep};
 
 use super::{Folder, Outcome, copies::failure, handles::Handle, names::place, open_file::OpenFile};
 use crate::{
@@ -24,14 +25,19 @@ use crate::{
     lock,
 };
 
+/// Linux reports a handle's end only after its last `close` has returned. That is waited for in
+/// many steps, so that a pause of the node uses up only one.
+const RELEASE_STEP: Duration = Duration::from_millis(10);
+const RELEASE_STEPS: u32 = 100;
+
 /// What one node knows of its ranks' changes to files that have a [`Role`].
 #[derive(Default)]
 pub struct Restarts {
     /// The job has restart files.
     is_watching: bool,
     permits: Mutex<HashMap<(Rank, InodeId), Permit>>,
-    /// How many collective calls of all ranks each had made when it last said so.
-    calls: Mutex<BTreeMap<Rank, u64>>,
+    /// How many each rank had made when it last said so.
+    calls: Mutex<BTreeMap<Rank, Calls>>,
     writes_through: AtomicBool,
 }
 
@@ -80,7 +86,7 @@ impl Folder {
         try_join_all(Vec::from_iter(owners.map(make))).await.map(drop).map_err(failure)
     }
 
-    pub fn note_collective_calls(&self, rank: Rank, calls: u64) {
+    pub fn note_calls(&self, rank: Rank, calls: Calls) {
         lock(&self.restarts.calls).insert(rank, calls);
     }
 
@@ -206,6 +212,17 @@ impl Folder {
         let Some(Permit { was_emptied, .. }) = permit else { return false };
         let is_finished = !was_emptied || file.bytes().await > 0;
         self.end_change(rank, is_finished.then_some(file.id)).await;
+        true
+    }
+
+    /// Whether the close that seemed to finish a restart file was only that of a duplicate.
+    pub async fn keeps_restart_file_open(&self) -> bool {
+        for _ in 0..RELEASE_STEPS {
+            if !lock(&self.handles).has_any_finished() {
+                return false;
+            }
+            sleep(RELEASE_STEP).await;
+        }
         true
     }
 
