@@ -192,23 +192,20 @@ impl Arming {
 
     /// The path of the restart file that a change is about.
     fn path_in(&self, tree: &Tree, intent: &Intent) -> Option<PathBuf> {
-        let place = match intent {
-            Intent::Write(inode, _) | Intent::Truncate(inode, _) | Intent::Continue(inode) => {
-                return tree.path_of(*inode);
-            }
-            Intent::Operate(Operation::Move { from, to, .. }) => {
-                if self.takes_away(tree, intent) {
-                    from
-                } else {
-                    to
+        let place =
+            match intent {
+                Intent::Write(inode, _) | Intent::Truncate(inode, _) | Intent::Continue(inode) => {
+                    return tree.path_of(*inode);
                 }
-            }
-            Intent::Operate(
-                Operation::Make { at, .. }
-                | Operation::Link { at, .. }
-                | Operation::Remove { at, .. },
-            ) => at,
-        };
+                Intent::Operate(Operation::Move { from, to, .. }) => {
+                    if self.takes_away(tree, intent) { from } else { to }
+                }
+                Intent::Operate(
+                    Operation::Make { at, .. }
+                    | Operation::Link { at, .. }
+                    | Operation::Remove { at, .. },
+                ) => at,
+            };
         Some(tree.path_of(place.folder)?.join(&*place.name))
     }
 

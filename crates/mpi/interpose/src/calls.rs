@@ -16,7 +16,9 @@ use gridspan_rank::protocol::Request;
 use crate::{
     HOOKS, NODE, Word, abi, answer,
     checkpoint::counting,
-    fail, ucx,
+    fail,
+    sessions::initializing,
+    ucx,
     waiting::{waiting, without_sleeping},
     windows::{self, on_window},
 };
@@ -33,13 +35,27 @@ macro_rules! forward {
                 type Call = unsafe extern "C" fn($($argument: Word),*) -> c_int;
                 // SAFETY: the program's arguments go on unchanged, each in the register or stack
                 // slot in which it came.
-                $around(|| unsafe { next!(concat!("PMPI_", stringify!($name)), Call)($($argument),*) })
+                ($around)(|| unsafe { next!(concat!("PMPI_", stringify!($name)), Call)($($argument),*) })
             }
         };
     };
 }
 
-forward! { starting; Init(a b) Init_thread(a b c d) }
+forward! {
+    |call| {
+        // SAFETY: it has no place for the level of threads.
+        unsafe { initializing(std::ptr::null_mut(), call) }
+    };
+    Init(a b)
+}
+
+forward! {
+    |call| {
+        // SAFETY: the last argument is that place.
+        unsafe { initializing(d as *mut c_int, call) }
+    };
+    Init_thread(a b c d)
+}
 
 forward! { finishing; Finalize() }
 
@@ -84,7 +100,7 @@ pub fn is_in_mpi() -> bool {
     IN_MPI.load(Relaxed) == std::process::id()
 }
 
-fn starting(call: impl FnOnce() -> c_int) -> c_int {
+pub fn starting(call: impl FnOnce() -> c_int) -> c_int {
     abi::confirm();
     windows::choose_components();
     crate::checkpoint::prepare_to_follow();
@@ -125,7 +141,7 @@ fn has_locks() -> bool {
     level >= 3
 }
 
-fn finishing(call: impl FnOnce() -> c_int) -> c_int {
+pub fn finishing(call: impl FnOnce() -> c_int) -> c_int {
     IN_MPI.store(0, Relaxed);
     if let Some(hooks) = HOOKS.get() {
         (hooks.finishing)();

@@ -14,7 +14,7 @@ use std::{
 };
 
 use gridspan_model::mpi::Abi;
-use gridspan_rank::protocol::FOLDER_VARIABLE;
+use gridspan_rank::protocol::{COPY_VARIABLE, FOLDER_VARIABLE};
 
 use crate::{Word, abi, fail, waiting, world};
 
@@ -60,6 +60,14 @@ unsafe extern "C" fn PMPI_File_open(
             path.display()
         ));
     }
+    // SAFETY: as above.
+    if !only_reads && is_in_own_copy(path) && unsafe { world_ranks(communicator) }.len() > 1 {
+        fail(&format!(
+            "MPI_File_open of `{}` cannot work, since each rank has its own copy of that folder: \
+             leave --no-shared-folder out, or open it on MPI_COMM_SELF",
+            path.display()
+        ));
+    }
     // The ranks of one node share Linux's cache, and so see each other's writes at once.
     let is_one_node = env::var_os("OMPI_COMM_WORLD_LOCAL_SIZE") == env::var_os("GRIDSPAN_RANKS");
     ADDED_FLAGS.set(if is_shared && !is_one_node { libc::O_DSYNC } else { 0 });
@@ -68,6 +76,12 @@ unsafe extern "C" fn PMPI_File_open(
     let code = waiting(open);
     ADDED_FLAGS.set(0);
     code
+}
+
+fn is_in_own_copy(path: &Path) -> bool {
+    let Some(copy) = env::var_os(COPY_VARIABLE) else { return false };
+    let nearest = Path::new(".").join(path).ancestors().find_map(|path| path.canonicalize().ok());
+    nearest.is_some_and(|path| path.starts_with(copy))
 }
 
 /// Judged by the nearest path that exists, so that the MPI reports a missing file by itself.

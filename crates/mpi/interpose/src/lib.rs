@@ -22,6 +22,7 @@ mod files;
 mod locks;
 mod new_names;
 mod pmi;
+pub mod sessions;
 mod sockets;
 mod spinning;
 mod ticks;

@@ -77,6 +77,12 @@ unsafe fn split(
         let code = original!("Comm_create", (Handle, Handle, *mut Handle))(parent, part, made);
         must(PMPI_Group_free(&mut part));
         must(PMPI_Group_free(&mut whole));
+        // MPICH 4.0 passes the error handler on to a split, but not to what this call makes.
+        if code == SUCCESS && *made != MPI.no_communicator {
+            let mut handler = output(|handler| PMPI_Comm_get_errhandler(parent, handler));
+            must(PMPI_Comm_set_errhandler(*made, handler));
+            must(PMPI_Errhandler_free(&mut handler));
+        }
         code
     }
 }

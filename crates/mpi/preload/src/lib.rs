@@ -22,6 +22,8 @@ mod log;
 mod operator;
 mod process;
 mod requests;
+#[cfg(large_counts)]
+mod sessions;
 mod vendor;
 
 // In a rank, the program brings the MPI. The schema's test only has to link.

@@ -18,7 +18,9 @@ pub const SOCKET_VARIABLE: &str = "GRIDSPAN_RANK_SOCKET";
 pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
 /// The folder that all the job's ranks share.
 pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
-/// The site whose disks that folder shows.
+/// The rank's own copy of the user's folder, if the job shares none.
+pub const COPY_VARIABLE: &str = "GRIDSPAN_FOLDER_COPY";
+/// The site whose disks the shared folder shows.
 pub const FOLDER_SITE_VARIABLE: &str = "GRIDSPAN_FOLDER_SITE";
 /// The `ioctl` that asks a file in that folder or in an export for the stamp of the user's file whose
 /// bytes it has, as 8 bytes in the machine's order. It fails if the job has made or changed the file.

@@ -90,6 +90,18 @@ fn ranks_of_one_node_see_each_others_writes_and_their_dates() {
     assert_eq!(ours.differences(&on_one_machine(name)), [""; 0]);
 }
 
+/// The record's bytes come over a link as they are written, so that one write lasts for seconds.
+#[test]
+fn another_nodes_appends_do_not_cut_into_a_long_one() {
+    let lab = TestLab::up(
+        BINARY,
+        &THREE_SITES.replace("mbit = 200", "mbit = 20").replace("mbit = 100", "mbit = 10"),
+    );
+    lab.run(HOME, &format!("cp {SOURCES}/append.py . && head -c 12M /dev/urandom >record"));
+    let job = "timeout 600 gridspan mpirun -n 2 --sites north /usr/bin/python3 append.py";
+    assert_eq!(lab.run(HOME, job), "True\n");
+}
+
 /// The file is too short for any node to be out of its parent's reach, however they are timed.
 #[test]
 fn a_sites_nodes_pass_a_file_on_to_each_other() {

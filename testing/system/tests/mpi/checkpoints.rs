@@ -151,6 +151,17 @@ fn no_checkpoint_holds_a_restart_file_that_is_still_open() {
 }
 
 #[test]
+fn a_link_from_a_ranks_own_folder_into_the_jobs_stays_a_link() {
+    let user = &User::at("north");
+    let save = format!(
+        "echo 1 >state; ln -s $PWD/state $GRIDSPAN_CHECKPOINT/latest; {}",
+        user.lab.checkpoint()
+    );
+    let script = [&*save, "echo 2 >>state; cat $GRIDSPAN_CHECKPOINT/latest"];
+    assert_eq!(across_restart((user, "link"), "", script, (1, 0)).output(), "1\n2\n");
+}
+
+#[test]
 fn a_line_that_has_not_ended_is_in_the_checkpoint() {
     let user = &User::at("north");
     let script = [":>state; printf %04000d 0; :>state", "echo 1"];

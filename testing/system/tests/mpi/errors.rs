@@ -94,3 +94,26 @@ fn a_retry_attaches_and_another_program_under_its_id_is_refused() {
     user.run("echo 5 >INPUT");
     user.fails(job, 2, "INPUT, which its ranks have read, has changed");
 }
+
+#[test]
+fn a_rank_that_has_lost_gridspans_library_fails_the_job() {
+    let user = User::at("north");
+    for mpi in MPIS {
+        user.compile("mpicc", mpi, "trials.c", "trials");
+        let job = |preload| {
+            format!("-n 2 --sites north --mpi {mpi} sh -c 'LD_PRELOAD={preload} ./trials hello'")
+        };
+        user.fails(&job("libm.so.6"), 1, "without Gridspan's library");
+        assert_eq!(user.mpirun(&job(r#""libm.so.6 $LD_PRELOAD""#)).len(), 2);
+    }
+}
+
+#[test]
+fn ranks_with_copies_of_the_folder_cannot_write_one_file_together() {
+    let user = User::at("north");
+    user.compile("mpicc", "mpich", "trials.c", "trials");
+    let job = "-n 2 --sites north --no-shared-folder --software none ./trials";
+    user.fails(&format!("{job} image"), 1, "each rank has its own copy");
+    user.mpirun(&format!("{job} images"));
+    assert_eq!(user.run("cat 0 1"), "aa");
+}

@@ -79,3 +79,21 @@ fn lammps_loses_the_site_that_wrote_its_checkpoint_and_finishes_from_that_checkp
     });
     assert!((alone - across).abs() < 0.01, "the energy is {across}, and {alone} on one machine");
 }
+
+#[test]
+fn a_program_that_begins_with_a_session_gets_gridspans_collectives() {
+    let user = User::at("north");
+    user.compile("mpicc", "mpich", "sessions.c", "solver");
+    for job in ["./solver", "--map-by round-robin ./solver", "--map-by round-robin ./solver both"] {
+        assert_eq!(user.mpirun(&format!("-n 3 --reproducible {job}")), ["0 0 2"], "{job}");
+    }
+}
+
+#[test]
+fn a_split_across_sites_keeps_its_error_handler() {
+    let user = User::at("north");
+    for mpi in crate::MPIS {
+        user.compile("mpicc", mpi, "trials.c", "trials");
+        user.mpirun("-n 2 --map-by round-robin ./trials handler");
+    }
+}

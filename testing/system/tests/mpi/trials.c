@@ -180,6 +180,23 @@ static void misbehave(const char *how) {
   }
 }
 
+static void handler(void) {
+  MPI_Comm own, part;
+  MPI_Errhandler found;
+  MPI_Comm_dup(MPI_COMM_WORLD, &own);
+  MPI_Comm_set_errhandler(own, MPI_ERRORS_RETURN);
+  MPI_Comm_split(own, 0, 0, &part);
+  MPI_Comm_get_errhandler(part, &found);
+  CHECK(found == MPI_ERRORS_RETURN);
+}
+
+static void image(MPI_Comm on, const char *name) {
+  MPI_File file;
+  MPI_File_open(on, name, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+  MPI_File_write_at_all(file, 0, "a", 1, MPI_CHAR, MPI_STATUS_IGNORE);
+  MPI_File_close(&file);
+}
+
 int main(int count, char **words) {
   MPI_Init(&count, &words);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -192,6 +209,9 @@ int main(int count, char **words) {
   else if (!strcmp(words[1], "node")) node();
   else if (!strcmp(words[1], "eager")) eager();
   else if (!strcmp(words[1], "connections")) connections();
+  else if (!strcmp(words[1], "handler")) handler();
+  else if (!strcmp(words[1], "image")) image(MPI_COMM_WORLD, "image");
+  else if (!strcmp(words[1], "images")) image(MPI_COMM_SELF, getenv("GRIDSPAN_RANK"));
   else misbehave(words[1]);
   MPI_Finalize();
 }

@@ -28,7 +28,7 @@ pub struct Listing {
 }
 
 /// A link that leads to a file or a folder outside `root` counts as that, which may be gone after a
-/// restart. Any other stays a link.
+/// restart. Any other stays a link, as does one into the job's shared folder.
 pub fn list(view: &View, root: &Path) -> Result<Listing> {
     let resolved = view.resolve(root).with_context(|| root.display().to_string())?;
     let (ancestors, first_names, files, names) = Default::default();
@@ -101,6 +101,8 @@ impl Lister<'_> {
                 None => target,
             },
             Err(error) if leads_nowhere(&error) => from_here(&target).unwrap_or(target),
+            // It leads into the job's folder, which the checkpoint holds too.
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => target,
             Err(error) => return Err(error),
         };
         Ok((path, own, Some(RawPath::new(target))))

@@ -24,7 +24,7 @@ mod snapshots;
 mod workspace;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     net::{IpAddr, Ipv4Addr},
     sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
@@ -101,6 +101,8 @@ struct RankLauncher {
     waiting: Mutex<BTreeMap<Rank, Waiting>>,
     /// Each rank's process that is between `MPI_Init` and `MPI_Finalize`, by the id that it sees.
     in_mpi: Mutex<BTreeMap<Rank, u32>>,
+    /// The ranks in which Gridspan's library has seen MPI start.
+    with_library: Mutex<BTreeSet<Rank>>,
     /// Rank 0's standard input, once it has been started here.
     input: sync::SetOnce<Mutex<Option<pipe::Sender>>>,
     /// The ranks are to be killed.
@@ -225,6 +227,7 @@ impl RankLauncher {
             flushes: Flushes::default(),
             waiting: Mutex::default(),
             in_mpi: Mutex::default(),
+            with_library: Mutex::default(),
             input: sync::SetOnce::new(),
             stop: CancellationToken::new(),
             over: CancellationToken::new(),

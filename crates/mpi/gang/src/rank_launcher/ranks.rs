@@ -199,6 +199,17 @@ async fn first_fence(
 impl LocalRanks<'_> {
     async fn serve(&mut self, request: Request) {
         match request {
+            // Its sums would have the vendor's order, and its checkpoints would lack its buffers.
+            Request::Joined(rank) if !lock(&self.launcher.with_library).contains(&rank) => {
+                let message = format!(
+                    "{} has started MPI without Gridspan's library. Link it to the shared MPI, have it \
+                     call MPI_Init first, and have its script add to LD_PRELOAD, as in \
+                     LD_PRELOAD=\"LIBRARY $LD_PRELOAD\"",
+                    self.launcher.name(rank)
+                );
+                self.launcher.fail(1, message).await;
+                std::future::pending().await
+            }
             Request::Joined(rank) => drop(self.stages.insert(rank, Stage::Joined)),
             Request::Finalized(rank) => {
                 lock(&self.launcher.in_mpi).remove(&rank);

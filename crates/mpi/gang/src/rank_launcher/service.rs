@@ -192,6 +192,7 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
         }
         Request::Process(id) => {
             lock(&launcher.in_mpi).insert(from, id);
+            lock(&launcher.with_library).insert(from);
             wire::write(&mut stream, &()).await
         }
         Request::Progress { collective, messages } => {

@@ -22,7 +22,8 @@ use gridspan_model::{
     software::Software,
 };
 use gridspan_rank::protocol::{
-    CHECKPOINT_VARIABLE, EACH_VARIABLE, FOLDER_SITE_VARIABLE, FOLDER_VARIABLE, ON_VARIABLE,
+    CHECKPOINT_VARIABLE, COPY_VARIABLE, EACH_VARIABLE, FOLDER_SITE_VARIABLE, FOLDER_VARIABLE,
+    ON_VARIABLE,
 };
 use gridspan_software::Installed;
 use tokio::task::spawn_blocking;
@@ -163,6 +164,9 @@ impl Workspace {
         }
         if work.environment.iter().all(|(name, _)| name != "PWD") {
             command.env("PWD", directory_of(launcher, rank));
+        }
+        if work.folder.as_ref().is_some_and(SharedFolder::is_copied) {
+            command.env(COPY_VARIABLE, directory_of(launcher, rank));
         }
         command.env("GRIDSPAN_RANK", rank.to_string());
         // Only the shared folder sees when a restart file is finished.

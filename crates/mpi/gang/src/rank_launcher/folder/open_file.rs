@@ -37,6 +37,12 @@ const FIRST_STRETCHES: usize = 256;
 /// Blocks of a file that is about to be removed, on their way from other nodes.
 const COPIED_AT_ONCE: usize = 16;
 
+/// Linux hands a long write over in parts of at least this length, and does not mark the last.
+const LEAST_PART_BYTES: usize = 124 << 10;
+
+/// The next part is waited for so many turns of the regular publishing.
+const PART_PATIENCE_TURNS: u8 = 10;
+
 const REMOVED: &str = "a file that is open here was removed on another node, and as on NFS it can \
                        no longer be read: close it on all ranks before one removes it";
 
@@ -73,6 +79,8 @@ struct State {
     drafts: BTreeMap<Rank, Draft>,
     /// When one of those was last written.
     drafted: Modified,
+    /// For so many more turns, the latest append may be only a part of one.
+    unended_turns: u8,
     /// Linux surely knows that the file is at least this long.
     known_bytes: u64,
 }
@@ -323,8 +331,11 @@ impl OpenFile {
     /// Nobody else can read a file that has no name, so its draft is written over in place.
     pub async fn publish_if_named(&self, folder: &Folder) {
         let mut state = self.state.lock().await;
-        if state.is_named() {
-            state.publish(folder, self.id, None);
+        match state.unended_turns.checked_sub(1) {
+            // Another node's append could come between the parts.
+            Some(turns) => state.unended_turns = turns,
+            None if state.is_named() => state.publish(folder, self.id, None),
+            None => {}
         }
     }
 
@@ -600,6 +611,8 @@ impl State {
         bytes: &[u8],
     ) -> io::Result<()> {
         self.note_written(offset.map(|start| start..start + bytes.len() as u64));
+        let may_go_on = offset.is_none() && bytes.len() >= LEAST_PART_BYTES && !folder.is_alone;
+        self.unended_turns = if may_go_on { PART_PATIENCE_TURNS } else { 0 };
         let is_in_pages = !bypasses_cache(handle.flags, folder.is_alone);
         self.write(folder, handle.file.id, handle.rank, offset, bytes, is_in_pages)
     }
