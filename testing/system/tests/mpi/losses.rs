@@ -73,7 +73,8 @@ fn ranks_destroy_nothing_that_is_write_protected() {
     // Ranks know the working folder's own mode only if it lies in an export.
     let outside = user.lab.shared().join("raw").display().to_string();
     let remove = "timeout 300 gridspan mpirun -n 1 rm -f a; echo $?; cat a";
-    let inside = user.run(&format!("cp -a raw {outside}; cd raw; {remove}; cd {outside}; {remove}"));
+    let inside =
+        user.run(&format!("cp -a raw {outside}; cd raw; {remove}; cd {outside}; {remove}"));
     assert_eq!(inside, "1\nshots\n5\nshots\n");
     user.mpirun("-n 1 sh -c 'chmod u+w raw; rm -f raw/a; chmod u-w raw'");
     user.mpirun("--no-shared-folder -n 1 sh -c 'chmod u+w raw; rm -f raw/b'");

@@ -195,6 +195,16 @@ pub fn rename_to_new(from: &Path, to: &Path) -> io::Result<()> {
 pub struct Writers(OnceCell<HashSet<Identity>>);
 
 impl Writers {
+    /// Another account's file takes no lease, and that account's processes cannot be looked into.
+    pub fn may_have(&self, path: &Path) -> bool {
+        let is_unknown = |file: Pinned| {
+            file.found.is_file()
+                && file.found.uid() != rustix::process::geteuid().as_raw()
+                && File::open(&file.path).ok().and_then(|file| exports::has_writer(&file)).is_none()
+        };
+        Pinned::open(path).is_ok_and(is_unknown) || self.have(path)
+    }
+
     pub fn have(&self, path: &Path) -> bool {
         let Some(file) = Pinned::open(path).ok().filter(|it| it.found.is_file()) else {
             return false;

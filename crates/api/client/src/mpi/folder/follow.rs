@@ -189,7 +189,7 @@ pub(super) fn write(
         return Ok(true);
     }
     // What that process writes would be lost, or be taken for part of the copy.
-    if Writers::default().have(&place.path) {
+    if Writers::default().may_have(&place.path) {
         return Err(ErrorKind::ResourceBusy.into());
     }
     if is_protected(&place.path) {

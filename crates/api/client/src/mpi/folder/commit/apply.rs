@@ -281,7 +281,7 @@ impl Commit<'_> {
             Found::Expected => {
                 may_grow
                     && change.origin.as_ref().is_some_and(|it| it.path == change.path)
-                    && self.writers.have(&self.target.place(path)?.path)
+                    && self.writers.may_have(&self.target.place(path)?.path)
             }
             Found::Other => {
                 there.bytes == *bytes
