@@ -15,7 +15,9 @@ fn long_lines_of_ranks_at_several_sites_stay_whole() {
 #[test]
 fn rows_from_before_a_restart_come_first_for_a_slow_reader_and_for_one_that_comes_later() {
     let user = User::at("north");
-    let first = format!("seq 500000; {}; exec sleep 600", user.lab.checkpoint());
+    // No command attaches to a job that has read from the lab's writable folder.
+    user.run(&format!("mkdir tools; cp {} tools/checkpoint", user.lab.checkpoint()));
+    let first = "seq 500000; tools/checkpoint; exec sleep 600";
     let script = format!("[ $GRIDSPAN_RESTARTS != 0 ] || {{ {first}; }}; seq 500001 1000000");
     let arguments = format!("-n 1 --sites east sh -c '{script}'");
     // The reader of this pipe takes nothing until the job is done.
