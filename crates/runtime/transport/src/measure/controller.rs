@@ -2,10 +2,11 @@
 //!
 //! It follows the delay on the way there (`one_way`) by FAST TCP's law: the window settles where a few milliseconds of bytes stand
 //! in the link's queue. So random loss costs only the lost bytes, control traffic hardly waits, and
-//! gateways that share a bottleneck share it evenly. Four things are added to that law:
+//! gateways that share a bottleneck share it evenly. Five things are added to that law:
 //!
 //! - while there is no queue at all the window grows faster and faster, which is also its start-up;
 //! - loss far above the link's usual cuts it to what was delivered, for buffers too small to show delay;
+//! - delay that is no queue, from busy hosts or a path that stands still, is allowed for (`usual`);
 //! - where somebody else's TCP fills the link, a second window competes with it (`competition`);
 //! - where loss limits somebody else's TCP, a ceiling on the pace keeps the queue empty (`headroom`).
 
@@ -18,6 +19,7 @@ use super::{
     competition::{Competition, Observation},
     headroom::{Headroom, HeadroomObservation},
     scaled, share, slower, total,
+    usual::Jitter,
 };
 
 /// As much as a new TCP connection sends at once in jumbo frames, and on a long link 8 Mb/s.
@@ -37,6 +39,14 @@ const SHORTEST_ROUND: Duration = Duration::from_millis(50);
 /// More than this on the way back is more likely a stall of this process.
 const LONGEST_QUEUE_BACK: Duration = Duration::from_millis(400);
 
+/// The most that the window allows for processes that wait for a core.
+const LONGEST_HOST_WAIT: Duration = Duration::from_secs(1);
+
+/// The pace may be caught up by this much after a timer, which is only good to a millisecond, and by
+/// the hosts' usual wait, up to the longest.
+const BURST: Duration = Duration::from_millis(4);
+const LONGEST_BURST: Duration = Duration::from_millis(50);
+
 /// Delay up to this is not taken for a queue.
 const NOISE: Duration = Duration::from_millis(3);
 
@@ -54,8 +64,10 @@ const FIRST_GROWTH: f64 = 1.0 / 16.0;
 /// Growth does not gather speed this near the link's known rate, where a queue is about to show.
 const NEAR_KNOWN: Range<f64> = 0.8..1.3;
 
-/// The window grows only while it is less than this many times what is being delivered.
+/// The window grows freely while it is less than this many times what is being delivered. Beyond
+/// that, each round of growth is followed by so many in which a queue or loss would have shown.
 const MOST_AHEAD: f64 = 1.8;
+const ANSWER_ROUNDS: f64 = 3.0;
 
 /// Packets leave this much faster than one window a round trip, so that the window is what binds.
 const PACING_GAIN: f64 = 1.05;
@@ -96,6 +108,8 @@ pub struct Allowance {
     /// The most that may be unacknowledged.
     pub window_bytes: u64,
     pub pace: Rate,
+    /// How much of the pace a sender that was woken late may make up for at once.
+    pub burst: Duration,
 }
 
 impl Allowance {
@@ -132,15 +146,21 @@ pub struct Controller {
     queue_back: Duration,
     /// Delivered, with acknowledgements that wait in that queue. These come on top of the window.
     returning_bytes: u64,
+    host_wait: Duration,
+    /// Likewise, what a process at either end has yet to read.
+    unread_bytes: u64,
     has_queue: bool,
     window_bytes: f64,
     most_window_bytes: u64,
     growth: f64,
+    /// For how long the window has been too far ahead to grow, though the link was not full.
+    unanswered_rounds: f64,
     hold_until: Time,
     loss_seen: bool,
     usual_loss: f64,
     competition: Competition,
     headroom: Headroom,
+    jitter: Jitter,
 }
 
 impl Controller {
@@ -150,7 +170,10 @@ impl Controller {
             recent_least: (Duration::MAX, now),
             queue: Duration::ZERO,
             queue_back: Duration::ZERO,
+            host_wait: Duration::ZERO,
             returning_bytes: 0,
+            unread_bytes: 0,
+            unanswered_rounds: 0.0,
             has_queue: false,
             window_bytes: INITIAL_WINDOW_BYTES.max(INITIAL_RATE.bytes_in(round_trip)) as f64,
             most_window_bytes: MOST_WINDOW_BYTES,
@@ -160,6 +183,7 @@ impl Controller {
             usual_loss: 0.0,
             competition: Competition::default(),
             headroom: Headroom::default(),
+            jitter: Jitter::default(),
         }
     }
 
@@ -187,7 +211,9 @@ impl Controller {
         let window_bytes = (window as u64 + self.returning_bytes).min(self.most_window_bytes);
         let pace = scaled(Rate::of(window_bytes, self.delay() + self.queue_back), PACING_GAIN);
         let ceiling = self.headroom.ceiling().filter(|_| !self.competition.is_on_trial());
-        Allowance { window_bytes, pace: slower(pace, ceiling.unwrap_or(pace)) }
+        let window_bytes = (window_bytes + self.unread_bytes).min(self.most_window_bytes);
+        let burst = (BURST + self.host_wait).min(LONGEST_BURST);
+        Allowance { window_bytes, pace: slower(pace, ceiling.unwrap_or(pace)), burst }
     }
 
     fn delay(&self) -> Duration {
@@ -195,7 +221,7 @@ impl Controller {
     }
 
     fn round(&self) -> Duration {
-        (self.delay() + self.queue_back).max(SHORTEST_ROUND)
+        (self.delay() + self.queue_back + self.host_wait).max(SHORTEST_ROUND)
     }
 
     /// Acts on the latest sample. `best` and `available` are what the link has been found to carry.
@@ -210,17 +236,21 @@ impl Controller {
         let Some(least) = history.least_round_trip(SHORTEST_ROUND) else { return };
         let (previous, sample) = history.last_step();
         self.queue_back = sample.queue_back.min(LONGEST_QUEUE_BACK);
+        self.host_wait = sample.host_wait.min(LONGEST_HOST_WAIT);
         let rounds = (sample.at - previous.at).div_duration_f64(self.round()).min(1.0);
         let rate = history.rate_over(self.round());
         self.returning_bytes = rate.bytes_in(self.queue_back);
+        self.unread_bytes = rate.bytes_in(self.host_wait);
         // A packet's own time on the link is no queue.
         let packet_time =
             available.unwrap_or(self.allowance(true).pace).time_for(sample.packet_bytes);
         let short = self.round_trip.div_duration_f64(LONG_LINK).clamp(LEAST_SCALE, 1.0);
         let fine_scale = if self.usual_loss >= LOSSY { short } else { 1.0 };
         let scale = fine_scale.max(HEADROOM_SCALE);
-        let [noise, fine_noise] =
-            [scale, fine_scale].map(|part| (NOISE + context.lateness).mul_f64(part) + packet_time);
+        sample.round_trip.into_iter().for_each(|delay| self.jitter.note(sample.at, delay));
+        let jitter = self.jitter.usual().saturating_sub(NOISE + packet_time * 2) * 2;
+        let [noise, fine_noise] = [scale, fine_scale]
+            .map(|part| (NOISE + context.lateness).mul_f64(part) + packet_time + jitter);
         self.note_round_trip(sample.at, least, noise);
         let long_queue = self.queue > noise + MOST_OWN_QUEUE;
         let congested = self.note_loss(history, long_queue);
@@ -245,8 +275,7 @@ impl Controller {
             let proven_bytes = history.rate_over(SHORTEST_ROUND).bytes_in(self.delay() + noise);
             let may_grow = held_back
                 && sample.at >= self.hold_until
-                && self.window_bytes
-                    < MOST_AHEAD * proven_bytes.max(sample.packet_bytes * 2) as f64;
+                && self.is_proven(sample.at, rounds, proven_bytes.max(sample.packet_bytes * 2));
             let offered = total([self.allowance(true).pace, context.siblings.rate].into_iter());
             let of_known =
                 offered.bytes_per_second / available.unwrap_or_default().bytes_per_second;
@@ -264,7 +293,8 @@ impl Controller {
         self.window_bytes = self.window_bytes.clamp(least_bytes, self.most_window_bytes as f64);
 
         let share = scaled(best, share::part(rate, context.siblings, best));
-        if fine_scale >= HEADROOM_SCALE {
+        // A ceiling that is steered by a millisecond of delay needs a steady path and steady hosts.
+        if fine_scale >= HEADROOM_SCALE || self.host_wait + jitter > MOST_OWN_QUEUE {
             self.headroom = Headroom::default();
         } else if held_back {
             let (delay, has_queue, delivered) =
@@ -338,6 +368,15 @@ impl Controller {
             self.usual_loss += (lost - self.usual_loss * all) / all.max(LOSS_MEMORY_PACKETS);
         }
         congested
+    }
+
+    /// Whether the window has been tried enough to grow. A sender that cannot use all of it, for
+    /// whatever reason, would otherwise keep it for ever, however small it is.
+    fn is_proven(&mut self, now: Time, rounds: f64, delivered_bytes: u64) -> bool {
+        let is_used = self.window_bytes < MOST_AHEAD * delivered_bytes as f64;
+        self.unanswered_rounds =
+            if is_used || self.is_link_full(now) { 0.0 } else { self.unanswered_rounds + rounds };
+        is_used || self.unanswered_rounds % (ANSWER_ROUNDS + 1.0) >= ANSWER_ROUNDS
     }
 
     fn hold(&mut self, now: Time) {

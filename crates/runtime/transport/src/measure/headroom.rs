@@ -72,7 +72,7 @@ impl Headroom {
         self.least_delay = self.least_delay.min(seen.delay);
         self.cycle_rounds = (self.cycle_rounds + seen.rounds) % CYCLE_ROUNDS;
         let binds = self.ceiling.is_some_and(|it| seen.delivered > scaled(it, BINDING));
-        let has_risen = self.ceiling.is_some() && seen.delay >= self.least_delay + seen.noise;
+        let has_risen = binds && seen.delay >= self.least_delay + seen.noise;
         let is_full = has_risen || (seen.has_queue && !binds);
         if is_full && self.rounds >= SETTLING_ROUNDS {
             self.ceiling = Some(scaled(seen.delivered, CUT));

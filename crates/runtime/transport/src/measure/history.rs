@@ -29,6 +29,8 @@ pub struct Sample {
     /// the queue on the way back.
     pub round_trip: Option<Duration>,
     pub queue_back: Duration,
+    /// What the processes at the two ends usually add, which is left out too. Zero over TCP.
+    pub host_wait: Duration,
     /// The controller makes bytes wait, and not a cap, the kernel or a busy processor.
     pub held_back: bool,
     /// TCP's own windows make bytes wait.
@@ -110,6 +112,13 @@ impl History {
 
     pub fn least_round_trip(&self, span: Duration) -> Option<Duration> {
         self.within(span).filter_map(|sample| sample.round_trip).min()
+    }
+
+    pub fn median_round_trip(&self, span: Duration) -> Option<Duration> {
+        let mut round_trips =
+            Vec::from_iter(self.within(span).filter_map(|sample| sample.round_trip));
+        round_trips.sort_unstable();
+        round_trips.get(round_trips.len() / 2).copied()
     }
 
     pub fn mostly(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {

@@ -14,6 +14,7 @@ pub mod share;
 mod tests;
 pub mod throttle;
 mod uplink;
+mod usual;
 
 pub use controller::{Allowance, Controller, LinkContext, MOST_WINDOW_BYTES};
 use gridspan_model::Rate;
@@ -23,6 +24,7 @@ pub use one_way::{Delays, Journey, OneWay};
 pub use probe::{ProbeTarget, Prober};
 pub use share::Siblings;
 pub use uplink::{CROWDED, LinkUsage, SiteUsage, UplinkFinder};
+pub use usual::Usual;
 
 pub fn scaled(rate: Rate, factor: f64) -> Rate {
     Rate { bytes_per_second: rate.bytes_per_second * factor }

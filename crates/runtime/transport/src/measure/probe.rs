@@ -27,6 +27,10 @@ const DRAINING: Duration = Duration::from_millis(500);
 /// A link looks slow below this share of its best.
 const SLOW: f64 = 0.7;
 
+/// Below this share, plans may leave it idle, and nothing but a probe would show that it is back.
+/// So its retries are never rationed.
+const COLLAPSED: f64 = 0.25;
+
 /// A link is busy when it carries this share of its capacity for this long.
 const BUSY: f64 = 0.6;
 const BUSY_WINDOW: Duration = Duration::from_millis(1500);
@@ -206,6 +210,8 @@ impl Record {
         // Most links are the same both ways, and a busy machine can spoil a probe.
         let doubtful =
             link.reverse.is_some_and(|reverse| link.meter.best() < scaled(reverse, DOUBTFUL));
+        let rationed =
+            rationed && link.meter.capacity() >= Some(scaled(link.meter.best(), COLLAPSED));
         link.lanes > self.lanes
             || self.unconfirmed
             || (doubtful && self.stage == Stage::ProbedOnce)

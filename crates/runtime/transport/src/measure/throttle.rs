@@ -20,6 +20,9 @@ const DOUBTFUL_PERIODS: u32 = 2;
 /// Loss behind a queue this long is a full buffer's, and padding would only add to it.
 const LONGEST_QUEUE: Duration = Duration::from_millis(30);
 
+/// So is loss behind a shorter one that stands for most of a period, as at a full interface.
+const STANDING_QUEUE: Duration = Duration::from_millis(5);
+
 /// TCP must deliver this many times what QUIC did in a period, and at least so much.
 const TCP_GAIN: u64 = 4;
 const LEAST_TRIAL_BYTES: u64 = 512 << 10;
@@ -70,6 +73,7 @@ impl ThrottleFinder {
         }
         self.period_ends = latest.at + PERIOD;
         let is_doubtful = !std::mem::take(&mut self.had_queue)
+            && history.median_round_trip(PERIOD).is_none_or(|it| it < round_trip + STANDING_QUEUE)
             && history.loss_over(PERIOD) > HEAVY_LOSS
             && latest.lost_bytes - start.lost_bytes > LEAST_LOST_PACKETS * latest.packet_bytes;
         self.doubtful_periods = if is_doubtful { self.doubtful_periods + 1 } else { 0 };
@@ -98,7 +102,9 @@ mod tests {
         for ms in (25..10_000).step_by(25) {
             let at = Time(Duration::from_millis(ms));
             let (delivered_bytes, lost_bytes) = (100 * ms, lost_kb * ms);
-            let sample = Sample { at, delivered_bytes, lost_bytes, ..Sample::default() };
+            let round_trip = Some(Duration::from_millis(20 + queue_ms));
+            let sample =
+                Sample { at, delivered_bytes, lost_bytes, round_trip, ..Sample::default() };
             history.push(sample, Rate::default());
             let delays = (Duration::from_millis(20), Duration::from_millis(queue_ms));
             verdicts.push(finder.observe(&history, delays, || tcp_kb * ms));
@@ -115,6 +121,7 @@ mod tests {
         assert_eq!(verdicts(30, 0, 5000), [Verdict::Pad(LEAST_TRIAL_BYTES), Verdict::Throttled]);
         assert_eq!(verdicts(30, 0, 200), [Verdict::Pad(LEAST_TRIAL_BYTES), Verdict::Pad(0)]);
         assert_eq!(verdicts(30, 300, 5000), []);
+        assert_eq!(verdicts(30, 18, 5000), []);
         assert_eq!(verdicts(2, 0, 5000), []);
     }
 }

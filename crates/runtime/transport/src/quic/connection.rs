@@ -29,8 +29,8 @@ use crate::{
     tls,
 };
 
-/// The pace may be caught up by this much after a timer, which is only good to a millisecond.
-const BURST: Duration = Duration::from_millis(4);
+/// Resent packets and control frames are bound by the pace alone, and may run this far ahead of it.
+const LEAD: Duration = Duration::from_millis(4);
 
 /// The timer's next step, whatever its grain.
 const SOON: Duration = Duration::from_micros(100);
@@ -56,8 +56,6 @@ pub struct Connection {
     timer: Pin<Box<Sleep>>,
     reader: Reader,
     stamps: Stamps,
-    /// By the last stamp.
-    queue_back: Duration,
     /// None until the handshake is over.
     control: Option<Writer>,
     bulk: Option<Writer>,
@@ -120,8 +118,7 @@ impl Connection {
             recorder: settings.recorder,
             timer: Box::pin(sleep(Duration::ZERO)),
             reader: Reader::default(),
-            stamps: Stamps::new(Instant::now()),
-            queue_back: Duration::ZERO,
+            stamps: Stamps::new(Instant::now(), settings.round_trip),
             control: None,
             bulk: None,
             outgoing: Default::default(),
@@ -152,12 +149,13 @@ impl Connection {
     /// Takes in what has arrived and what has timed out.
     pub fn receive(&mut self, context: &mut Context) -> io::Result<()> {
         let (peer, mut now) = (self.socket.peer, None);
-        let arrived = self.socket.receive(context, |packet| {
+        let arrived = self.socket.receive(context, |packet, arrived| {
             let now = *now.get_or_insert_with(Instant::now);
             if let Some(DatagramEvent::ConnectionEvent(_, event)) =
                 self.endpoint.handle(now, peer, None, None, packet, &mut Vec::new())
             {
                 self.quic.handle_event(event);
+                self.stamps.receive(&mut self.quic, arrived);
             }
         });
         // Anybody can forge the ICMP message behind an error, so it only ends a handshake.
@@ -184,13 +182,6 @@ impl Connection {
                     self.reader.read(&mut self.quic, id)?;
                 }
             }
-            Event::DatagramReceived => {
-                let least = self.recorder.0.lock().least_round_trip_ever.unwrap_or(Duration::MAX);
-                if let Some(delays) = self.stamps.receive(&mut self.quic, least) {
-                    self.recorder.0.lock().note_round_trip(delays.round_trip);
-                    self.queue_back = delays.queue_back;
-                }
-            }
             _ => {}
         }
         Ok(())
@@ -209,10 +200,8 @@ impl Connection {
             datagram_bytes: stats.udp_tx.bytes,
             received_pieces: stats.frame_rx.stream,
             packet_bytes: self.quic.current_mtu().into(),
-            round_trip: acks.least_round_trip.take(),
-            queue_back: self.queue_back,
             held_back: self.held_back,
-            ..Sample::default()
+            ..self.stamps.take_sample(acks.least_round_trip.take())
         }
     }
 
@@ -231,9 +220,8 @@ impl Connection {
     ) -> io::Result<()> {
         let (now, pace) = (Instant::now(), turn.allowance.pace);
         let packet_bytes = turn.allowance.packet_bytes(self.quic.current_mtu().into());
-        self.free_at = self.free_at.max(now - BURST);
-        // Resent packets and control frames are bound by the pace alone, and may run ahead of it.
-        let lead = BURST + pace.time_for(2 * packet_bytes);
+        self.free_at = self.free_at.max(now - turn.allowance.burst);
+        let lead = LEAD + pace.time_for(2 * packet_bytes);
         let lost_bytes = self.recorder.0.lock().lost_bytes;
         let just_lost_bytes = lost_bytes - std::mem::replace(&mut self.lost_bytes, lost_bytes);
         if just_lost_bytes > (turn.allowance.window_bytes / 4).max(4 * packet_bytes) {

@@ -52,15 +52,6 @@ pub struct Acks {
     pub in_flight_bytes: u64,
     /// Since it was last taken.
     pub least_round_trip: Option<Duration>,
-    pub least_round_trip_ever: Option<Duration>,
-}
-
-impl Acks {
-    pub fn note_round_trip(&mut self, round_trip: Duration) {
-        for least in [&mut self.least_round_trip, &mut self.least_round_trip_ever] {
-            *least = Some(least.unwrap_or(round_trip).min(round_trip));
-        }
-    }
 }
 
 /// Stands in the place of quinn's congestion controller, and only takes notes. A window there would
@@ -73,7 +64,7 @@ impl Controller for Recorder {
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         let mut acks = self.0.lock();
         acks.payload_bytes += bytes.saturating_sub(OVERHEAD_BYTES).max(1);
-        acks.note_round_trip(now - sent);
+        acks.least_round_trip = acks.least_round_trip.into_iter().chain([now - sent]).min();
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight_bytes: u64, _: bool, _: Option<u64>) {
@@ -113,6 +104,7 @@ impl ControllerFactory for Recorder {
 /// The settings of one connection.
 pub struct Settings {
     pub recorder: Recorder,
+    pub round_trip: Duration,
     transport: Arc<TransportConfig>,
     datagram_bytes: u16,
 }
@@ -141,7 +133,7 @@ impl Settings {
             .send_fairness(false)
             .keep_alive_interval(Some(KEEP_ALIVE))
             .max_idle_timeout(Some(VarInt::from_u32(LONGEST_SILENCE_MS).into()));
-        Self { recorder, transport: transport.into(), datagram_bytes }
+        Self { recorder, round_trip, transport: transport.into(), datagram_bytes }
     }
 
     /// The socket tells connections apart, so packets need no connection id.

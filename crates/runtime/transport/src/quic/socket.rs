@@ -5,6 +5,7 @@ use std::{
     net::SocketAddr,
     os::fd::AsRawFd,
     task::{Context, Poll, ready},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use bytes::BytesMut;
@@ -80,8 +81,13 @@ impl Socket {
         (BATCH_BYTES / datagram_bytes).clamp(1, self.state.max_gso_segments())
     }
 
-    /// Hands over the datagrams that one system call finds, and wakes the task when there are more.
-    pub fn receive(&mut self, context: &mut Context, take: impl FnMut(BytesMut)) -> io::Result<()> {
+    /// Hands over the datagrams that one system call finds, each with the moment at which the
+    /// kernel got it. Wakes the task when there are more.
+    pub fn receive(
+        &mut self,
+        context: &mut Context,
+        take: impl FnMut(BytesMut, Instant),
+    ) -> io::Result<()> {
         if self.udp.poll_recv_ready(context)?.is_pending() {
             return Ok(());
         }
@@ -92,7 +98,7 @@ impl Socket {
         outcome
     }
 
-    fn receive_batches(&mut self, mut take: impl FnMut(BytesMut)) -> io::Result<()> {
+    fn receive_batches(&mut self, mut take: impl FnMut(BytesMut, Instant)) -> io::Result<()> {
         let mut rooms = self.room.chunks_mut(BATCH_ROOM_BYTES).map(IoSliceMut::new);
         let mut rooms: [_; BATCHES_A_CALL] = std::array::from_fn(|_| rooms.next().unwrap());
         let (mut found, mut count) = ([RecvMeta::default(); BATCHES_A_CALL], 0);
@@ -101,11 +107,14 @@ impl Socket {
             // The socket is empty then, which saves asking it again.
             if count < BATCHES_A_CALL { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
         });
+        let (wall_clock, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
         let batches = found.iter().zip(&rooms).take(count);
         for (batch, room) in batches.filter(|(batch, _)| batch.addr == self.peer) {
+            let age = batch.timestamp.map_or(Duration::ZERO, |at| wall_clock.saturating_sub(at));
+            let arrived = now.checked_sub(age).unwrap_or(now);
             let mut bytes = BytesMut::from(&room[..batch.len]);
             while !bytes.is_empty() {
-                take(bytes.split_to(batch.stride.clamp(1, bytes.len())));
+                take(bytes.split_to(batch.stride.clamp(1, bytes.len())), arrived);
             }
         }
         outcome.or_else(|error| match error.kind() {

@@ -87,7 +87,7 @@ impl Router {
             };
             neighbour.measure(now, context, unreported.get(&sites.1).copied().unwrap_or_default());
             leaving_lanes.extend(neighbour.choose_carrier().then_some(neighbour.session));
-            if neighbour.is_udp_throttled() {
+            if neighbour.is_udp_throttled(now) {
                 self.arrivals.push(Arrival::UdpThrottled(neighbour.peer, neighbour.session));
             }
             let (traffic, (before, after)) = (

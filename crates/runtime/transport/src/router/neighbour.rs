@@ -192,6 +192,13 @@ impl Neighbour {
         Allowance { pace: faster(pace, scaled(LEAST_PACE, part)), ..allowance }
     }
 
+    /// What round trips take beyond the least. While the link is idle they include the hosts' wait.
+    fn queue(&self, now: Time) -> Duration {
+        let host_wait = self.meter.history().latest().host_wait;
+        self.meter.controller.queue()
+            + if now < self.busy_until { host_wait } else { Duration::ZERO }
+    }
+
     fn measure_control(&mut self, now: Time) {
         let sample = Sample { at: now, ..self.quic_control.unwrap_or_default() };
         self.control_history.push(sample, Rate::default());
@@ -199,15 +206,15 @@ impl Neighbour {
         let is_lossy = self.control_history.loss_over(span * 4) > MOST_CONTROL_LOSS;
         let gain = if is_lossy { 0.0 } else { 2.0 };
         self.control_pace = scaled(self.control_history.rate_over(span), gain);
-        self.control_delay.update(now, self.round_trip, self.meter.controller.queue());
+        self.control_delay.update(now, self.round_trip, self.queue(now));
     }
 
     /// Called every tick, and tries TCP if need be. A trial keeps within the operator's cap.
-    pub fn is_udp_throttled(&mut self) -> bool {
+    pub fn is_udp_throttled(&mut self, now: Time) -> bool {
         if self.quic_control.is_none() || self.carrier.uses_lanes() {
             return false;
         }
-        let delays = (self.round_trip, self.meter.controller.queue());
+        let delays = (self.round_trip, self.queue(now));
         let tcp_bytes = || self.control.counters().delivered_bytes;
         let verdict = self.throttle_finder.observe(self.meter.history(), delays, tcp_bytes);
         if let Verdict::Pad(bytes) = verdict {
@@ -254,6 +261,12 @@ impl Neighbour {
             mbit = mbit(self.meter.rate_over(HEARTBEAT)),
             capacity = self.meter.capacity().map(mbit),
             window_kb = self.allowance(Channel::Bulk).window_bytes / 1000,
+            pace = mbit(self.allowance(Channel::Bulk).pace),
+            waiting_kb = self.send_queue.bulk_bytes() / 1000,
+            tcp = self.sends_bulk_by_tcp(),
+            round_trip_ms = self.meter.round_trip().as_millis(),
+            back_ms = sample.queue_back.as_millis(),
+            host_ms = sample.host_wait.as_millis(),
             queue_ms = self.meter.controller.queue().as_millis(),
             lost_kb = sample.lost_bytes / 1000,
             packet = sample.packet_bytes,

@@ -129,6 +129,8 @@ pub struct World {
     /// Each site has its own, since it reaches the others by its own wires.
     pub configs: HashMap<String, Config>,
     wires: HashMap<String, Arc<Wire>>,
+    /// Members run on the test's own runtime, and stop when they are dropped.
+    pub shares_runtime: bool,
 }
 
 impl World {
@@ -159,7 +161,7 @@ impl World {
             }
             configs.insert(here.to_string(), config);
         }
-        Self { authority: Authority::create().unwrap(), configs, wires }
+        Self { authority: Authority::create().unwrap(), configs, wires, shares_runtime: false }
     }
 
     pub fn wire(&self, link: &str) -> &Wire {
@@ -180,7 +182,11 @@ impl World {
     }
 
     pub async fn start(&self, who: &str) -> Member {
-        Member::start(self.home(who)).await
+        if !self.shares_runtime {
+            return Member::start(self.home(who)).await;
+        }
+        let (fabric, inbox) = Fabric::start(&self.home(who)).await.unwrap();
+        Member { _runtime: Killable(None), fabric, inbox }
     }
 
     /// Starts them all, and waits until they see each other.

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use gridspan_model::{Rate, Time};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::measure::{Journey, LinkContext, Meter, OneWay, Sample, Siblings, total};
+use crate::measure::{Journey, LinkContext, Meter, OneWay, Sample, Siblings, Usual, total};
 
 pub const TICK: Duration = Duration::from_millis(25);
 const STEPS_A_TICK: u32 = 50;
@@ -15,6 +15,7 @@ const STEPS_A_TICK: u32 = 50;
 struct Flow {
     in_flight: VecDeque<(Time, Time, bool)>,
     one_way: OneWay,
+    host_wait: Usual,
     least_round_trip: Duration,
     counters: Sample,
 }
@@ -26,6 +27,7 @@ pub struct Pair {
     pub demand_mbit: f64,
     pub only_spare: bool,
     flow: Flow,
+    ran_at: Time,
     paced_bytes: f64,
     waiting_bytes: f64,
 }
@@ -48,11 +50,19 @@ pub struct Link {
     pub queue_back: Duration,
     /// How much faster the receiver's clock runs.
     pub drift: f64,
+    /// The gateways run for a moment, and then wait for a core for up to this long.
+    pub starvation: Duration,
+    /// False over TCP, where the sender cannot see that wait.
+    pub shows_host_wait: bool,
+    /// The path stands still for up to this long at a time, and then passes all that has gathered.
+    pub jitter: Duration,
     pub loss: f64,
     pub packet_bytes: u64,
     pub pairs: Vec<Pair>,
     pub rival: Option<TcpTransfer>,
     empty_at: Time,
+    woken_at: Time,
+    moves_at: Time,
     random: SmallRng,
 }
 
@@ -82,6 +92,7 @@ impl Link {
             demand_mbit: f64::INFINITY,
             only_spare: false,
             flow: Flow { least_round_trip: round_trip, ..Flow::default() },
+            ran_at: Time::default(),
             paced_bytes: 0.0,
             waiting_bytes: 0.0,
         };
@@ -92,6 +103,11 @@ impl Link {
             buffer: round_trip.max(Duration::from_millis(50)),
             queue_back: Duration::ZERO,
             drift: 0.0,
+            starvation: Duration::ZERO,
+            shows_host_wait: true,
+            jitter: Duration::ZERO,
+            woken_at: Time::default(),
+            moves_at: Time::default(),
             loss: 0.0,
             packet_bytes: if mbit > 200.0 { 9000 } else { 1500 },
             pairs: (0..pairs).map(pair).collect(),
@@ -131,15 +147,19 @@ impl Link {
     /// Returns the queue at its end.
     fn tick(&mut self) -> Duration {
         let (mut pairs, mut rival) = (std::mem::take(&mut self.pairs), self.rival.take());
+        let mut has_run = false;
         for _ in 0..STEPS_A_TICK {
             self.now = self.now + TICK / STEPS_A_TICK;
-            pairs.iter_mut().for_each(|pair| self.step_pair(pair));
+            if self.now >= self.woken_at {
+                pairs.iter_mut().for_each(|pair| self.step_pair(pair));
+                (self.woken_at, has_run) = (self.now + self.up_to(self.starvation), true);
+            }
             rival.iter_mut().for_each(|rival| self.step_rival(rival));
             // So that none is always last into a full queue.
             pairs.reverse();
         }
         let sent: Vec<Rate> = pairs.iter().map(|pair| pair.meter.sent()).collect();
-        for (index, pair) in pairs.iter_mut().enumerate() {
+        for (index, pair) in pairs.iter_mut().enumerate().filter(|_| has_run) {
             let others = sent.iter().enumerate().filter(|(other, _)| *other != index);
             let siblings =
                 Siblings { rate: total(others.map(|(_, rate)| *rate)), count: sent.len() - 1 };
@@ -156,15 +176,20 @@ impl Link {
         self.empty_at - self.now
     }
 
+    fn up_to(&mut self, longest: Duration) -> Duration {
+        if longest.is_zero() { longest } else { longest.mul_f64(self.random.random()) }
+    }
+
     fn step_pair(&mut self, pair: &mut Pair) {
         while self.settle(&mut pair.flow).is_some() {}
         let allowance = pair.meter.controller.allowance(pair.only_spare);
-        let (step, packet) = (TICK / STEPS_A_TICK, self.packet_bytes as f64);
+        let (step, packet) = (self.now - pair.ran_at, self.packet_bytes as f64);
+        pair.ran_at = self.now;
         let gain = |rate: Rate| rate.bytes_per_second * step.as_secs_f64();
-        pair.paced_bytes =
-            (pair.paced_bytes + gain(allowance.pace)).min(4.0 * gain(allowance.pace));
-        pair.waiting_bytes =
-            (pair.waiting_bytes + gain(Rate::from_mbit(pair.demand_mbit))).min(1e6);
+        pair.paced_bytes = (pair.paced_bytes + gain(allowance.pace))
+            .min(allowance.pace.bytes_in(allowance.burst) as f64);
+        pair.waiting_bytes = (pair.waiting_bytes + gain(Rate::from_mbit(pair.demand_mbit)))
+            .min(1e6 * step.div_duration_f64(TICK / STEPS_A_TICK));
         while pair.waiting_bytes >= packet
             && pair.paced_bytes > 0.0
             && pair.flow.in_flight.len() as u64 * self.packet_bytes < allowance.window_bytes
@@ -198,7 +223,10 @@ impl Link {
             self.empty_at = self.empty_at.max(self.now) + packet_time;
         }
         let arrives = fits && !self.random.random_bool(self.loss);
-        flow.in_flight.push_back((self.now, self.empty_at + self.round_trip, arrives));
+        if self.moves_at < self.empty_at {
+            self.moves_at = self.empty_at + self.up_to(self.jitter);
+        }
+        flow.in_flight.push_back((self.now, self.moves_at + self.round_trip, arrives));
     }
 
     /// When the next packet whose fate is known was sent, and whether it arrived.
@@ -208,9 +236,14 @@ impl Link {
         if arrived {
             flow.counters.delivered_bytes += self.packet_bytes;
             // Packets leave and are settled in steps, and the receiver's turns are as coarse.
-            let at_receiver = self.now.0 - self.queue_back.min(self.now - due);
+            let answered = self.now.min(due + self.queue_back + TICK / STEPS_A_TICK);
+            let at_receiver = answered.0 - self.queue_back;
+            if self.shows_host_wait {
+                flow.host_wait.note(self.now, self.now - answered);
+            }
+            flow.counters.host_wait = flow.host_wait.usual();
             let [sent_us, arrived_us, answered_us] =
-                [sent.0, at_receiver.mul_f64(1.0 + self.drift), self.now.0]
+                [sent.0, at_receiver.mul_f64(1.0 + self.drift), answered.0]
                     .map(|time| time.as_micros() as u64);
             let journey = Journey { sent_us, arrived_us, answered_us };
             let delays = flow.one_way.divide(journey, flow.least_round_trip);

@@ -5,6 +5,7 @@ mod link;
 use std::time::Duration;
 
 use gridspan_model::Rate;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use self::link::{Link, Outcome, TICK, TcpTransfer};
 use super::{LinkUsage, ProbeTarget, Prober, SiteUsage, UplinkFinder};
@@ -143,6 +144,70 @@ fn a_link_is_filled_again_from_any_estimate() {
             assert!(outcome.mbit > 0.9 * mbit, "{mbit} {part} {loss}: {outcome:?}");
             assert!((0.85..1.15).contains(&(estimate / mbit)), "{mbit} {part} {loss}: {estimate}");
         }
+    }
+}
+
+/// The gateways stand still for 50 ms on average, or the path does, and the buffer holds as much.
+#[test]
+fn neither_starved_gateways_nor_a_halting_path_keep_a_link_at_an_old_rate() {
+    let [never, often] = [0, 100].map(Duration::from_millis);
+    for (mbit, round_trip_ms) in LINKS.into_iter().chain([(30.0, 4)]) {
+        for (starvation, jitter) in [(often, never), (never, often)] {
+            for (before_mbit, loss) in [(1.0, 0.0), (1.0, 0.01), (mbit, 0.0), (mbit, 0.01)] {
+                let mut link = Link::new(before_mbit, round_trip_ms, 2);
+                (link.starvation, link.jitter, link.loss) = (starvation, jitter, loss);
+                link.run(10.0);
+                link.mbit = mbit;
+                link.run(15.0);
+                let outcome = link.run(10.0);
+                assert!(
+                    outcome.mbit > mbit / 3.0,
+                    "{before_mbit} {mbit} {jitter:?} {loss}: {outcome:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_window_grows_though_a_starved_sender_can_use_only_a_little_of_it() {
+    let mut link = Link::new(1.0, 20, 1);
+    (link.mbit, link.starvation, link.shows_host_wait) = (100.0, Duration::from_millis(100), false);
+    link.run(15.0);
+    let outcome = link.run(10.0);
+    assert!(outcome.mbit > 10.0, "{outcome:?}");
+}
+
+#[test]
+fn whatever_has_befallen_a_link_it_is_full_and_measured_again_within_half_a_minute() {
+    for seed in 0..200 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let (mbit, round_trip_ms) =
+            *[(200.0, 28), (30.0, 4), (50.0, 150), (5.0, 20)].choose(random).unwrap();
+        let mut link = Link::new(
+            *[0.5, mbit].choose(random).unwrap(),
+            round_trip_ms,
+            random.random_range(1..4),
+        );
+        for _ in 0..8 {
+            let mut pick = |choices: &[f64]| *choices.choose(random).unwrap();
+            link.mbit = pick(&[0.5, mbit / 10.0, mbit, mbit * 2.0]);
+            link.loss = pick(&[0.0, 0.0, 0.01, 0.3, 1.0]);
+            [link.starvation, link.jitter, link.queue_back] =
+                [(); 3].map(|()| Duration::from_secs_f64(pick(&[0.0, 0.0, 0.0, 0.03, 0.3, 1.0])));
+            link.pairs[0].demand_mbit = pick(&[0.0, 0.1, f64::INFINITY]);
+            link.rival = (pick(&[0.0, 0.0, 1.0]) > 0.0).then(TcpTransfer::default);
+            link.run(pick(&[0.2, 2.0, 10.0]));
+        }
+        (link.mbit, link.pairs[0].demand_mbit) = (mbit, f64::INFINITY);
+        (link.loss, link.starvation, link.jitter, link.queue_back, link.rival) = Default::default();
+        link.run(25.0);
+        let (outcome, estimate) = (link.run(5.0), link.estimate_mbit());
+        assert!(
+            outcome.mbit > 0.9 * mbit && outcome.lost_part < 0.01,
+            "{seed} {mbit}: {outcome:?}"
+        );
+        assert!((0.8..1.2).contains(&(estimate / mbit)), "{seed} {mbit}: {estimate}");
     }
 }
 
@@ -296,6 +361,18 @@ fn a_busy_link_is_retried_but_seldom_while_that_is_rationed() {
     link.prober.rationed = false;
     assert_eq!(link.run(2, 80.0), 0);
     assert_eq!(link.run(2, 80.0), 1);
+}
+
+#[test]
+fn a_collapsed_link_that_plans_leave_idle_is_retried_though_that_is_rationed() {
+    let mut link = Probed::new(Some(100.0));
+    link.run(1, 0.0);
+    (link.prober.rationed, link.bench.mbit) = (true, 2.0);
+    link.run(5, f64::INFINITY);
+    link.run(10, 0.0);
+    link.bench.mbit = 100.0;
+    link.run(20, 0.0);
+    assert!(link.bench.estimate_mbit() > 80.0);
 }
 
 /// From what each link carries and its best. A link below its best is full.
