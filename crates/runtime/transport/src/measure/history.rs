@@ -39,6 +39,8 @@ pub struct Sample {
     pub only_spare: bool,
     /// Set by the history: the controller found the link full.
     pub link_full: bool,
+    /// Set by the history: the controller kept it short of full on purpose.
+    pub leaves_headroom: bool,
     /// Set by the history: what the other pairs of gateways on the link have delivered.
     pub sibling_bytes: u64,
 }
@@ -68,8 +70,9 @@ impl History {
         self.0.push_back(sample);
     }
 
-    pub fn note_full(&mut self, link_full: bool) {
-        self.0.back_mut().expect("it is never empty").link_full = link_full;
+    pub fn note_full(&mut self, link_full: bool, leaves_headroom: bool) {
+        let latest = self.0.back_mut().expect("it is never empty");
+        *latest = Sample { link_full, leaves_headroom, ..*latest };
     }
 
     pub fn latest(&self) -> Sample {
@@ -119,6 +122,10 @@ impl History {
             Vec::from_iter(self.within(span).filter_map(|sample| sample.round_trip));
         round_trips.sort_unstable();
         round_trips.get(round_trips.len() / 2).copied()
+    }
+
+    pub fn ever(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {
+        self.within(span).any(test)
     }
 
     pub fn mostly(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {

@@ -70,7 +70,8 @@ impl Meter {
         self.cap = context.cap;
         self.history.push(sample, context.siblings.rate);
         self.controller.update(&self.history, self.best, self.available(), context);
-        self.history.note_full(self.controller.is_link_full(sample.at));
+        self.history
+            .note_full(self.controller.is_link_full(sample.at), self.controller.leaves_headroom());
         let length = sample.at - self.slot_start;
         if length >= SLOT.max(self.round_trip()) {
             self.slot_start = sample.at;
@@ -138,12 +139,20 @@ impl Meter {
 
     pub fn usage(&self) -> LinkUsage {
         let (rate, best) = (self.link_rate_over(uplink::WINDOW), self.best());
-        // Two links that leave headroom would otherwise pass for an uplink, which bars all detours.
-        let short = self.saturated_for(uplink::WINDOW)
-            && rate < scaled(best, uplink::CLOSE)
-            && !self.controller.leaves_headroom();
+        // Links that share a queue fill and drain it by turns, so none sees it all the time.
+        let has_filled =
+            self.history.ever(uplink::WINDOW * 2, |sample| sample.blocked || sample.link_full);
+        let short =
+            self.is_held_back(uplink::WINDOW) && has_filled && rate < scaled(best, uplink::CLOSE);
         let missing = total([best, scaled(rate, -1.0)].into_iter());
         LinkUsage { rate, shortfall: short.then_some(missing) }
+    }
+
+    /// Whether its bytes have lately waited for the path, and not for a processor or a cap.
+    pub fn is_held_back(&self, span: Duration) -> bool {
+        // Two links that leave headroom would otherwise pass for an uplink, which bars all detours.
+        self.history.mostly(span, |sample| sample.blocked || sample.held_back)
+            && !self.history.mostly(span * 2, |sample| sample.leaves_headroom)
     }
 
     /// Whether the link has been taking less than it was offered.

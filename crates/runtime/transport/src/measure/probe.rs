@@ -1,7 +1,7 @@
 //! When a gateway fills its links with padding, to measure them and to warm their connections.
 //!
 //! New links are probed in turns, each until its rate stops growing. Then all run together
-//! for a moment, which is what shows a shared uplink. Later, a link that has become slow, or
+//! until it is plain whether they share an uplink. Later, a link that has become slow, or
 //! is busy, is tried again now and then, unless real traffic is filling it already. Those retries
 //! can be rationed, for the sake of traffic that must not bring much more than itself into a site.
 
@@ -9,10 +9,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{Rate, Time};
 
-use super::{Meter, scaled, uplink};
+use super::{Meter, scaled, total, uplink};
 use crate::frame::Incarnation;
 
-/// All links run together for two round trips and twice this, and then for the uplinks' window.
+/// All links run together for at least two round trips and twice this, and then for the uplinks' window.
 const TOGETHER: Duration = Duration::from_millis(100);
 
 /// A link is best probed alone, since others may take from an uplink that it shares. A gateway with
@@ -65,11 +65,13 @@ pub struct ProbeTarget<'a> {
 pub struct Prober {
     /// The links that are having their turn, and since when.
     turns: BTreeMap<Incarnation, Time>,
-    together_until: Option<Time>,
+    together_since: Option<Time>,
     padded_at: Time,
     records: BTreeMap<Incarnation, Record>,
-    /// A link was measured for the first time, and has not yet run with the others.
+    /// A link has not run with the others since its first measurement last found more.
     together_due: bool,
+    /// The links have been seen to share a cap, so running them together shows no more.
+    pub has_met_cap: bool,
     /// Retries wait for the longest pause while this is set, and for the shortest after that.
     pub rationed: bool,
     rationed_until: Time,
@@ -103,7 +105,7 @@ impl Prober {
         if self.rationed {
             self.rationed_until = now + FIRST_RETRY;
         }
-        self.together_until.take_if(|until| now >= *until);
+        self.together_since.take_if(|since| has_run_enough(now - *since, links, self.has_met_cap));
         for (to, since) in std::mem::take(&mut self.turns) {
             let link = links.iter_mut().find(|link| link.to == to);
             if link.is_some_and(|link| !self.conclude(now, now - since, link)) {
@@ -128,7 +130,7 @@ impl Prober {
     }
 
     pub fn fills_all(&self) -> bool {
-        self.together_until.is_some()
+        self.together_since.is_some()
     }
 
     pub fn has_probed(&self, link: Incarnation) -> bool {
@@ -159,7 +161,9 @@ impl Prober {
             .filter(|rate| *rate >= STALLED_RATE || !may_be_stalled);
         let Some(rate) = settled.or(at_last) else { return false };
         let before = link.meter.capacity();
-        self.together_due |= before.is_none();
+        self.together_due |= before.is_none_or(|before| {
+            !self.has_probed(link.to) && !self.has_met_cap && rate > scaled(before, CONTRADICTION)
+        });
         link.meter.raise(rate);
         let first = Record {
             lanes: link.lanes,
@@ -198,11 +202,21 @@ impl Prober {
         }
         let all_probed = links.iter().all(|link| self.records.contains_key(&link.to));
         if all_probed && std::mem::take(&mut self.together_due) && links.len() > 1 {
-            let longest =
-                links.iter().map(|link| link.meter.round_trip()).max().unwrap_or_default();
-            self.together_until = Some(now + (longest + TOGETHER) * 2 + uplink::WINDOW);
+            self.together_since = Some(now);
         }
     }
+}
+
+/// Links that are held back and fall short have shown nothing yet: their windows may still be growing.
+fn has_run_enough(elapsed: Duration, links: &[ProbeTarget], has_met_cap: bool) -> bool {
+    let meters = || links.iter().map(|link| &*link.meter);
+    let longest = meters().map(Meter::round_trip).max().unwrap_or_default();
+    let shortest_run = (longest + TOGETHER) * 2 + uplink::WINDOW;
+    let rate = total(meters().map(|meter| meter.link_rate_over(uplink::WINDOW)));
+    let is_open = !has_met_cap
+        && uplink::falls_short(rate, total(meters().map(Meter::best)))
+        && meters().filter(|meter| meter.is_held_back(elapsed)).count() >= 2;
+    elapsed >= shortest_run + if is_open { LONGEST_PROBE } else { Duration::ZERO }
 }
 
 impl Record {

@@ -27,6 +27,10 @@ const UNFELT_FOR: Duration = Duration::from_secs(5);
 /// The weight of each new observation in a running mean.
 const SMOOTHING: f64 = 0.1;
 
+pub fn falls_short(rate: Rate, asked: Rate) -> bool {
+    rate < scaled(asked, MARGIN)
+}
+
 /// A link's recent rate, and whether it fell short of its best.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct LinkUsage {
@@ -55,6 +59,20 @@ pub struct SiteUsage {
     pub gateway_carries_easily: Rate,
 }
 
+/// The least rate in the present span, and how long that span has lasted.
+#[derive(Default)]
+struct LastingRate(Option<(Rate, Duration)>);
+
+impl LastingRate {
+    /// Zero, except at the end of each span.
+    fn observe(&mut self, elapsed: Duration, rate: Rate, span: Duration) -> Rate {
+        let (least, lasted) = self.0.get_or_insert((rate, Duration::ZERO));
+        *least = slower(*least, rate);
+        *lasted += elapsed;
+        self.0.take_if(|(_, lasted)| *lasted > span).map(|(least, _)| least).unwrap_or_default()
+    }
+}
+
 #[derive(Default)]
 struct Direction {
     cap: Option<Rate>,
@@ -63,8 +81,8 @@ struct Direction {
     gateway_carries_easily: Rate,
     /// The most that has passed.
     peak: Rate,
-    /// The least total in the present span of the links' skew, and how long that span has lasted.
-    span: Option<(Rate, Duration)>,
+    by_one_link: LastingRate,
+    by_all_links: LastingRate,
     squeezed_for: Duration,
     unfelt_for: Duration,
 }
@@ -93,6 +111,11 @@ impl UplinkFinder {
         self.outbound.observe(elapsed, outbound);
     }
 
+    /// Whether the links out have met a cap, be it the uplink's or one gateway's.
+    pub fn has_met_cap(&self) -> bool {
+        self.outbound.cap.is_some()
+    }
+
     pub fn uplink(&self) -> Uplink {
         Uplink {
             inbound: self.inbound.cap_given(&self.outbound),
@@ -114,7 +137,7 @@ impl Direction {
         let asked = total(usage.links.iter().filter_map(best_if_short));
         // A full uplink slows every link, and has passed whatever they have ever carried.
         let is_squeezed = short_links >= 2
-            && rate < scaled(asked, MARGIN)
+            && falls_short(rate, asked)
             && rate >= scaled(self.peak, MARGIN)
             && !usage.has_unhindered_link;
         self.squeezed_for = match is_squeezed {
@@ -133,14 +156,13 @@ impl Direction {
         self.cap.take_if(|cap| self.unfelt_for >= UNFELT_FOR || *cap < scaled(passed, MARGIN));
     }
 
-    /// What one link carries, or a total that has outlasted the skew.
+    /// Bytes that a stall has held up swell a rate for one window, and old reports a total for the skew.
     fn surely_passed(&mut self, elapsed: Duration, total: Rate, usage: &SiteUsage) -> Rate {
-        let (least, lasted) = self.span.get_or_insert((total, Duration::ZERO));
-        *least = slower(*least, total);
-        *lasted += elapsed;
-        let steady = self.span.take_if(|(_, lasted)| *lasted >= usage.skew);
-        let steady = steady.map(|(least, _)| least).unwrap_or_default();
-        usage.links.iter().map(|link| link.rate).fold(steady, faster)
+        let fastest = usage.links.iter().map(|link| link.rate).fold(Rate::default(), faster);
+        faster(
+            self.by_one_link.observe(elapsed, fastest, WINDOW),
+            self.by_all_links.observe(elapsed, total, WINDOW.max(usage.skew)),
+        )
     }
 
     /// The gateway's own limit is often measured after the links, so this is decided anew each time.

@@ -129,6 +129,7 @@ impl Router {
         let [inbound, outbound] =
             [Way::In, Way::Out].map(|way| self.view.site_usage(&self.topology, self.me.site, way));
         finder.observe(elapsed, &inbound, &outbound);
+        self.link_measurement.prober.has_met_cap = finder.has_met_cap();
         self.link_measurement.uplink = (!links.is_empty()).then_some(finder);
     }
 

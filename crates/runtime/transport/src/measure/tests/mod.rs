@@ -289,6 +289,22 @@ impl Probed {
     }
 }
 
+fn probe_for_a_tick(prober: &mut Prober, benches: &mut [(Incarnation, Link)]) {
+    for (to, bench) in benches.iter_mut() {
+        bench.pairs[0].demand_mbit = if prober.fills(*to) { f64::INFINITY } else { 0.0 };
+        bench.run(TICK.as_secs_f64());
+    }
+    let now = benches[0].1.now;
+    assert!(now.0.as_secs() < 120, "the measurement never ends");
+    let targets = benches.iter_mut().map(|(to, bench)| ProbeTarget {
+        to: *to,
+        meter: &mut bench.pairs[0].meter,
+        lanes: 1,
+        reverse: Some(Rate::from_mbit(100.0)),
+    });
+    prober.advance(now, &mut Vec::from_iter(targets));
+}
+
 #[test]
 fn forty_links_are_measured_as_soon_as_eight_which_are_probed_alone() {
     let measure = |count: u64| {
@@ -299,19 +315,7 @@ fn forty_links_are_measured_as_soon_as_eight_which_are_probed_alone() {
         while !benches.iter().all(|(to, _)| prober.has_probed(*to)) {
             let filled = benches.iter().filter(|(to, _)| prober.fills(*to) && !prober.fills_all());
             most_at_once = most_at_once.max(filled.count());
-            for (to, bench) in &mut benches {
-                bench.pairs[0].demand_mbit = if prober.fills(*to) { f64::INFINITY } else { 0.0 };
-                bench.run(TICK.as_secs_f64());
-            }
-            let now = benches[0].1.now;
-            assert!(now.0.as_secs() < 120, "the measurement never ends");
-            let targets = benches.iter_mut().map(|(to, bench)| ProbeTarget {
-                to: *to,
-                meter: &mut bench.pairs[0].meter,
-                lanes: 1,
-                reverse: Some(Rate::from_mbit(100.0)),
-            });
-            prober.advance(now, &mut Vec::from_iter(targets));
+            probe_for_a_tick(&mut prober, &mut benches);
         }
         assert!(benches.iter().all(|(_, bench)| (90.0..110.0).contains(&bench.estimate_mbit())));
         (benches[0].1.now.0, most_at_once)
@@ -445,4 +449,36 @@ fn an_uplink_met_through_one_gateway_counts_once_that_gateway_proves_far_faster(
         let idle = SiteUsage { gateway_carries_easily: Rate::from_mbit(mbit), ..usage(&[]) };
         assert_eq!(send_for(&mut finder, 1.0, &idle).is_some(), is_found);
     }
+}
+
+#[test]
+fn a_burst_after_a_stall_neither_hides_an_uplink_nor_disproves_it() {
+    let (burst, squeezed) = (usage(&[(45.0, 45.0)]), usage(&[(15.0, 30.0), (15.0, 30.0)]));
+    let mut finder = UplinkFinder::default();
+    send_for(&mut finder, 0.2, &burst);
+    assert!(send_for(&mut finder, 1.0, &squeezed).is_some());
+    assert!(send_for(&mut finder, 0.2, &burst).is_some());
+    assert_eq!(send_for(&mut finder, 1.0, &burst), None, "so much really passes");
+}
+
+/// For how long two links of 100 Mb/s run together, if each then gets `together_mbit`.
+fn seconds_together(together_mbit: f64, cap_is_met_after_s: f64) -> f64 {
+    let mut benches = [0, 1].map(|to| (Incarnation(to), Link::unmeasured(100.0, 4, 1)));
+    let (mut prober, mut seconds) = (Prober::default(), 0.0);
+    while !benches.iter().all(|(to, _)| prober.has_probed(*to)) {
+        if prober.fills_all() {
+            seconds += TICK.as_secs_f64();
+            benches.iter_mut().for_each(|(_, bench)| bench.mbit = together_mbit);
+        }
+        prober.has_met_cap = seconds >= cap_is_met_after_s;
+        probe_for_a_tick(&mut prober, &mut benches);
+    }
+    seconds
+}
+
+#[test]
+fn links_that_fall_short_stay_together_until_the_cap_is_found_but_not_for_ever() {
+    assert!(seconds_together(100.0, f64::INFINITY) < 0.6);
+    assert_near(seconds_together(50.0, 1.5), 1.5);
+    assert_near(seconds_together(50.0, f64::INFINITY), 3.4);
 }
