@@ -10,6 +10,9 @@ const KEPT: Duration = Duration::from_secs(3);
 /// "Mostly" is this part of the samples. A relay's queue runs dry for a moment now and then.
 const MOSTLY: f64 = 0.75;
 
+/// "Often" is this part. Links that share a queue fill and drain it by turns.
+const OFTEN: f64 = 0.4;
+
 /// Assumed until a connection tells.
 const SMALLEST_PACKET_BYTES: u64 = 1200;
 
@@ -124,12 +127,16 @@ impl History {
         round_trips.get(round_trips.len() / 2).copied()
     }
 
-    pub fn ever(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {
-        self.within(span).any(test)
+    pub fn often(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {
+        self.holds_for_part(OFTEN, span, test)
     }
 
     pub fn mostly(&self, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {
+        self.holds_for_part(MOSTLY, span, test)
+    }
+
+    fn holds_for_part(&self, part: f64, span: Duration, test: impl Fn(&Sample) -> bool) -> bool {
         let passed = self.within(span).filter(|sample| test(sample)).count();
-        passed as f64 >= MOSTLY * self.within(span).count() as f64
+        passed as f64 >= part * self.within(span).count() as f64
     }
 }

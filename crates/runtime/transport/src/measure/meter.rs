@@ -139,9 +139,10 @@ impl Meter {
 
     pub fn usage(&self) -> LinkUsage {
         let (rate, best) = (self.link_rate_over(uplink::WINDOW), self.best());
-        // Links that share a queue fill and drain it by turns, so none sees it all the time.
-        let has_filled =
-            self.history.ever(uplink::WINDOW * 2, |sample| sample.blocked || sample.link_full);
+        // Two links that leave headroom would otherwise pass for an uplink, which bars all detours.
+        let is_full =
+            |sample: &Sample| sample.blocked || (sample.link_full && !sample.leaves_headroom);
+        let has_filled = self.history.often(uplink::WINDOW * 2, is_full);
         let short =
             self.is_held_back(uplink::WINDOW) && has_filled && rate < scaled(best, uplink::CLOSE);
         let missing = total([best, scaled(rate, -1.0)].into_iter());
@@ -150,9 +151,7 @@ impl Meter {
 
     /// Whether its bytes have lately waited for the path, and not for a processor or a cap.
     pub fn is_held_back(&self, span: Duration) -> bool {
-        // Two links that leave headroom would otherwise pass for an uplink, which bars all detours.
         self.history.mostly(span, |sample| sample.blocked || sample.held_back)
-            && !self.history.mostly(span * 2, |sample| sample.leaves_headroom)
     }
 
     /// Whether the link has been taking less than it was offered.

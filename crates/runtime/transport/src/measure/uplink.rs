@@ -21,6 +21,9 @@ pub const CLOSE: f64 = 0.9;
 /// From this part of its cap on, an uplink may be what slows a link.
 pub const CROWDED: f64 = 0.65;
 
+/// How long links must fall short together. They do so for less while their windows grow.
+const SQUEEZED_FOR: Duration = Duration::from_millis(500);
+
 /// How long a cap may be crowded without being felt.
 const UNFELT_FOR: Duration = Duration::from_secs(5);
 
@@ -141,10 +144,10 @@ impl Direction {
             && rate >= scaled(self.peak, MARGIN)
             && !usage.has_unhindered_link;
         self.squeezed_for = match is_squeezed {
-            true => (self.squeezed_for + elapsed).min(WINDOW),
+            true => (self.squeezed_for + elapsed).min(SQUEEZED_FOR),
             false => self.squeezed_for.saturating_sub(elapsed),
         };
-        if self.squeezed_for >= WINDOW {
+        if self.squeezed_for >= SQUEEZED_FOR {
             self.met_by_one_gateway = usage.by_one_gateway && self.cap().is_none();
             self.cap = Some(between(self.cap.unwrap_or(rate), rate, SMOOTHING));
         }

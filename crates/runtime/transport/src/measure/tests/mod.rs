@@ -409,7 +409,7 @@ const SQUEEZED: [(f64, f64); 3] = [(500.0, 1000.0), (400.0, 1000.0), (100.0, 200
 #[test]
 fn links_that_fall_short_together_show_an_uplink_until_more_gets_through() {
     let mut finder = UplinkFinder::default();
-    assert_near(send_for(&mut finder, 0.25, &usage(&SQUEEZED)).unwrap().mbit(), 1000.0);
+    assert_near(send_for(&mut finder, 0.55, &usage(&SQUEEZED)).unwrap().mbit(), 1000.0);
     assert_near(finder.uplink().inbound.unwrap().mbit(), 1000.0);
     assert_eq!(send_for(&mut finder, 1.0, &usage(&[(1000.0, 1000.0), (1000.0, 1000.0)])), None);
 }
@@ -429,7 +429,7 @@ fn an_old_report_beside_a_new_one_neither_hides_an_uplink_nor_disproves_it() {
 fn neither_one_link_that_drops_nor_two_that_dip_for_a_moment_are_an_uplink() {
     let one_drops = usage(&[(100.0, 1000.0), (1000.0, 1000.0), (200.0, 200.0)]);
     assert_eq!(send_for(&mut UplinkFinder::default(), 10.0, &one_drops), None);
-    assert_eq!(send_for(&mut UplinkFinder::default(), 0.1, &usage(&SQUEEZED)), None);
+    assert_eq!(send_for(&mut UplinkFinder::default(), 0.4, &usage(&SQUEEZED)), None);
 }
 
 #[test]
