@@ -95,11 +95,9 @@ async fn a_restart_that_nobody_saw_fails_the_old_streams() {
 }
 
 /// As when a replica's old machine boots again beside its successor.
-/// On one thread, since the second rightly replaces a first that alone stands still for a second.
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_second_process_of_a_replicas_name_waits_until_the_first_ends() {
-    let mut world = World::new("a", &[]).await;
-    world.shares_runtime = true;
+    let world = World::new("a", &[]).await;
     let [gateway, _other, mut first] =
         world.start_all(["a/gateway/g0", "a/gateway/g1", "a/replica/r"]).await;
     let (name, ends) = (first.peer(), gateway.open_to(&mut first, Route::Any).await);

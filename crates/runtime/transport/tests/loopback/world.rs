@@ -129,8 +129,6 @@ pub struct World {
     /// Each site has its own, since it reaches the others by its own wires.
     pub configs: HashMap<String, Config>,
     wires: HashMap<String, Arc<Wire>>,
-    /// Members run on the test's own runtime, and stop when they are dropped.
-    pub shares_runtime: bool,
 }
 
 impl World {
@@ -161,7 +159,7 @@ impl World {
             }
             configs.insert(here.to_string(), config);
         }
-        Self { authority: Authority::create().unwrap(), configs, wires, shares_runtime: false }
+        Self { authority: Authority::create().unwrap(), configs, wires }
     }
 
     pub fn wire(&self, link: &str) -> &Wire {
@@ -182,11 +180,7 @@ impl World {
     }
 
     pub async fn start(&self, who: &str) -> Member {
-        if !self.shares_runtime {
-            return Member::start(self.home(who)).await;
-        }
-        let (fabric, inbox) = Fabric::start(&self.home(who)).await.unwrap();
-        Member { _runtime: Killable(None), fabric, inbox }
+        Member::start(self.home(who)).await
     }
 
     /// Starts them all, and waits until they see each other.
