@@ -80,6 +80,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Routes without a plan: queues as prices](queues-as-prices.md)
 - [Pacing the links above BBR](pacing-above-bbr.md)
 - [Probing links, and finding shared uplinks](probes-and-shared-uplinks.md)
+- [Links that stayed slow](links-that-stayed-slow.md)
 - [Noticing a lost neighbour](noticing-a-lost-neighbour.md)
 - [Making a gateway's memory add up](a-gateways-memory.md)
 - [Braking a slow link](braking-a-slow-link.md)
@@ -110,6 +111,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Fuzzing past the parsers](fuzzing-past-the-parsers.md)
 - [Schedules that fail a test](schedules-that-fail-a-test.md)
 - [A third attempt to break the contracts](a-third-break.md)
+- [A break for the fixes](a-break-for-the-fixes.md)
 
 ## Files and kernels
 
