@@ -98,6 +98,7 @@ impl Governor {
                 || membership.as_ref().is_some_and(|known| known.has_dismissed(site))
         };
         let is_new = file.edited() == edited && file.adopt(edited, is_member);
+        file.save_what_is_unsaved();
         self.publish(&file);
         is_new
     }

@@ -20,30 +20,57 @@ const IN_FORCE: &str = "policy-in-force";
 /// Jobs' numbers count up, so the lowest evictions are of jobs that are long over.
 const MOST_EVICTIONS: usize = 4096;
 
+/// The edition of a policy whose record is damaged. Every other is later.
+const UNDATED: u64 = 0;
+
 /// The decisions that a gateway obeys, and what it has last read of its operator's file.
 pub struct PolicyFile {
     home: PathBuf,
     pub decisions: Decisions,
     pub policy: Policy,
     pub mistake: Option<String>,
+    superseded: Option<Superseded>,
+    is_unsaved: bool,
+}
+
+/// The operator's file as it was when a partner's policy came, until that has been written over it.
+struct Superseded {
+    text: Option<String>,
+    was_edited: bool,
 }
 
 impl PolicyFile {
     pub fn open(home: &Path) -> Self {
-        let saved = fs::read(home.join(IN_FORCE)).unwrap_or_default();
-        let decisions: Decisions = records::read(&saved).next().unwrap_or_default();
+        let saved = match fs::read(home.join(IN_FORCE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Some(Decisions::default()),
+            read => read.ok().and_then(|bytes| records::read(&bytes).next()),
+        };
+        let decisions = saved.unwrap_or_else(|| {
+            tracing::error!("the record of the policy that was in force cannot be read");
+            // The operator's file may be of any age, and must not pass for a new edit.
+            let policy = operators_text(home).ok().filter(|text| accepted(text).is_some());
+            Decisions { policy: policy.map(|text| (UNDATED, text)), ..Decisions::default() }
+        });
         let policy = decisions.policy.as_ref().and_then(|(_, text)| accepted(text));
-        Self { home: home.into(), decisions, policy: policy.unwrap_or_default(), mistake: None }
+        Self {
+            home: home.into(),
+            decisions,
+            policy: policy.unwrap_or_default(),
+            mistake: None,
+            superseded: None,
+            is_unsaved: false,
+        }
     }
 
     /// The text of the operator's file, if that is not the policy in force.
     pub fn edited(&self) -> Result<Option<String>, String> {
-        let mut text = String::new();
-        let read = File::open(self.home.join(FILE_NAME))
-            .and_then(|file| file.take(2 * MOST_BYTES as u64).read_to_string(&mut text));
+        let read = operators_text(&self.home);
+        if self.superseded.as_ref().is_some_and(|old| old.text.as_ref() == read.as_ref().ok()) {
+            return Ok(None);
+        }
         let in_force = self.decisions.policy.as_ref().map(|(_, text)| text);
         match read {
-            Ok(_) => Ok(Some(text).filter(|text| in_force != Some(text))),
+            Ok(text) => Ok(Some(text).filter(|text| in_force != Some(text))),
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.to_string()),
             Err(_) if in_force.is_none() => Ok(None),
             Err(_) => Err("it has gone. To let everybody run, write [[allow]] in it".into()),
@@ -69,6 +96,7 @@ impl PolicyFile {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.decisions.policy = Some((now.max(after_last), text));
         self.policy = policy;
+        self.superseded = None;
         tracing::info!("the site has a new policy");
         let _ = self.save();
         true
@@ -85,8 +113,10 @@ impl PolicyFile {
         if let Some((_, text)) = other.policy.as_ref().filter(|_| other.policy > before.policy)
             && let Some(policy) = accepted(text)
         {
-            // If the operator's file kept the earlier text, that would be taken for a new edit.
-            self.overwrite(text)?;
+            let was_edited = self.edited() != Ok(None)
+                || self.superseded.as_ref().is_some_and(|old| old.was_edited);
+            self.superseded =
+                Some(Superseded { text: operators_text(&self.home).ok(), was_edited });
             self.decisions.policy = other.policy;
             self.policy = policy;
             self.mistake = None;
@@ -94,18 +124,42 @@ impl PolicyFile {
         if self.decisions == before { Ok(()) } else { self.save() }
     }
 
-    fn overwrite(&self, text: &str) -> io::Result<()> {
-        let path = self.home.join(FILE_NAME);
-        if self.edited() != Ok(None) && path.exists() {
-            fs::copy(&path, path.with_extension("toml.replaced"))?;
+    pub fn save_what_is_unsaved(&mut self) {
+        if self.is_unsaved {
+            let _ = self.save();
         }
-        records::replace(&path, text.as_bytes())
     }
 
-    fn save(&self) -> io::Result<()> {
-        records::replace(&self.home.join(IN_FORCE), &records::encode(&self.decisions))
-            .inspect_err(|error| tracing::error!(%error, "cannot save the policy that is in force"))
+    fn save(&mut self) -> io::Result<()> {
+        let written = self.write_both_files();
+        if let Some(error) = written.as_ref().err().filter(|_| !self.is_unsaved) {
+            tracing::error!(%error, "cannot save the policy that is in force");
+        }
+        self.is_unsaved = written.is_err();
+        written
     }
+
+    /// The operator's file reaches the disk first. If it were older than the record after a restart,
+    /// it would be taken for a new edit.
+    fn write_both_files(&mut self) -> io::Result<()> {
+        let path = self.home.join(FILE_NAME);
+        if let Some((old, (_, text))) = self.superseded.as_ref().zip(self.decisions.policy.as_ref())
+        {
+            if (old.was_edited || self.edited() != Ok(None)) && path.exists() {
+                fs::copy(&path, path.with_extension("toml.replaced"))?;
+            }
+            records::replace(&path, text.as_bytes())?;
+            self.superseded = None;
+        } else if let Ok(file) = File::open(&path) {
+            file.sync_all()?;
+            File::open(&self.home)?.sync_all()?;
+        }
+        records::replace(&self.home.join(IN_FORCE), &records::encode(&self.decisions))
+    }
+}
+
+fn operators_text(home: &Path) -> io::Result<String> {
+    io::read_to_string(File::open(home.join(FILE_NAME))?.take(2 * MOST_BYTES as u64))
 }
 
 /// A policy that has once been put in force stays good when a site that it names leaves.
@@ -114,4 +168,48 @@ fn accepted(text: &str) -> Option<Policy> {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(policy_in_force, Versioned: Decisions);
+gridspan_schema::keep!(policy_in_force, Free: Decisions);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OPEN: &str = "[[allow]]\n";
+    const CLOSED: &str = "[[allow]]\ncores = 0\n";
+
+    /// A gateway that starts in this home, and looks at its file once.
+    fn started(home: &Path) -> PolicyFile {
+        let mut file = PolicyFile::open(home);
+        file.adopt(file.edited(), |_| true);
+        file
+    }
+
+    fn edition(number: u64, text: &str) -> Decisions {
+        Decisions { policy: Some((number, text.into())), ..Decisions::default() }
+    }
+
+    #[test]
+    fn a_damaged_record_does_not_make_an_old_policy_the_latest() {
+        let home = tempfile::tempdir().unwrap();
+        started(home.path()).merge(edition(1, OPEN)).unwrap();
+        fs::write(home.path().join(IN_FORCE), "damaged").unwrap();
+        started(home.path()).merge(edition(2, CLOSED)).unwrap();
+        assert_eq!(started(home.path()).decisions, edition(2, CLOSED));
+    }
+
+    #[test]
+    fn a_partners_policy_is_obeyed_while_it_cannot_be_written_and_is_saved_later() {
+        let home = tempfile::tempdir().unwrap();
+        let mut file = started(home.path());
+        file.merge(edition(1, OPEN)).unwrap();
+        let obstacle = home.path().join(FILE_NAME).with_extension("draft");
+        fs::create_dir(&obstacle).unwrap();
+        file.merge(edition(2, CLOSED)).unwrap_err();
+        assert_eq!((&file.decisions, file.edited()), (&edition(2, CLOSED), Ok(None)));
+        assert_eq!(started(home.path()).decisions, edition(1, OPEN));
+
+        fs::remove_dir(obstacle).unwrap();
+        file.save_what_is_unsaved();
+        assert_eq!(started(home.path()).decisions, edition(2, CLOSED));
+    }
+}
