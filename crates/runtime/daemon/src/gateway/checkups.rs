@@ -1,7 +1,7 @@
 //! A gateway's visits to the rest of its site, which find what no host can see in itself.
 //!
-//! A cable is slow if pings to it are, while pings to others are quick. A gateway cannot reach its
-//! nodes if another reaches far more of them. So a site's gateways judge each other.
+//! A cable is slow if pings to it are, and the site's other cables carry far more. A gateway cannot
+//! reach its nodes if another reaches far more of them. So a site's gateways judge each other.
 
 use std::{
     collections::BTreeMap,
@@ -21,7 +21,7 @@ use tokio::{io::AsyncWriteExt, time::sleep};
 
 use super::Context;
 use crate::{
-    calls,
+    calls, health,
     transfer::{INTRA_SITE_STALL, within},
     vitals::PROBE_BYTES,
 };
@@ -36,8 +36,10 @@ const DIAL_TIME: Duration = Duration::from_secs(2);
 /// could not fetch. A leader that is itself cut off has given way to another gateway by then.
 const MOST_FAILED_VISITS: u32 = 10;
 
-/// A cable that carries less is slow: a quarter of a gigabit.
-const SLOW_CABLE: Rate = Rate { bytes_per_second: 31e6 };
+/// A cable that carries this much is never slow: a quarter of a gigabit.
+const QUICK_CABLE: Rate = Rate { bytes_per_second: 31e6 };
+/// Nor is one that carries this part of what is usual at its site.
+const PART_OF_USUAL: f64 = 1.0 / 3.0;
 /// One quick round trip clears a cable. On a busy processor there may be none, so a few of these
 /// pings that arrive all at once clear it too. A single one may only have been read late.
 const PINGS: usize = 16;
@@ -62,6 +64,8 @@ struct Record {
     /// From its latest answer, or else its address.
     host_name: Option<String>,
     sick: Vec<(HostPart, bool)>,
+    /// The most that a ping to it has ever shown, in bytes a second.
+    best_ping: u64,
     /// A suspicion must last for a second visit. This is when each began.
     suspected: BTreeMap<HostPart, Instant>,
 }
@@ -86,6 +90,22 @@ impl State {
 
     fn hosts_in_reach(&self) -> usize {
         self.hosts().filter(|host| host.failures == 0).count()
+    }
+
+    fn note_ping(&mut self, neighbour: Neighbour, took: Duration) {
+        let rate = Rate::of(PROBE_BYTES as u64, took).bytes_per_second as u64;
+        self.records.entry(neighbour).and_modify(|it| it.best_ping = it.best_ping.max(rate));
+    }
+
+    /// Judges a visit whose pings were all slow, by the best of them and by what the two interfaces
+    /// carried meanwhile. Pings are slow whenever a cable at either end is full.
+    fn blames_cable(&self, ping: Rate, here: Rate, there: Rate) -> bool {
+        let known = self.records.values().map(|record| record.best_ping).filter(|rate| *rate > 0);
+        let mut known = Vec::from_iter(known);
+        known.sort_unstable();
+        let usual = known.get(known.len() / 2).copied().unwrap_or(0) as f64;
+        there < QUICK_CABLE
+            && [ping, here, there].iter().all(|rate| rate.bytes_per_second < PART_OF_USUAL * usual)
     }
 }
 
@@ -238,19 +258,24 @@ async fn examine(
     let mut stream = within(DIAL_TIME, call).await?;
     let examination: Examination = within(2 * INTRA_SITE_STALL, wire::read(&mut stream)).await?;
     let is_starved = examination.sick.iter().any(|&(part, _)| part == HostPart::Processor);
-    let is_slow = !is_starved && is_slow(&context.checkups, &mut stream).await?;
+    let is_slow = !is_starved && is_slow(&context.checkups, neighbour, &mut stream).await?;
     within(INTRA_SITE_STALL, stream.shutdown()).await?;
     Ok((examination, is_slow))
 }
 
-/// Whether every ping is slow, and not because the far end's cable is busy with faster work.
-async fn is_slow(checkups: &Checkups, stream: &mut Stream) -> io::Result<bool> {
+/// Whether every ping is slow, and not because a cable is busy, or because all are thin.
+async fn is_slow(
+    checkups: &Checkups,
+    neighbour: Neighbour,
+    stream: &mut Stream,
+) -> io::Result<bool> {
     let state = || checkups.0.lock().unwrap();
     if state().no_ping_before.is_some_and(|time| Instant::now() < time) {
         return Ok(false);
     }
-    let (ping, limit) = (vec![0; PROBE_BYTES], SLOW_CABLE.time_for(PROBE_BYTES as u64));
-    let mut pongs = Vec::new();
+    let (ping, limit) = (vec![0; PROBE_BYTES], QUICK_CABLE.time_for(PROBE_BYTES as u64));
+    let (mut pongs, mut quickest) = (Vec::new(), Duration::MAX);
+    let mut own_bytes = None;
     for _ in 0..PINGS {
         let began = Instant::now();
         within(INTRA_SITE_STALL, stream.write_all(&ping)).await?;
@@ -258,6 +283,8 @@ async fn is_slow(checkups: &Checkups, stream: &mut Stream) -> io::Result<bool> {
         let pong: Pong = within(INTRA_SITE_STALL, wire::read(stream)).await?;
         let now = Instant::now();
         pongs.push((now, pong));
+        quickest = quickest.min(now - began);
+        state().note_ping(neighbour, quickest);
         if now - began < limit {
             state().last_quick_ping = Some(now);
             return Ok(false);
@@ -270,11 +297,17 @@ async fn is_slow(checkups: &Checkups, stream: &mut Stream) -> io::Result<bool> {
         if pongs.iter().filter(|(_, pong)| pong.spread < limit).count() == TIGHT_PINGS {
             return Ok(false);
         }
+        own_bytes.get_or_insert_with(health::interface_bytes);
         sleep(PING_INTERVAL).await;
     }
     let [(began, first), (ended, last)] = [pongs[0], pongs[PINGS - 1]];
-    let bytes = |way: usize| last.interface_bytes[way].saturating_sub(first.interface_bytes[way]);
-    Ok(Rate::of(bytes(0).max(bytes(1)), ended - began) < SLOW_CABLE)
+    let carried = |first: [u64; 2], last: [u64; 2]| {
+        let bytes = |way: usize| last[way].saturating_sub(first[way]);
+        Rate::of(bytes(0).max(bytes(1)), ended - began)
+    };
+    let here = carried(own_bytes.unwrap_or_default(), health::interface_bytes());
+    let there = carried(first.interface_bytes, last.interface_bytes);
+    Ok(state().blames_cable(Rate::of(PROBE_BYTES as u64, quickest), here, there))
 }
 
 #[cfg(test)]
@@ -282,6 +315,28 @@ mod tests {
     use gridspan_model::SickParts;
 
     use super::*;
+
+    #[test]
+    fn a_cable_is_judged_against_the_others_of_its_site() {
+        let is_blamed = |cables_mbit: [f64; 4], seen_mbit: [f64; 3]| {
+            let mut state = State::default();
+            for (mbit, id) in cables_mbit.into_iter().zip(0..) {
+                let host = Neighbour::Host(HostId(id));
+                state.records.insert(host, Record::default());
+                state.note_ping(host, Rate::from_mbit(mbit).time_for(PROBE_BYTES as u64));
+            }
+            let [ping, here, there] = seen_mbit.map(Rate::from_mbit);
+            state.blames_cable(ping, here, there)
+        };
+        // One neighbour at the thin site is on the gateway's own machine.
+        let (thick, thin) = ([900.0, 900.0, 900.0, 90.0], [200.0, 200.0, 200.0, 9000.0]);
+        assert!(is_blamed(thick, [90.0, 100.0, 100.0]));
+        assert!(!is_blamed(thick, [90.0, 100.0, 260.0]));
+        assert!(!is_blamed(thin, [200.0, 30.0, 30.0]));
+        assert!(!is_blamed(thin, [40.0, 190.0, 30.0]));
+        assert!(!is_blamed(thin, [40.0, 30.0, 190.0]));
+        assert!(is_blamed(thin, [10.0, 30.0, 10.0]));
+    }
 
     #[test]
     fn a_host_that_its_sites_leader_has_long_failed_to_call_gets_no_work() {
