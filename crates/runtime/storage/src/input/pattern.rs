@@ -109,8 +109,8 @@ pub struct Walk {
     pub is_plain: bool,
     /// Links that lead nowhere on this host, where a folder with matches could have been.
     pub dead_links: BTreeSet<PathBuf>,
-    /// The folders that links on the pattern's way lead to on this host. Another host may have a
-    /// disk of its own there.
+    /// What the pattern becomes behind each link on its way, on this host. Another host may have a
+    /// disk of its own there. With too many links, it is taken to lead anywhere.
     pub linked: BTreeSet<PathBuf>,
     /// The device and inode of each folder that the present `**` is inside.
     inside: Vec<(u64, u64)>,
@@ -150,7 +150,11 @@ impl Walk {
                 self.dead_links.insert(path.to_owned());
             }
             if !parts.is_empty() && found.as_ref().is_some_and(Metadata::is_dir) {
-                self.linked.extend(path.canonicalize());
+                let rest = PathBuf::from_iter(parts.iter().map(Pattern::as_str));
+                self.linked.extend(path.canonicalize().map(|folder| folder.join(rest)));
+                if self.linked.len() > super::MOST_LINKS {
+                    self.linked = [Path::new("/").join(ANY_DEPTH).join("*")].into();
+                }
             }
         }
         let folder = found.filter(Metadata::is_dir);

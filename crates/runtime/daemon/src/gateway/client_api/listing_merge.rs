@@ -44,7 +44,7 @@ pub struct ListingMerge {
     searched: Exports,
     /// Links on the pattern's way that lead nowhere on some host.
     dead_links: BTreeSet<PathBuf>,
-    /// Where the other links on its way lead.
+    /// What it becomes behind the other links on its way.
     pub linked: BTreeSet<PathBuf>,
     pub is_exported: bool,
     /// What all the exports with a match allow.

@@ -15,8 +15,8 @@ use gridspan_storage::input;
 /// Enough to show whether it is one host or a rack.
 const HOSTS_NAMED: usize = 8;
 
-/// `found` is one of the pattern's matches so far, and `linked` has the folders that links on its
-/// way lead to. `seen` is what those who answered export.
+/// `found` is one of the pattern's matches so far, and `linked` has what it becomes behind the
+/// links on its way. `seen` is what those who answered export.
 pub fn places<'a>(
     pattern: &Path,
     found: Option<&Path>,
@@ -32,11 +32,7 @@ pub fn places<'a>(
         let leads_into = |pattern: &Path| {
             input::may_lead_into(pattern, &place.folder) && !is_covered(place, pattern, registered)
         };
-        let behind = |folder: &PathBuf| {
-            place.folder.starts_with(folder)
-                || folder.starts_with(&place.folder) && !is_covered(place, folder, registered)
-        };
-        leads_into(pattern) || linked.iter().any(behind)
+        leads_into(pattern) || linked.iter().any(|behind| leads_into(behind))
     };
     let unseen = registered.iter().filter(|(place, volume)| {
         let has_answered = seen.get(place).is_some_and(|now| now.has_kept(**volume));
@@ -144,5 +140,30 @@ mod tests {
             assert_eq!(unseen(anywhere, None), "/disk /nfs/tmp", "{anywhere}");
         }
         assert_eq!(unseen("/link/a*", Some("/link/a1")), "/disk /nfs/tmp");
+    }
+
+    #[test]
+    fn behind_a_link_it_matters_only_if_the_rest_of_the_pattern_can_reach_its_disk() {
+        let scratch = tempfile::tempdir().unwrap();
+        let root = scratch.path().canonicalize().unwrap();
+        let own = root.join("[2027]/own");
+        std::fs::create_dir_all(&own).unwrap();
+        std::os::unix::fs::symlink("[2027]", root.join("line1")).unwrap();
+        std::os::unix::fs::symlink("own", root.join("[2027]/alias")).unwrap();
+        let up = host("up", &[(root.to_str().unwrap(), 1)]);
+        let mut all = host("down", &[(own.to_str().unwrap(), 2)]);
+        all.extend(up.clone());
+        let matters = |rest: &str| {
+            let pattern = root.join("line*").join(rest);
+            let source = input::FileSource::unrestricted("north".parse().unwrap());
+            let linked = BTreeSet::from_iter(source.list(Path::new("/"), &pattern).unwrap().linked);
+            !places(&pattern, None, &linked, &all, &up).is_empty()
+        };
+        for rest in ["shots/shot*", "shot*", "s*/**/*"] {
+            assert!(!matters(rest), "{rest}");
+        }
+        for rest in ["own/shot*", "*/shot", "[^s]*/a/b", "**/shot*", "alias/*"] {
+            assert!(matters(rest), "{rest}");
+        }
     }
 }
