@@ -36,6 +36,21 @@ fn node_sets_and_narrow_chunks_share_a_site_equally() {
     }
 }
 
+/// The first chunk has all the nodes for about 30 s, which takes as long again to make up for.
+#[test]
+fn a_node_set_pays_only_once_for_a_long_first_chunk() {
+    let mut world = consortium(&[4, 0, 0], 1);
+    job("narrow", ENDLESS, 0.5).leave(&mut world);
+    world.run_for(seconds(5.0));
+    Submission { chunk_s: 30.0, ..node_set("wide", 8, 4) }.leave(&mut world);
+    assert!(world.run_until(seconds(400.0), |world| world.kernels("wide").count() == 2));
+    let first = world.kernels("wide").min_by_key(|run| run.began).unwrap();
+    let ended = first.ended.unwrap();
+    let took = ended - first.began;
+    let waited = world.now - ended;
+    assert!(waited < took.mul_f64(1.5), "it waited {waited:?} after a chunk of {took:?}");
+}
+
 #[test]
 fn two_jobs_that_each_need_most_of_a_site_take_turns() {
     let mut world = consortium(&[4, 0, 0], 1);

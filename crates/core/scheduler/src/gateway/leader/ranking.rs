@@ -10,7 +10,7 @@ use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
 use gridspan_model::{JobId, User};
 
 use super::starvation::Starvation;
-use crate::tuning::{AVERAGING_ROUNDS, DEFAULT_WAIT, NEARLY_A_CHUNK};
+use crate::tuning::{AVERAGING_ROUNDS, DEFAULT_WAIT, NEARLY_A_CHUNK, OUTLIER};
 use crate::{
     gateway::{
         job::SiteJob,
@@ -35,6 +35,8 @@ struct Account {
     share: f64,
     /// What it has lately had beyond its share; negative if it has had less.
     excess: f64,
+    /// The time over which that is a mean.
+    horizon: Duration,
 }
 
 /// A job's place in the queue for free slots. The lowest is served first.
@@ -123,7 +125,7 @@ impl Ranking {
         let (old_users, old_jobs) =
             (std::mem::take(&mut self.users), std::mem::take(&mut self.jobs));
         let carry =
-            |old: Option<&Account>| Account { share: 0.0, excess: old.map_or(0.0, |it| it.excess) };
+            |old: Option<&Account>| Account { share: 0.0, ..old.copied().unwrap_or_default() };
         for ((&id, job), share) in jobs.iter_mut().zip(shares) {
             let user = job.request.user;
             self.users.entry(user).or_insert_with(|| carry(old_users.get(&user))).share += share;
@@ -143,16 +145,15 @@ impl Ranking {
         let chunk_time = |job: &&SiteJob| job.pace.pace().map_or(DEFAULT_WAIT, |pace| pace.mean);
         let horizon =
             contenders.iter().map(chunk_time).max().unwrap_or(DEFAULT_WAIT) * AVERAGING_ROUNDS;
-        let step = elapsed.div_duration_f64(horizon).min(1.0);
         let grain = contenders.iter().map(|job| job.counts.grain).max().unwrap_or(1) as f64;
         let by_job =
             contenders.iter().map(|it| (it.request.job, node_table.usage_of_job(it.request.job)));
-        book(&mut self.jobs, &by_job.collect(), step, grain);
+        book(&mut self.jobs, &by_job.collect(), elapsed, horizon, grain);
 
         let by_user = contenders
             .iter()
             .map(|it| (it.request.user, node_table.usage_of_user(it.request.user)));
-        book(&mut self.users, &by_user.collect(), step, grain);
+        book(&mut self.users, &by_user.collect(), elapsed, horizon, grain);
     }
 }
 
@@ -161,7 +162,8 @@ impl Ranking {
 fn book<K: Ord>(
     accounts: &mut BTreeMap<K, Account>,
     usage: &BTreeMap<K, Usage>,
-    step: f64,
+    elapsed: Duration,
+    horizon: Duration,
     grain: f64,
 ) {
     let held: f64 = usage.values().map(|usage| usage.running as f64).sum();
@@ -169,7 +171,14 @@ fn book<K: Ord>(
     for (key, usage) in usage.iter().filter(|_| shares > 0.0) {
         if let Some(account) = accounts.get_mut(key) {
             let beyond = usage.running as f64 - held * account.share / shares;
+            // The core-seconds stay as they are when the horizon leaps. A long first chunk is booked
+            // before its length is known, and would otherwise be paid for many times over.
+            if horizon > OUTLIER * account.horizon {
+                account.excess *= account.horizon.div_duration_f64(horizon);
+            }
+            let step = elapsed.div_duration_f64(horizon).min(1.0);
             account.excess = (account.excess + beyond * step).clamp(-grain, grain);
+            account.horizon = horizon;
         }
     }
 }
