@@ -64,6 +64,8 @@ pub struct Tenant {
     pub command: String,
     pub is_mpi: bool,
     pub holds: Capacity,
+    /// What a lease keeps free for its user.
+    pub leased_cores: u32,
 }
 
 /// A site's terms, and what ranks have taken under them.

@@ -4,15 +4,15 @@ use gridspan_model::{JobId, workload::Victim};
 
 use super::*;
 
-fn lease(world: &mut World, slots: u64) -> JobId {
-    let work = Work::Divisible(job("ada.lease", slots, 1.0).enter(world).work.clone());
-    let spec = JobSpec { is_lease: true, ..world.spec("ada.lease", work) };
+pub(super) fn lease(world: &mut World, name: &'static str, slots: u64) -> JobId {
+    let work = Work::Divisible(job(name, slots, 1.0).enter(world).work.clone());
+    let spec = JobSpec { is_lease: true, ..world.spec(name, work) };
     let Response::Job(status) = world.answer(Request::Submit(spec.into())) else { panic!() };
     status.job
 }
 
 /// Renews it for ten seconds. Returns how many of Bob's kernels ran at once in the last five.
-fn hold(world: &mut World, lease: JobId) -> f64 {
+pub(super) fn hold(world: &mut World, lease: JobId) -> f64 {
     for _ in 0..10 {
         world.ask(0, Request::Renew(lease), |_, _| {});
         world.run_for(seconds(1.0));
@@ -24,7 +24,7 @@ fn hold(world: &mut World, lease: JobId) -> f64 {
 fn a_lease_keeps_its_slots_through_an_election_but_no_more_than_its_share_and_ends_unrenewed() {
     for (slots, left) in [(3, 9.0), (12, 6.0)] {
         let mut world = consortium(&[2; 3], 2);
-        let lease = lease(&mut world, slots);
+        let lease = lease(&mut world, "ada.lease", slots);
         job("bob.night", ENDLESS, 0.5).leave(&mut world);
         let running = hold(&mut world, lease);
         assert!((left - 0.5..=left).contains(&running), "{running} beside a lease of {slots}");

@@ -8,6 +8,7 @@ mod large_sites;
 mod leases;
 mod mishaps;
 mod node_sets;
+mod policies;
 mod preemption;
 mod queue;
 mod ranks;

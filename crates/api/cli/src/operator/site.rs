@@ -77,7 +77,8 @@ impl Site {
         match self {
             Self::Jobs { at, format } => {
                 let tenants = tenants(&at.load_gateway()?).await?;
-                let running = tenants.into_iter().filter(|job| job.holds.cores > 0);
+                let running =
+                    tenants.into_iter().filter(|job| job.holds.cores + job.leased_cores > 0);
                 format.print(&FIELDS, &Vec::from_iter(running.map(line)), table);
             }
             Self::Evict { at, user, id, .. } => evict(&at.load_gateway()?, user, id).await?,
@@ -95,9 +96,12 @@ impl Site {
     }
 }
 
-fn line(Tenant { user, name, command, is_mpi, holds, .. }: Tenant) -> Line {
-    let kind = if is_mpi { "ranks" } else { "chunks" };
-    Line { user: user.to_string(), id: name, kind, cores: holds.cores, gpus: holds.gpus(), command }
+fn line(Tenant { user, name, command, is_mpi, holds, leased_cores, .. }: Tenant) -> Line {
+    let (kind, cores) = match leased_cores {
+        0 => (if is_mpi { "ranks" } else { "chunks" }, holds.cores),
+        kept => ("lease", kept),
+    };
+    Line { user: user.to_string(), id: name, kind, cores, gpus: holds.gpus(), command }
 }
 
 fn table(lines: &[Line]) -> String {

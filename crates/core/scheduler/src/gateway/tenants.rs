@@ -47,7 +47,15 @@ fn tenant<'a>(
 ) -> Tenant {
     let line = words.flat_map(|word| [' '].into_iter().chain(word.chars())).skip(1);
     let command = line.take(MOST_COMMAND_CHARACTERS).collect();
-    Tenant { job, user, name: name.into(), command, is_mpi: false, holds: Capacity::default() }
+    Tenant {
+        job,
+        user,
+        name: name.into(),
+        command,
+        is_mpi: false,
+        holds: Capacity::default(),
+        leased_cores: 0,
+    }
 }
 
 impl Gateway {

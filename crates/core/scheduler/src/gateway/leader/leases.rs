@@ -21,6 +21,8 @@ use crate::{
 /// Further steps become jobs, which can wait in the queue.
 const MOST_STEPS_A_LEASE: usize = 32;
 
+const EVICTED: &str = "the site's operator has evicted the lease";
+
 /// What a site's leader knows of leases.
 #[derive(Default)]
 pub struct Leases {
@@ -51,6 +53,10 @@ impl Leases {
         self.open.get(&job).map_or(0, |lease| lease.leasable_slots)
     }
 
+    pub fn kept_slots(&self, job: JobId) -> u64 {
+        self.open.get(&job).map_or(0, |lease| lease.slots.min(lease.leasable_slots))
+    }
+
     pub fn has_step(&self, job: JobId) -> bool {
         self.steps.contains_key(&job)
     }
@@ -66,11 +72,17 @@ impl Leader {
         let Some((lease, work)) = lease.zip(part.spec.work.divisible()) else {
             return site.emit(Effect::GiveUpStep(id, "the site does not know the lease".into()));
         };
+        if site.tenancy.terms.evicted.contains(&part.lease) {
+            return site.emit(Effect::GiveUpStep(id, EVICTED.into()));
+        }
         let steps = self.leases.steps.values().filter(|&&lease| lease == part.lease);
         if steps.count() >= MOST_STEPS_A_LEASE {
             return site.emit(Effect::GiveUpStep(id, "the lease has too many steps".into()));
         }
         let mut job = SiteJob::new(site, id, work, &part.spec);
+        // The site's operator sees a step as its lease, and evicts that.
+        job.tenant.job = part.lease;
+        job.tenant.name.clone_from(&lease.tenant.name);
         job.apply_directive(JobDirective {
             entitlement: lease.entitlement,
             share: Some(part.share.within(0..work.chunks()).collect()),
@@ -99,7 +111,8 @@ impl Leader {
         for (&step, lease) in &*steps {
             let job = self.jobs.get_mut(&step).expect("every step is a job");
             let lapse = (!open.contains_key(lease)).then(|| "the lease has ended".into());
-            if let Some(why) = lapse.or_else(|| job.trouble(now)) {
+            let eviction = site.tenancy.terms.evicted.contains(lease).then(|| EVICTED.into());
+            if let Some(why) = lapse.or(eviction).or_else(|| job.trouble(now)) {
                 site.emit(Effect::GiveUpStep(step, why));
                 given_up.push(step);
             }
@@ -127,11 +140,22 @@ impl Leader {
         {
             *fair.entry(demand.user).or_default() += share;
         }
+        let mut limited_slots = Vec::new();
         for (id, lease) in &mut self.leases.open {
             let job = &self.jobs[id];
             // Shares are found by bisection, and so are never quite whole.
             let cores = (fair[&job.request.user] * 1e3).round() / 1e3;
             lease.leasable_slots = job.counts.slots.min((cores / job.mean_charge()).ceil() as u64);
+            // The leases under one permit keep no more than its limit between them, the oldest first.
+            let quotas = &self.node_table.quotas;
+            let node = self.node_table.by_host().next();
+            if let Some((limit, node)) = quotas.limit(&job.request).zip(node) {
+                let (user, slot) = (job.request.user, node.demand(&job.request));
+                let left = limit - quotas.tenancy.terms.taken(user, limited_slots.iter().copied());
+                lease.leasable_slots = lease.leasable_slots.min(left.fits(slot).into());
+                let count = lease.slots.min(lease.leasable_slots) as usize;
+                limited_slots.extend(std::iter::repeat_n((user, slot), count));
+            }
             let wanted = lease.slots.min(lease.leasable_slots) as f64 * job.mean_charge();
             let kept = self.leases.kept.entry(job.request.user).or_default();
             *kept = (*kept as f64 + wanted).min(cores) as u64;

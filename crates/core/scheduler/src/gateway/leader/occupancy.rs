@@ -22,7 +22,9 @@ impl Leader {
     pub fn occupancy(&self) -> Occupancy {
         let tenants = self.jobs.iter().map(|(&id, job)| {
             let holds = self.node_table.quotas.held_by(id).unwrap_or_default();
-            Tenant { holds, ..job.tenant.clone() }
+            let leased_cores =
+                (self.leases.kept_slots(id) as f64 * job.mean_charge()).round() as u32;
+            Tenant { holds, leased_cores, ..job.tenant.clone() }
         });
         let mut nodes = BTreeMap::<_, NodeCount>::new();
         for node in self.node_table.by_host() {
