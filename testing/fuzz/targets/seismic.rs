@@ -13,7 +13,11 @@ fn examine(file: &[u8], format: Format) {
         if let Ok(layout) = scan(Cursor::new(file), format, by) {
             let bytes: u64 = layout.chunks.iter().map(|run| run.bytes * run.repeat).sum();
             assert!(layout.header_bytes + bytes <= file.len() as u64);
-            let _ = chunk_headers(Cursor::new(file), layout.header_bytes);
+            let _ = chunk_headers(
+                Cursor::new(file),
+                layout.header_bytes,
+                layout.header_bytes..file.len() as u64,
+            );
         }
     }
     let mut samples = Vec::new();

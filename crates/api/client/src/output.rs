@@ -12,7 +12,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{XattrFlags, fremovexattr, fsetxattr, getxattr},
+    fs::{Access, AtFlags, CWD, XattrFlags, accessat, fremovexattr, fsetxattr, getxattr},
     io::Errno,
 };
 use tempfile::{NamedTempFile, TempPath};
@@ -51,6 +51,12 @@ impl OutputFile {
             return Err(failed(&"it is a folder"));
         }
         let (target, kind) = resolve(path).map_err(|error| failed(&error.kind()))?;
+        // A rename would not ask the file's own mode.
+        if matches!(kind, Kind::Ordinary)
+            && accessat(CWD, &target, Access::WRITE_OK, AtFlags::EACCESS) == Err(Errno::ACCESS)
+        {
+            return Err(failed(&"it is write-protected: name another, or remove it first"));
+        }
         let folder = target.parent().filter(|_| matches!(kind, Kind::Ordinary));
         let draft = new_draft(&target, folder).map_err(|error| failed(&error.kind()))?;
         let output = Self { path: target, draft, kind };
@@ -282,6 +288,19 @@ impl Write for OutputFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_output_replaces_no_write_protected_file() {
+        // Root ignores modes. This thread no longer does.
+        let mut sets = rustix::thread::capabilities(None).unwrap();
+        sets.effective = rustix::thread::CapabilitySet::empty();
+        rustix::thread::set_capabilities(None, sets).unwrap();
+        let old = NamedTempFile::new().unwrap();
+        assert!(OutputFile::create(old.path()).is_ok());
+        old.as_file().set_permissions(Permissions::from_mode(0o444)).unwrap();
+        let refusal = OutputFile::create(old.path()).err().unwrap().to_string();
+        assert!(refusal.contains("write-protected"), "{refusal}");
+    }
 
     #[test]
     fn an_output_gets_its_own_bytes_though_another_has_taken_the_name_of_its_part_file() {

@@ -10,14 +10,18 @@ use std::{
 
 use gridspan_model::{
     Site,
-    job::{Divisible, Kernel, Origin, Output, SiteFile, Split, Work},
+    job::{Acceptance, Divisible, Kernel, Origin, Output, SiteFile, Split, Work},
 };
-use gridspan_protocol::client_api::Inspection;
+use gridspan_protocol::{
+    client_api::Inspection,
+    request::{Request, Response},
+};
 use gridspan_storage::input::{self, FileSource};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::{
-    Client, Error, JobStatus, Location, OutputFile, ValidJob, environment::parts, output_kind,
+    Client, Error, JobStatus, Location, OutputFile, ValidJob, client::unexpected,
+    environment::parts, output_kind,
 };
 
 /// The files that exist already, and that writing a job's results to some path would replace.
@@ -65,14 +69,22 @@ impl Replaced {
         entries.into_iter().flatten().filter(counts).try_for_each(|it| self.spare_file(it.path()))
     }
 
-    /// Refuses if an argument or a variable has the absolute path of one of them.
-    pub(crate) fn spare_named(&self, kernel: &Kernel) -> Result<(), Error> {
+    /// Refuses if an argument, a variable or the check has the absolute path of one of them.
+    pub(crate) fn spare_named(
+        &self,
+        kernel: &Kernel,
+        acceptance: &Acceptance,
+    ) -> Result<(), Error> {
         let words = kernel.arguments.iter().chain(kernel.environment.iter().map(|(_, it)| it));
+        self.spare_kernels_paths(words.chain(&acceptance.check).flat_map(|word| parts(word)))
+    }
+
+    fn spare_kernels_paths<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> Result<(), Error> {
         // To the kernel, such a path means something else.
         let is_own = |path: &Path| {
             path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm")
         };
-        let mut paths = words.flat_map(|it| parts(it)).filter(|it| it.is_absolute() && !is_own(it));
+        let mut paths = paths.filter(|it| it.is_absolute() && !is_own(it));
         paths.try_for_each(|path| self.spare_file(path))
     }
 
@@ -137,6 +149,33 @@ impl Client {
         self.spare_chain(jobs, &replaced).await
     }
 
+    /// The part of [`check_output_path`](Self::check_output_path) that cannot be done at the submission.
+    pub async fn check_output_against_reads(
+        &self,
+        status: &JobStatus,
+        path: &Path,
+    ) -> Result<(), Error> {
+        let replaced = Replaced::by(path, output_kind(status), self.site);
+        self.spare_reads(status, &replaced.existing_at(status.spec.submitted_at)).await
+    }
+
+    /// Spares what the job's kernels are known to have read, such as a file in a folder that they were given.
+    async fn spare_reads(&self, status: &JobStatus, replaced: &Replaced) -> Result<(), Error> {
+        // Only its owner may see the record.
+        let is_colleagues = status.spec.name.contains('/');
+        if replaced.0.is_empty() || !status.has_reads || is_colleagues {
+            return Ok(());
+        }
+        match self.read(Request::Reads(status.spec.name.clone())).await? {
+            Response::Reads(_, reads) => {
+                let used = reads.sites.values().flat_map(|table| table.keys());
+                replaced.spare_kernels_paths(used.map(|used| &*used.path))
+            }
+            Response::NoSuchJob => Ok(()),
+            other => Err(unexpected(other)),
+        }
+    }
+
     /// Spares the files of these jobs, and of all that they were made from. A removed job has none.
     async fn spare_chain(
         &self,
@@ -169,7 +208,8 @@ impl Client {
                         replaced.spare_exported(file)?;
                     }
                 }
-                older.spare_named(&work.kernel)?;
+                older.spare_named(&work.kernel, &work.acceptance)?;
+                self.spare_reads(status, &older).await?;
                 self.spare_inputs(&status.spec.name, work, replaced, &older).await
             }
             Work::Mpi(work) => {

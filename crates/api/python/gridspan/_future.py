@@ -110,6 +110,7 @@ class Future(concurrent.futures.Future[Any]):
 
     def _as_input(self) -> str:
         """How another job names this one's result."""
+        self._layout.require_dtype_s_order()
         if not isinstance(self._job, _native.LocalJob):
             return f"job:{self.id}"
         if self._layout.output is None:

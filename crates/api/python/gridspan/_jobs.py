@@ -124,6 +124,12 @@ def submit(
     may return `None`. An environment that is given as `software` must have this package.
     """
     layout = Layout.of(dtype, shape, output)
+    if not _takes_bytes(reduce):
+        layout = layout.of_reduction()
+    if "TZ" in os.environ:
+        # The C library reads it for every local time, where no guard can refuse that.
+        with argument("env", "give a dictionary of names and values"):
+            env = {"TZ": os.environ["TZ"], **(env or {})}
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))

@@ -226,7 +226,11 @@ class Task:
                     boxes.append(_boxes.rows(first, chunk._converted(cells, dtype), shape, first_cell))
                     continue
                 _check_window(first, numpy.shape(cells), shape)
-                chunk.write_window(first_cell + first, cells, dtype)
+                if boxes:
+                    flat = chunk._converted(cells, dtype).reshape(-1)
+                    boxes.append(_boxes.rows(slice(first, first + flat.size), flat, (math.prod(shape),), first_cell))
+                else:
+                    chunk.write_window(first_cell + first, cells, dtype)
             chunk._output.writelines(records.data for records in _boxes.in_order(boxes))
             chunk._output.flush()
         elif _cells.are_bytes(output):
@@ -279,6 +283,11 @@ def _is_part_with_gaps(given: tuple[int, ...], shape: tuple[int, ...]) -> bool:
 
 def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...]) -> None:
     """A window's cells follow one another, so one with several axes must consist of whole rows."""
+    if len(shape) > 1 and given == shape[1:] and 0 < first < shape[0] and first % math.prod(given):
+        raise ValueError(
+            f"a window at cell {first} would straddle two rows of {shape}: for the row write `numpy.s_[{first}, :]`, "
+            "and otherwise return two windows"
+        )
     is_cut = _is_part_with_gaps(given, shape)
     if _axes(given) > 1 and _axes(shape) > 1:
         steps = _steps(given, math.prod(given))

@@ -7,6 +7,7 @@ import enum
 import importlib
 import inspect
 import io
+import math
 import os
 import pickle
 import re
@@ -44,6 +45,8 @@ from ._kernel import CHANGES, MODULES, TASK, Task
 _TAG = re.compile("[0-9a-f]{32}")
 # Among the modules, so that a warm kernel never has what another initializer has done.
 _INITIALIZER = "gridspan-initializer"
+# A NaN equals nothing, so `in` and `count` find it only as the same object.
+_NANS = {id(numpy.nan): "numpy", id(math.nan): "math"}
 
 
 class _Call:
@@ -111,6 +114,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Unlike `reducer_override`, this is also asked about sets, lists and dictionaries."""
         if type(value) is str and value in self.variables:
             self.strings.add(value)
+        if type(value) is float and id(value) in _NANS:
+            return _Call(_restore.attribute, _NANS[id(value)], "nan")
         if type(value) in (str, bytes, int, float):
             return None
         if id(value) not in self.calls:

@@ -5,7 +5,7 @@ import mmap
 import operator
 import os
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Literal, NamedTuple
 
 import numpy
@@ -42,6 +42,8 @@ class Layout:
     """`None` for named results, which the job itself describes."""
     shape: tuple[int, ...] | None
     output: str | None
+    is_swapped: bool = False
+    """Whether the saved cells have another byte order than `dtype`."""
 
     @staticmethod
     def of(dtype: DTypeLike | None, shape: Shape | None, output: PathName | None = None) -> "Layout":
@@ -57,6 +59,20 @@ class Layout:
             if path and (is_wrong(path) or not os.access(os.path.dirname(path), os.W_OK)):
                 raise OSError(f"{path} cannot be written")
         return Layout(cell, sizes, path)
+
+    def of_reduction(self) -> "Layout":
+        layout = replace(self, is_swapped=self.dtype is not None and self.dtype.str.startswith(">"))
+        if self.output:
+            layout.require_dtype_s_order()
+        return layout
+
+    def require_dtype_s_order(self) -> None:
+        """For a result that is passed on as bare bytes."""
+        if self.is_swapped:
+            raise InvalidJob(
+                f"dtype: reduced cells are saved little-endian, so a file or a later job would not get {self.dtype}: "
+                "give that job a little-endian dtype"
+            )
 
     def cells(self) -> int:
         if self.shape is None or min(self.shape, default=1) < 1:

@@ -117,3 +117,23 @@ def test_a_future_reads_its_own_result_whatever_takes_its_output_s_name(tmp_path
     subprocess.run(traced, cwd=tmp_path, check=True)
     assert (tmp_path / "image").stat().st_size == 4
     assert '/image"' not in (tmp_path / "opened").read_text()
+
+
+def test_boxes_and_windows_mix_and_an_index_is_not_taken_for_a_first_cell():
+    def image(*places):
+        windows = [(place, numpy.ones(3)) for place in places]
+        return gridspan.submit(lambda _: windows, tasks=1, dtype="f8", shape=(4, 3), windows=True, local=True).result()
+
+    assert image(0, numpy.s_[1, :], 9).sum(axis=1).tolist() == [3, 3, 0, 3]
+    with pytest.raises(gridspan.JobFailed, match="would straddle two rows"):
+        image(numpy.s_[1])
+
+
+def test_a_big_endian_sum_is_not_passed_on_as_little_endian_bytes(tmp_path):
+    job = {"tasks": 1, "dtype": ">f4", "shape": 1}
+    with pytest.raises(gridspan.InvalidJob, match="saved little-endian"):
+        gridspan.submit(lambda _: [1], output=tmp_path / "sum", **job)
+    first = gridspan.submit(lambda _: [1], **job)
+    with pytest.raises(gridspan.InvalidJob, match="saved little-endian"):
+        gridspan.submit(lambda _: [1], broadcast={"sum": first}, **job)
+    assert first.result() == 1

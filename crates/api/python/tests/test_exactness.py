@@ -66,6 +66,7 @@ VALUES = {
     ),
     "a big-endian slice": ("x = numpy.arange(6, dtype='>f4')[::2]", "x.dtype.str, x.tobytes()"),
     "a transposed slice": ("x = numpy.arange(24).reshape(4, 6).copy()[::2, ::2].T", "x.tolist(), x.ravel('K').tolist()"),
+    "missing picks": ("x = [1.5, numpy.nan]", "x.count(numpy.nan), x[1] is numpy.nan"),
     "a record": ("rows = numpy.zeros(3, 'i4,f4')\nx = rows, rows[1]", "x[0]['f0'].fill(7), x[1].tolist()"),
     "memory with a format": ("x = memoryview(numpy.ones(2, 'f4').tobytes()).cast('f')", "x.tolist(), x.readonly"),
     "memory that can be written": ("raw = bytearray(2)\nx = raw, memoryview(raw)", "x[0].__setitem__(0, 7), x[1][0]"),
@@ -157,6 +158,11 @@ PROGRAMS = {
     "an open text file": (
         "import sys\npicks = open(sys.path[0] + '/picks')\npicks.readline()\nlook = lambda: picks.read()",
         {"picks": "velocity\r\n1500\r\n"},
+        None,
+    ),
+    "the time zone": (
+        "import os, time\nos.environ['TZ'] = 'CET-1'\ntime.tzset()\nos.unsetenv('TZ')\nlook = lambda: time.timezone",
+        {},
         None,
     ),
     "subclasses": ("import flow\nclass Mute(flow.Filter): pass\nimport extra\nlook = flow.look", FILTERS, None),

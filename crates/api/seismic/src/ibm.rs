@@ -2,15 +2,18 @@
 
 const SIGN: u32 = 1 << 31;
 const FRACTION: u32 = (1 << 24) - 1;
+/// What an IEEE NaN becomes if its bits are converted as a number's: between 2^128 and 2^129.
+const NANS: std::ops::Range<u32> = 0x6110_0001..0x6120_0000;
 
 /// The value of the fraction's last bit, given the biased exponent.
 fn last_bit(exponent: u32) -> f64 {
     f64::from_bits(u64::from(4 * exponent + 1023 - 4 * 64 - 24) << 52)
 }
 
-/// Exact within `f32`'s normal range; larger values become infinite.
+/// Exact within `f32`'s normal range; larger values become infinite, but for segyio's NaNs.
 pub(crate) fn decode(word: u32) -> f32 {
     let magnitude = (f64::from(word & FRACTION) * last_bit(word >> 24 & 0x7f)) as f32;
+    let magnitude = if NANS.contains(&(word & !SIGN)) { f32::NAN } else { magnitude };
     f32::from_bits(magnitude.to_bits() | word & SIGN)
 }
 
@@ -42,6 +45,7 @@ mod tests {
             assert_eq!((decode(word), encode(value)), (value, word));
         }
         assert_eq!(decode(encode(f32::NEG_INFINITY)), f32::NEG_INFINITY);
+        assert!(decode(0x6118_0000).is_nan());
     }
 
     proptest! {

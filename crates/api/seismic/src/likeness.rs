@@ -7,7 +7,7 @@ use std::io::{Read, Seek};
 use std::ops::Range;
 
 use crate::meaning::Meaning;
-use crate::traces::{Shape, Traces};
+use crate::traces::{Sampling, Shape, Traces};
 use crate::{Error, Format};
 
 /// What may say where a trace lies, in the order in which they are asked.
@@ -126,26 +126,52 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
     };
     let shape = traces.shape;
     let mut body = Body { traces: shape.first_trace..shape.first_trace, encoding: None };
+    // The least and the most of the traces' lengths, their intervals, and the file's interval.
+    let mut spans = None;
+    let mut needs_fixed_length = false;
     while let Some(trace) = match traces.next() {
         Err(Error::NoTraces) => None,
         next => next?,
     } {
         body.traces.end += trace.bytes;
-        body.encoding.get_or_insert_with(|| {
-            let samples = if shape.samples == 0 { trace.samples } else { shape.samples };
-            let [_, interval] = Meaning::new(&shape, trace.headers).intervals();
-            format!(
-                "{} traces of {}{samples} samples in format {}, {interval} microseconds apart, \
-                 with {} additional headers, in {}",
-                shape.order,
-                if shape.fixed_length { "exactly " } else { "" },
-                shape.sample_format,
-                shape.additional_headers,
-                unit(&shape),
-            )
-        });
+        let [own, of_file] = Meaning::new(&shape, trace.headers).intervals();
+        // In a file whose traces have junk for a length, their intervals are junk too.
+        let stated = Sampling::of(shape.order, trace.headers).samples;
+        let is_belied = shape.fixed_length && ![0, trace.samples].contains(&stated);
+        needs_fixed_length |= is_belied;
+        let numbers = [trace.samples as f64, if is_belied { of_file } else { own }, of_file];
+        let spans = spans.get_or_insert(numbers.map(|number| [number; 2]));
+        for ([low, high], number) in spans.iter_mut().zip(numbers) {
+            *low = low.min(number);
+            *high = high.max(number);
+        }
     }
+    body.encoding = spans.map(|spans| {
+        let [samples, interval, of_file] =
+            spans.map(|[low, high]| if low == high { low.to_string() } else { "varying".into() });
+        let mut words = format!(
+            "{} traces of {samples} samples in format {}, {interval} microseconds apart",
+            shape.order, shape.sample_format
+        );
+        if of_file != interval {
+            words += &format!(" ({of_file} by the binary header)");
+        }
+        words +=
+            &format!(", with {} additional headers, in {}", shape.additional_headers, unit(&shape));
+        if needs_fixed_length {
+            words += ", whose own headers state another length";
+        } else if spans[0][0] != spans[0][1] && !shape.is_su() {
+            words += &format!(", of {} samples unless they say otherwise", shape.samples);
+        }
+        words
+    });
     Ok(body)
+}
+
+/// Whether two descriptions agree. Those that releases up to 0.5 stored have a word for the flag of
+/// a fixed length, which does not keep traces apart.
+pub fn are_alike(one: &str, other: &str) -> bool {
+    one == other || one.replace("exactly ", "") == other.replace("exactly ", "")
 }
 
 /// Whether the file begins with SEG-Y's textual and binary headers.

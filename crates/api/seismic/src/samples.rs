@@ -6,7 +6,7 @@
 
 use crate::order::{ByteOrder, Field};
 use crate::traces::{IBM_FLOAT, IEEE_FLOAT, TRACE_HEADER_BYTES, Traces};
-use crate::{Error, Format, ibm};
+use crate::{Error, Format, ibm, segy};
 use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 
 /// Samples converted at a time: a usual trace in one step, on the stack.
@@ -32,20 +32,24 @@ pub struct Separated {
     pub samples: u64,
 }
 
-/// Writes all of a file's samples, in order, as little-endian `f32`, and returns the rest.
+/// Writes all of a file's samples, in order, as little-endian `f32`, and returns the rest. A length in
+/// the binary header that every trace belies is corrected.
 pub fn separate(
-    file: impl Read + Seek,
+    mut file: impl Read + Seek,
     format: Format,
     samples: impl Write,
 ) -> Result<Separated, Error> {
-    let mut traces = Traces::open(file, format)?;
+    let mut traces = Traces::open(&mut file, format)?;
     let encoding @ (sample_format, order) = (traces.shape.sample_format, traces.shape.order);
     let name = ENCODINGS.iter().position(|known| *known == encoding);
     let name = name.ok_or(Error::NotFloats(sample_format))?;
     let mut kept = Separated { headers: vec![name as u8], samples: 0 };
     let mut output = BufWriter::new(samples);
     kept.record(traces.body(), 0)?;
+    let shape = traces.shape;
+    let mut all_traces = shape.first_trace..shape.first_trace;
     while let Some(trace) = traces.next()? {
+        all_traces.end += trace.bytes;
         let count = trace.samples;
         kept.record(trace.headers, count)?;
         convert(traces.body(), &mut output, count, |bytes| match order.decode_word(bytes) {
@@ -55,6 +59,8 @@ pub fn separate(
     }
     kept.record(traces.trailers(), 0)?;
     output.flush()?;
+    let leading = &mut kept.headers[1 + size_of::<u64>()..];
+    segy::state_sampling(file, &shape, all_traces, leading)?;
     Ok(kept)
 }
 

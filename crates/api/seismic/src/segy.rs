@@ -2,9 +2,10 @@
 
 use crate::order::{ByteOrder, Field};
 use crate::text::BLOCK_BYTES as TEXT_BYTES;
-use crate::traces::{Sampling, Shape, TRACE_HEADER_BYTES, read_at};
+use crate::traces::{Sampling, Shape, TRACE_HEADER_BYTES, Traces, read_at};
 use crate::{Error, reading, text};
 use std::io::{Read, Seek, SeekFrom};
+use std::ops::Range;
 
 /// The textual and the binary header, which every SEG-Y file has.
 const FIXED_BYTES: u64 = 3600;
@@ -30,31 +31,109 @@ const TRAILERS: Field = Field::at(3529, 4);
 
 const FEET: u64 = 2;
 
-/// The headers to put in front of any of a survey's chunks to make it a valid file: the survey's
+/// The headers to put in front of the `chunk` of a survey to make it a valid file: the survey's
 /// first [`header_bytes`](crate::Layout::header_bytes), less revision 2's counts of traces and
-/// trailers, which a chunk would belie. Words that the survey itself belies are corrected, or a
-/// kernel's reader would believe them. Empty for SU.
-pub fn chunk_headers(mut file: impl Read + Seek, header_bytes: u64) -> Result<Vec<u8>, Error> {
-    let mut headers = Vec::new();
-    file.rewind()?;
-    let file_bytes = file.by_ref().take(header_bytes).read_to_end(&mut headers)? as u64;
-    if file_bytes < header_bytes {
-        return Err(Error::TruncatedHeaders { part: "headers", file_bytes });
+/// trailers, which a chunk would belie. Words that the survey or the chunk belies are corrected, or
+/// a kernel's reader would believe them. Empty for SU.
+pub fn chunk_headers(
+    mut file: impl Read + Seek,
+    header_bytes: u64,
+    chunk: Range<u64>,
+) -> Result<Vec<u8>, Error> {
+    ChunkHeaders::read(&mut file, header_bytes)?.before(file, chunk)
+}
+
+/// Gives [`chunk_headers`] for many chunks of one survey.
+pub struct ChunkHeaders {
+    common: Vec<u8>,
+    /// How the survey is read, if each of its traces states its own length.
+    varying: Option<Shape>,
+}
+
+impl ChunkHeaders {
+    pub fn read(mut file: impl Read + Seek, header_bytes: u64) -> Result<Self, Error> {
+        let mut headers = Self { common: Vec::new(), varying: None };
+        file.rewind()?;
+        let file_bytes = file.by_ref().take(header_bytes).read_to_end(&mut headers.common)? as u64;
+        if file_bytes < header_bytes {
+            return Err(Error::TruncatedHeaders { part: "headers", file_bytes });
+        }
+        let Some(Ok(header)) = headers.common.first_chunk().copied().map(Header::new) else {
+            return Ok(headers);
+        };
+        let file_bytes = file.seek(SeekFrom::End(0))?;
+        match shape(&mut file, file_bytes) {
+            Ok(shape) if shape.first_trace == header_bytes => {
+                header.correct(&shape, &mut headers.common);
+                headers.varying = Some(shape).filter(|shape| !shape.fixed_length);
+            }
+            Err(Error::Io(error)) => return Err(error.into()),
+            _ => {}
+        }
+        if header.is_revision_2() {
+            headers.common[TRACES.range()].fill(0);
+            headers.common[TRAILERS.range()].fill(0);
+        }
+        Ok(headers)
     }
-    let Some(Ok(header)) = headers.first_chunk().copied().map(Header::new) else {
-        return Ok(headers);
+
+    pub fn before(&self, file: impl Read + Seek, chunk: Range<u64>) -> Result<Vec<u8>, Error> {
+        let mut headers = self.common.clone();
+        if let Some(shape) = &self.varying {
+            state_sampling(file, shape, chunk, &mut headers)?;
+        }
+        Ok(headers)
+    }
+}
+
+/// If all the traces in `bytes` have one length, and the leading `headers` state another, gives
+/// these the traces' length and interval. Readers such as segyio ask only the binary header.
+pub(crate) fn state_sampling(
+    file: impl Read + Seek,
+    whole: &Shape,
+    bytes: Range<u64>,
+    headers: &mut [u8],
+) -> Result<(), Error> {
+    // A header that states no length misleads no reader.
+    let may_be_stale = !whole.is_su() && !whole.fixed_length && whole.samples != 0;
+    if !may_be_stale || bytes.is_empty() || bytes.start < whole.first_trace {
+        return Ok(());
+    }
+    let part = Shape { first_trace: bytes.start, end: bytes.end, promised_traces: None, ..*whole };
+    let mut traces = Traces::of_shape(file, part, 2 * TRACE_HEADER_BYTES)?;
+    let mut shared: Option<Sampling> = None;
+    loop {
+        let trace = match traces.next() {
+            Ok(Some(trace)) => trace,
+            Ok(None) => break,
+            Err(Error::Io(error)) => return Err(error.into()),
+            // A kernel that is given broken traces says so itself.
+            Err(_) => return Ok(()),
+        };
+        let own = Sampling { samples: trace.samples, ..Sampling::of(whole.order, trace.headers) };
+        let shared = shared.get_or_insert(own);
+        if own.samples == whole.samples || own.samples != shared.samples {
+            return Ok(());
+        }
+        if own.interval != shared.interval {
+            shared.interval = 0;
+        }
+    }
+    let Some(Sampling { samples, interval }) = shared else { return Ok(()) };
+    let is_revision_2 = revision(headers).0 == 2;
+    let mut state = |field, extended, value: u64| {
+        let fits = u16::try_from(value).is_ok();
+        whole.order.put(headers, field, if fits { value } else { 0 });
+        if is_revision_2 {
+            whole.order.put(headers, extended, if fits { 0 } else { value });
+        }
     };
-    let file_bytes = file.seek(SeekFrom::End(0))?;
-    match shape(&mut file, file_bytes) {
-        Ok(shape) if shape.first_trace == header_bytes => header.correct(&shape, &mut headers),
-        Err(Error::Io(error)) => return Err(error.into()),
-        _ => {}
+    state(SAMPLES, EXTENDED_SAMPLES, samples);
+    // A trace's word has no room for a fraction.
+    if interval != 0 && (interval as f64 - whole.interval).abs() >= 1.0 {
+        state(INTERVAL, EXTENDED_INTERVAL, interval);
     }
-    if header.is_revision_2() {
-        headers[TRACES.range()].fill(0);
-        headers[TRAILERS.range()].fill(0);
-    }
-    Ok(headers)
+    Ok(())
 }
 
 /// Whether the file starts with text, which an SU file, with its small integers, does not.

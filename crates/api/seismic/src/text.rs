@@ -14,6 +14,9 @@ const END_TEXT: [&[u8]; 2] =
 /// Padding, tabs, and ends of lines, pages and files, in either code. Traces are full of the others.
 const CONTROLS_IN_TEXT: [u8; 8] = [0, 0x05, b'\t', b'\n', 0x0c, b'\r', 0x15, 0x1a];
 
+/// A letter of UTF-8 can become a control code on its way to EBCDIC. A block of samples has hundreds.
+const MOST_STRAY_CONTROLS: usize = 32;
+
 /// Where the text ends that a header says is in `claimed`. A stanza may hold any bytes, so from the
 /// first of those the claim is believed.
 pub(crate) fn end_within(file: &mut (impl Read + Seek), claimed: Range<u64>) -> Result<u64, Error> {
@@ -22,7 +25,10 @@ pub(crate) fn end_within(file: &mut (impl Read + Seek), claimed: Range<u64>) -> 
         if block.is_empty() || END_TEXT.iter().any(|stanza| block.starts_with(&stanza[..2])) {
             break;
         }
-        if block.iter().any(|byte| *byte < b' ' && !CONTROLS_IN_TEXT.contains(byte)) {
+        let is_foreign = |byte: &&u8| **byte < b' ' && !CONTROLS_IN_TEXT.contains(byte);
+        // No trace header is without zeros.
+        let tolerated = if block.contains(&0) { 0 } else { MOST_STRAY_CONTROLS };
+        if block.iter().filter(is_foreign).count() > tolerated {
             return Ok(start);
         }
     }

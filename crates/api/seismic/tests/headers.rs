@@ -62,7 +62,7 @@ fn a_word_that_the_traces_belie_is_not_believed_nor_passed_on_to_kernels() {
         let expected = layout(3600, &[(10 * (240 + 4 * samples as u64), count as u64)]);
         let found = gathers(&file, "fldr").map_err(|error| error.to_string());
         assert_eq!(found, Ok(expected), "{binary:?} {own:?}");
-        let headers = chunk_headers(Cursor::new(&file), 3600).unwrap();
+        let headers = chunk_headers(Cursor::new(&file), 3600, 3600..file.len() as u64).unwrap();
         assert_eq!(headers[3220..3222], (samples as u16).to_be_bytes(), "{binary:?}");
         let counts = [&headers[3268..3272], &headers[3504..3532]].concat();
         assert_eq!(counts, [0; 32], "{binary:?}");
@@ -75,7 +75,7 @@ fn sound_headers_reach_kernels_unchanged_whatever_their_extended_text_holds() {
     for text in texts.into_iter().chain([&b"\x01 is no text"[..]]) {
         let file = shots(leading(&[(3221, 2, 340), (3505, 2, 1)]).text(text), 2, 340, &[]).bytes;
         assert_eq!(gathers(&file, "fldr").unwrap(), layout(6800, &[(16_000, 2)]));
-        assert_eq!(chunk_headers(Cursor::new(&file), 6800).unwrap(), file[..6800]);
+        assert_eq!(chunk_headers(Cursor::new(&file), 6800, 6800..22_800).unwrap(), file[..6800]);
     }
 }
 
@@ -215,4 +215,52 @@ fn a_trace_is_dead_only_if_it_is_dead_in_both_files() {
     revive(&mut headers, &later.unwrap().headers).unwrap();
     join(&headers, &samples[..], &mut joined).unwrap();
     assert_eq!(joined, file(true, [1, 1, 2, 0, 12]));
+}
+
+#[test]
+fn a_chunk_and_a_sum_state_the_length_and_the_interval_of_their_own_traces() {
+    let stale = || leading(&[(3221, 2, 150), REVISION_1]);
+    let first = shots(stale(), 1, 100, &[]);
+    let middle = first.bytes.len() as u64;
+    let survey = shots(first.clone(), 1, 75, &[(117, 2, 8000)]).bytes;
+    let stating =
+        |samples, interval| with(stale(), &[(3221, 2, samples), (3217, 2, interval)]).bytes;
+    let headers = |chunk| chunk_headers(Cursor::new(&survey), 3600, chunk).unwrap();
+    assert!(headers(3600..middle) == stating(100, 4000));
+    assert!(headers(middle..survey.len() as u64) == stating(75, 8000));
+    assert!(headers(3600..survey.len() as u64) == stale().bytes);
+
+    let mut samples = Vec::new();
+    let kept = separate(Cursor::new(&first.bytes), Format::Segy, &mut samples).unwrap();
+    let mut sum = Vec::new();
+    join(&kept.headers, &samples[..], &mut sum).unwrap();
+    assert!(sum == [&stating(100, 4000), &first.bytes[3600..]].concat());
+}
+
+#[test]
+fn outputs_are_alike_by_all_of_their_traces_and_not_by_their_writer() {
+    let encoding =
+        |file: File| body(Cursor::new(file.bytes), Format::Segy).unwrap().encoding.unwrap();
+    let varying = || leading(&[(3221, 2, 100), REVISION_1]);
+    let fixed = || leading(&[(3221, 2, 100)]);
+    let usual = shots(varying(), 2, 100, &[]);
+    assert_eq!(encoding(shots(fixed(), 1, 100, &[])), encoding(usual.clone()));
+    for other in [
+        shots(varying(), 1, 50, &[]),
+        shots(varying(), 1, 100, &[(117, 2, 2000)]),
+        shots(usual.clone(), 1, 100, &[(117, 2, 2000)]),
+        shots(fixed(), 1, 100, &[(115, 2, 7)]),
+    ] {
+        assert_ne!(encoding(other), encoding(usual.clone()));
+    }
+    let stored_by_0_5 = "big-endian traces of exactly 100 samples in format 5, 4000 microseconds apart, \
+                         with 0 additional headers, in metres";
+    assert!(gridspan_seismic::are_alike(stored_by_0_5, &encoding(usual)));
+}
+
+#[test]
+fn a_stray_control_code_does_not_make_traces_of_an_extended_header() {
+    let text = leading(&[(3221, 2, 100), (3505, 2, 1)]).text(b"12.5 \x66\x08 25 m");
+    let file = shots(text, 2, 100, &[(115, 4, 0)]).bytes;
+    assert_eq!(gathers(&file, "fldr").unwrap(), layout(6800, &[(6400, 2)]));
 }

@@ -165,7 +165,7 @@ fn revision_2_has_additional_headers_and_trailers() {
 #[test]
 fn a_chunk_behind_its_headers_is_a_valid_file() {
     let file = revision_2(true, 1);
-    let mut chunk = chunk_headers(Cursor::new(&file), 6800).unwrap();
+    let mut chunk = chunk_headers(Cursor::new(&file), 6800, 6800..8160).unwrap();
     chunk.extend(&file[6800..][..1360]);
     assert_eq!(gathers(&chunk, "fldr").unwrap(), layout(6800, &[(1360, 1)]));
 }

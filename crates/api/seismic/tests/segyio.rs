@@ -71,7 +71,7 @@ fn segyio_reads_the_chunks_and_finds_the_whole_survey_in_them() {
     let survey = Survey::new("big", "1", "1");
     let layout = scan(survey.open(), Format::Segy, By::Traces(40.try_into().unwrap())).unwrap();
     assert_eq!(chunk_sizes(&layout), [40, 40, 10].map(|traces| traces * (240 + 4 * SAMPLES)));
-    let headers = chunk_headers(survey.open(), layout.header_bytes).unwrap();
+    let headers = chunk_headers(survey.open(), layout.header_bytes, 0..0).unwrap();
     let bytes = fs::read(&survey.file).unwrap();
     let (mut rest, mut samples) = (&bytes[headers.len()..], Vec::new());
     for size in chunk_sizes(&layout) {

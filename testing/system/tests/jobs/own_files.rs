@@ -58,6 +58,19 @@ fn an_output_spares_the_files_behind_a_chain_and_those_of_its_options() {
 }
 
 #[test]
+fn an_output_spares_what_the_check_names_and_what_kernels_have_read() {
+    let workstation = Workstation::new();
+    workstation.run("mkdir models; echo fast >models/vp; echo old >models/image");
+    let checked = format!("gridspan run {ONE} -o models/vp --check \"cmp $PWD/models/vp\" -- echo");
+    workstation.fails(&checked, 2, &["would replace it"]);
+    let run = |output| format!("gridspan run {output} {ONE} -- sh -c 'wc -l <$0/vp' $PWD/models");
+    workstation.fails(&run("--id read -o models/vp"), 1, &["is done", "would replace it"]);
+    workstation.fails("gridspan fetch read -o models/vp", 2, &["would replace it"]);
+    workstation.run(&run("-o models/image"));
+    assert_eq!(workstation.run("cat models/*"), "1\nfast\n");
+}
+
+#[test]
 fn the_name_of_a_new_folder_of_results_is_synced() {
     let workstation = Workstation::new();
     workstation.run(

@@ -13,7 +13,7 @@ use gridspan_client::{
     Client, Delivery, Error, JobStatus, ResultFiles, ResumeOptions, Submitted, ValidJob,
     local::{self, LocalJob},
 };
-use gridspan_model::job::{Blob, Output};
+use gridspan_model::job::Output;
 use gridspan_model::status::Progress;
 use indicatif::DecimalBytes;
 use tokio::time::sleep;
@@ -91,8 +91,8 @@ async fn run_and_say(
         report_end(&status, common);
         return Client::result_of(&status).map(drop);
     }
-    let result = Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
-    write_output(client, &job, result).await.map_err(|error| not_written(&job.id, error))?;
+    Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
+    write_output(client, &job, &status).await.map_err(|error| not_written(&job.id, error))?;
     if let Some(path) = &job.output_path {
         warn_of_segy_headers(path, &job.output, status.job_record.progress.chunks);
     }
@@ -100,8 +100,11 @@ async fn run_and_say(
     Client::result_of(&status).map(drop)
 }
 
-async fn write_output(client: &Client, job: &ValidJob, result: Blob) -> Result<(), Error> {
-    let Some(mut output) = open_output(job)? else { return Ok(()) };
+async fn write_output(client: &Client, job: &ValidJob, status: &JobStatus) -> Result<(), Error> {
+    let Some(path) = &job.output_path else { return Ok(()) };
+    client.check_output_against_reads(status, path).await?;
+    let mut output = ResultFiles::create(path, &job.output)?;
+    let result = Client::output_of(status)?;
     eprintln!("Fetching {}.", DecimalBytes(result.bytes));
     client.collect_files(&job.id, result, &mut output).await?;
     output.keep()

@@ -492,7 +492,8 @@ impl LocalJob {
         let mut copy = || {
             let mut copy = tempfile::tempfile_in(self.scratch.path())?;
             if input.header_bytes > 0 {
-                let headers = gridspan_seismic::chunk_headers(&source, input.header_bytes);
+                let headers =
+                    gridspan_seismic::chunk_headers(&source, input.header_bytes, range.clone());
                 copy.write_all(&headers.map_err(io::Error::other)?)?;
             }
             source.seek(SeekFrom::Start(range.start))?;

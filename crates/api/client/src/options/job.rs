@@ -177,7 +177,7 @@ impl ValidJob {
     /// Refuses an `--output` that is among the files that the job takes from this machine.
     pub(crate) fn spare_own_files(&self, site: Site) -> Result<(), Error> {
         let replaced = self.replaced(site);
-        replaced.spare_named(&self.kernel)?;
+        replaced.spare_named(&self.kernel, &self.acceptance)?;
         let own = self.own_files().into_iter().map(|(_, path)| path);
         own.chain(self.option_files.clone()).try_for_each(|path| replaced.spare_within(&path))
     }

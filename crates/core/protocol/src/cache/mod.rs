@@ -212,12 +212,19 @@ pub struct Put {
     pub placement: Placement,
 }
 
+/// Rises whenever a chunk's seismic headers are corrected in another way, so that no cache gives
+/// out those that an earlier release made.
+const HEADERS_REVISION: u8 = 1;
+
 impl Key {
     pub fn of(read: &ChunkLocation) -> Self {
         let ChunkLocation { file, header_bytes, range } = read;
         let mut hash = blake3::Hasher::new();
         hash.update(&header_bytes.to_le_bytes()).update(file.site.0.as_str().as_bytes());
         hash.update(&[0]).update(file.path.as_os_str().as_encoded_bytes());
+        if *header_bytes > 0 {
+            hash.update(&[0, HEADERS_REVISION]);
+        }
         let file = FileKey(hash.finalize().as_bytes().as_chunks().0[0]);
         Self { file, start: range.start, end: range.end }
     }
@@ -309,4 +316,21 @@ pub enum Change {
     Add(Key, Entry, Dataset),
     Use(Dataset, Vec<(Key, Chunk)>),
     Remove(Key),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chunk_with_headers_has_another_key_than_earlier_releases_gave_it() {
+        let file =
+            SiteFile { site: "a".parse().unwrap(), path: "/s".into(), bytes: 9000, stamp: 0 };
+        for header_bytes in [0u64, 3600] {
+            let earlier = blake3::hash(&[&header_bytes.to_le_bytes()[..], b"a\0/s"].concat());
+            let key =
+                Key::of(&ChunkLocation { file: file.clone(), header_bytes, range: 3600..9000 });
+            assert_eq!(earlier.as_bytes().starts_with(&key.file.0), header_bytes == 0);
+        }
+    }
 }

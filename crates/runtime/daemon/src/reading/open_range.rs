@@ -81,7 +81,7 @@ impl OpenRange {
         let terms = terms(exports, here, &file, &request)?;
         let headers = match request.header_bytes {
             0 => Ok(Vec::new()),
-            bytes => gridspan_seismic::chunk_headers(&file, bytes),
+            bytes => gridspan_seismic::chunk_headers(&file, bytes, request.range.clone()),
         };
         require_unchanged(&file, &request)?;
         Ok(Self { headers: headers.map_err(|error| fatal(named, error))?, file, request, terms })

@@ -37,9 +37,10 @@ pub fn hash_bytes(
     segment: &Segment,
     mut bytes: impl Read + Seek,
 ) -> Result<Vec<Digest>, gridspan_seismic::Error> {
-    let headers = gridspan_seismic::chunk_headers(&mut bytes, segment.input.header_bytes)?;
+    let headers = gridspan_seismic::ChunkHeaders::read(&mut bytes, segment.input.header_bytes)?;
     let mut digests = Vec::new();
     for chunk in segment.chunks() {
+        let headers = headers.before(&mut bytes, chunk.range.clone())?;
         bytes.seek(SeekFrom::Start(chunk.range.start))?;
         let own = (&mut bytes).take(chunk.range.end - chunk.range.start);
         let hash = blake3::Hasher::new().update(&headers).update_reader(own)?.finalize();

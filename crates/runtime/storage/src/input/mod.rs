@@ -221,13 +221,13 @@ impl FileSource {
         let input = &segment.input;
         let failed =
             |error: &dyn std::fmt::Display| format!("{}: {error}", input.file.path.display());
-        let headers = match input.header_bytes {
-            0 => Vec::new(),
-            bytes => gridspan_seismic::chunk_headers(file, bytes).map_err(|it| failed(&it))?,
-        };
+        let headers = gridspan_seismic::ChunkHeaders::read(file, input.header_bytes);
+        // The threads share the file's position.
+        let headers = std::sync::Mutex::new(headers.map_err(|error| failed(&error))?);
         let hash = |range: &Range<u64>| {
             let mut hasher = blake3::Hasher::new();
-            hasher.update(&headers);
+            let own = headers.lock().expect("no holder panics").before(file, range.clone());
+            hasher.update(&own.map_err(|error| failed(&error))?);
             hashing::update(&mut hasher, file, range.clone()).map_err(|it| failed(&it))?;
             Ok(Digest(hasher.finalize().into()))
         };

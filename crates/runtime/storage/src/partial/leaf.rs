@@ -155,7 +155,9 @@ fn bare_traces(
             records.stream_position()?
         }
     };
-    leaf.write_all(&gridspan_seismic::chunk_headers(output, traces.start).map_err(malformed)?)?;
+    leaf.write_all(
+        &gridspan_seismic::chunk_headers(output, traces.start, traces).map_err(malformed)?,
+    )?;
     Ok((leaf, Contents { likeness: encoding, ..Contents::bare(bytes, chunk..chunk + 1) }))
 }
 

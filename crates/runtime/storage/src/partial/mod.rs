@@ -335,7 +335,9 @@ fn leading_part(parts: &[Partial]) -> Result<Option<&Partial>, Error> {
     let Some((first, expected)) = with_traces.next() else {
         return Ok(parts.iter().find(|part| !part.headers().is_empty()));
     };
-    let Some((other, found)) = with_traces.find(|&(_, likeness)| likeness != expected) else {
+    let Some((other, found)) =
+        with_traces.find(|&(_, likeness)| !gridspan_seismic::are_alike(likeness, expected))
+    else {
         return Ok(Some(first));
     };
     let [one, other] = [first, other].map(|part| part.id().first_chunk());

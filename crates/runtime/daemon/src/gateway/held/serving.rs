@@ -153,7 +153,8 @@ impl Opened {
         let mut file = self.clone().into_file(read.file.bytes);
         let read = read.clone();
         blocking(move || {
-            let headers = gridspan_seismic::chunk_headers(&mut file, read.header_bytes);
+            let headers =
+                gridspan_seismic::chunk_headers(&mut file, read.header_bytes, read.range.clone());
             match file.trouble {
                 Some(trouble) => Err(out_of_reach(&read.file, trouble)),
                 None => headers.map_err(|error| fatal(&read.file, error)),
