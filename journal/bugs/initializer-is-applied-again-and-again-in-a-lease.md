@@ -6,8 +6,8 @@
 
 **Cause.** Modules got their values once a process, and the initializer ran once a job.
 
-**Fix.** `_undo.py` compares the user's modules before and after the initializer, and puts back its attributes and entries before the next job. If that would not bring back everything, as after a change to an array's cells, the kernel serves no other job. Running it once a kernel was rejected: one that resets a cache for each step's model would then be wrong. Restoring all state was rejected since warm kernels are promised their caches.
+**Fix.** A warm kernel compares the user's modules before and after it has run the initializer again (`_warm.py`). If they differ it exits before it asks for a chunk, and a new kernel takes the job. Taking back the initializer's attributes was tried first, and was wrong: it parted a buffer from a view that the function had cached, and reset a flag that guarded a change to a library. Running it once a kernel was rejected, since one that resets a cache for each step's model would then be wrong.
 
 **Test.** `test_each_job_s_initializer_begins_with_the_values_that_were_sent` in `crates/api/python/tests/test_warm.py`.
 
-**Cost.** A job with an initializer walks the modules' objects up to four more times in each kernel. One whose initializer changes cells, a list or a `functools.cache` gets cold kernels. Not measured. What it does to an installed package is not taken back.
+**Cost.** A warm job with an initializer walks the modules' objects twice. One whose initializer changes them every time gets cold kernels. Not measured. What it does to an installed package is not seen.

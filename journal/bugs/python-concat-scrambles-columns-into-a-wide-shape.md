@@ -6,7 +6,7 @@
 
 **Cause.** Rows at least as long as an output were not looked at.
 
-**Fix.** They must be multiples of it. An output with the result's first axis and other later ones is refused too.
+**Fix.** An output with the result's first axis and other later ones is refused. Asking that long rows be multiples of an output was tried, and refused sound batches of whole rows.
 
 **Test.** `test_columns_are_no_parts_of_a_wider_result` in `crates/api/python/tests/test_cells.py`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** `randn` is a method of NumPy's one generator, of which a private copy was sent.
 
-**Fix.** `_installed.py` sends by their places the generators of NumPy and of `random`, the decimal context, and the public dictionaries and lists of installed modules. A table brings the program's entries along, since its place alone would lose what the program had set.
+**Fix.** `_installed.py` sends by their places the generators of NumPy and of `random`, the decimal context, and the public dictionaries and lists of installed modules. A table brings the program's entries along, since its place alone would lose what the program had set. So does a generator, unless it shows that it was never seeded: its place alone lost a seed that the script had set.
 
 **Test.** `test_a_program` with "NumPy's generator" and its neighbours, in `crates/api/python/tests/test_exactness.py`.
 
-**Cost.** Installed modules' names are searched once for each set of loaded modules. Not measured. An imported `randn` that nothing seeds on the node is now each kernel's own, as `numpy.random.randn` is.
+**Cost.** Installed modules' names are searched once for each set of loaded modules. Not measured.

@@ -12,4 +12,4 @@
 
 **Test.** `test_a_program` with "a variable that the script sets for an installed package" and its neighbours, in `crates/api/python/tests/test_exactness.py`.
 
-**Cost.** A script that sets such as `DEVITO_LOGGING` must pass it in `env=`.
+**Cost.** A script that sets such as `DEVITO_LANGUAGE` must pass it in `env=`. Folders of caches and levels of logging are left to the node.

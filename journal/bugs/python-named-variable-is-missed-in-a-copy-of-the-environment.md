@@ -6,8 +6,8 @@
 
 **Cause.** A listing was checked only for variables that the program had set.
 
-**Fix.** A listing by the user's code has a stand-in for each inherited variable that the node lacks, which refuses when it is used. `subprocess` leaves stand-ins out.
+**Fix.** A listing by the user's code has a stand-in for each inherited variable that the node lacks and that the code names, whole or by a prefix. It refuses when it is used, but `subprocess` and `os.environ` pass over it. Stand-ins for all variables were tried, and refused code that only saves its environment.
 
 **Test.** `test_a_program` with "a variable in a copy" and its neighbours, in `crates/api/python/tests/test_exactness.py`.
 
-**Cost.** A function that prints its whole environment is refused.
+**Cost.** None.

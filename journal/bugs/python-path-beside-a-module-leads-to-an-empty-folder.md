@@ -10,4 +10,4 @@
 
 **Test.** `test_a_program` with "a folder beside a module" and its neighbours, in `crates/api/python/tests/test_exactness.py`.
 
-**Cost.** A function that asks for an optional file beside a lone module is refused even if the user has none either. Compiled code is not watched.
+**Cost.** Code that tests for files is told which of the names in its paths the user lacks too, so it is another job once one appears. An optional file with a computed name is refused even if the user has none. Compiled code is not watched.

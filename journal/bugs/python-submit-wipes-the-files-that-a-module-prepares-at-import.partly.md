@@ -6,7 +6,7 @@
 
 **Cause.** Trial imports ran among the user's files with no protection.
 
-**Fix.** Each can write only to its temporary folder (`_read_only.py`): by Landlock, and by an audit hook. Modules that then fail are imported once more with an empty `HOME` of their own, as a node has. One that must write elsewhere is refused by name if it is used.
+**Fix.** Each can write only to its temporary folder (`_read_only.py`): by Landlock, and by an audit hook. Modules that then fail are imported once more with an empty `HOME` of their own, as a node has. One that must write elsewhere is refused by name if it is used. `open` writes a private file in place of any other, since refusing it failed modules that only start a log.
 
 **What is left.** On a machine without Landlock, compiled code and child processes are not bound. Nor are they in a kernel of `local=True`, whose import has only the hook, since Landlock could not be lifted for the function.
 

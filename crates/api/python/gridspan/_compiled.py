@@ -53,8 +53,12 @@ def changed_since_compiled(value: Any) -> str | None:
     for compiled in value.overloads.values():
         # One that was loaded from Numba's cache has none.
         blocks = getattr(compiled.type_annotation, "blocks", {})
-        for read in (getattr(step, "value", None) for block in blocks.values() for step in block.body):
-            if read is None or type(read).__name__ != "Global" or read.name not in present:
+        steps = (step for block in blocks.values() for step in block.body)
+        for read in (step.value for step in steps if type(step).__name__ == "Assign"):
+            if type(read).__name__ != "Global" or read.name not in present:
+                continue
+            # Code that was inlined from another module has that one's globals.
+            if read.loc.filename != value.py_func.__code__.co_filename:
                 continue
             is_data = isinstance(read.value, (int, float, complex, str, tuple, numpy.generic, numpy.ndarray))
             if is_data and present[read.name] is not read.value:

@@ -33,6 +33,7 @@ class Unsent(NamedTuple):
 
 
 _READ = type(os.environ).__getitem__
+_WRITE = type(os.environ).__setitem__
 _LIST = type(os.environ).__iter__
 # The events by which Python starts a program, and which of their arguments has its variables.
 _STARTS = {"subprocess.Popen": 3, "os.exec": 2, "os.posix_spawn": 2, "os.system": None}
@@ -48,8 +49,10 @@ _OF_THE_PROCESS = re.compile(
 _OF_A_LOGIN = re.compile(
     r"_|OLDPWD|SHLVL|DISPLAY|STY|WINDOW\w*|TMUX\w*|COLORTERM|(SSH|XDG|DBUS|TERM|LC|SUDO|SLURM|PBS|VSCODE)_\w+"
 )
-# Packages read these to find their way about a machine, and a node has its own.
-_OF_THE_MACHINE = "PATH", "HOME", "LD_LIBRARY_PATH", "PYTHONPATH"
+# Packages read these to find their way about a machine, or to know how much to log. A node has its own.
+_OF_THE_MACHINE = re.compile(
+    r"PATH|HOME|LD_LIBRARY_PATH|PYTHONPATH|TE?MP|XDG_\w+|\w*(CONFIG|CACHE|TMP)_?DIR|\w+_(LOGGING|LOG_?LEVEL)"
+)
 _STANDARD = sys.stdlib_module_names
 _READERS = frozenset({"environ", "getenv"})
 # The steps that follow one of those if it is given a constant name, with at most a constant default.
@@ -100,14 +103,16 @@ def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool) -> 
         if name not in sent and not name.startswith("GRIDSPAN_")
     ]
     inherited = [name for name in names if name not in changed]
+    prefixes = tuple(text for text in strings if reads_any and text.endswith("_") and text.isupper())
+    named = [name for name in inherited if name in strings or name.startswith(prefixes)]
     settings = [name for name in names if name in changed and not _OF_THE_PROCESS.fullmatch(name)]
     # Packages set variables too as they are imported, and do so again on a node.
     written = {*strings, *names_in([_script()])} if settings else set()
     return Unsent(
         changed={name: _digest(os.environ.get(name)) for name in names if name in changed},
-        set_by_user=[name for name in settings if name in written and name not in _OF_THE_MACHINE],
-        named=[name for name in inherited if name in strings],
-        others=[name for name in inherited if reads_any and name not in strings and not _OF_A_LOGIN.fullmatch(name)],
+        set_by_user=[name for name in settings if name in written and not _OF_THE_MACHINE.fullmatch(name)],
+        named=named,
+        others=[name for name in inherited if reads_any and name not in named and not _OF_A_LOGIN.fullmatch(name)],
     )
 
 
@@ -135,6 +140,7 @@ def guard(variables: Unsent, own: Collection[str]) -> None:
 def _watch() -> None:
     setattr(type(os.environ), "__getitem__", _read)
     setattr(type(os.environ), "__iter__", _list)
+    setattr(type(os.environ), "__setitem__", _write)
     sys.addaudithook(_check_start)
     popen = importlib.import_module("subprocess").Popen
     start = popen.__init__
@@ -163,11 +169,19 @@ def _read(environ: Any, name: str) -> Any:
     return _READ(environ, name)
 
 
+def _write(environ: Any, name: str, value: Any) -> None:
+    """A copy of the environment may be put back with its stand-ins."""
+    if type(value) is not _absent.AbsentValue or type(name) is not _Listed:
+        _WRITE(environ, name, value)
+    elif os.fsencode(name) in environ._data:
+        del environ[name]
+
+
 def _list(environ: Any) -> Any:
     _check(_set_by_program, environ._data, _is_asked_by_user)
     names = list(_LIST(environ))
     if environ is os.environ and _is_asked_directly():
-        names += [_Listed(name) for name in _wrong if name not in _unsent[0].changed and name not in names]
+        names += [_Listed(name) for name in _wrong if name in _unsent[0].named and name not in names]
     return iter(names)
 
 

@@ -395,8 +395,9 @@ def is_compiled(kind: type) -> bool:
     return type(vars(kind).get("__new__")) is BuiltinFunctionType
 
 
-def names_in(code: CodeType) -> set[str]:
-    return set(code.co_names).union(*(names_in(inner) for inner in code.co_consts if type(inner) is CodeType))
+def globals_of(code: CodeType) -> set[str]:
+    """The global names that it uses, also in the functions within it."""
+    return set(sys.modules[cloudpickle.Pickler.__module__]._extract_code_globals(code))
 
 
 def plain_view(array: Any) -> Any:

@@ -15,13 +15,19 @@ from typing import Any
 Place = tuple[str, ...]
 """A module's name, and then those of attributes."""
 
-# Each process has its own of these. Copies would draw the same numbers in every kernel.
+# The generators behind functions such as `random.gauss` and `numpy.random.randn`.
 _GENERATORS = ("random", "_inst"), ("numpy.random.mtrand", "_rand"), ("numpy.random.mtrand", "_rand", "_bit_generator")
 
 
-def calls_for_generators() -> dict[int, tuple[Any, ...]]:
-    """By their ids, the calls that give them on a node."""
-    return {id(held): (generator, place) for place in _GENERATORS if (held := _at(place)) is not None}
+def generators() -> dict[int, Place]:
+    """By their ids."""
+    return {id(held): place for place in _GENERATORS if (held := _at(place)) is not None}
+
+
+def seeded_state(generator: Any) -> Any:
+    """`None` if it shows that it was never given a seed. Each kernel then draws numbers of its own."""
+    is_unseeded = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None) is not None
+    return None if is_unseeded else generator.__getstate__()
 
 
 def is_elsewhere(module: str) -> bool:
@@ -69,8 +75,10 @@ def _contents(value: Any) -> bytes | None:
 # A job's pickle calls the functions below.
 
 
-def generator(place: Place) -> Any:
+def generator(place: Place, state: Any) -> Any:
     importlib.import_module(place[0])
+    if state is not None:
+        _at(place).__setstate__(state)
     return _at(place)
 
 

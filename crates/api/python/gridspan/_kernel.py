@@ -17,7 +17,7 @@ from typing import Any, BinaryIO, Literal
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _absent, _boxes, _cells, _chunk_file, _crop, _environ, _native, _restore, _subclasses, _undo
+from . import _absent, _boxes, _cells, _chunk_file, _crop, _environ, _native, _restore, _subclasses, _warm
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -81,11 +81,15 @@ class Chunk:
 
 
 class _WatchedChunk(Chunk):
-    """Notes the threads that use it."""
+    """Notes the threads that use it, and whether one has written its output."""
 
     def __getattribute__(self, name: str) -> Any:
         object.__getattribute__(self, "__dict__").setdefault("_users", set()).add(threading.get_ident())
         return object.__getattribute__(self, name)
+
+    def write(self, cells: ArrayLike, dtype: DTypeLike) -> None:
+        super().write(cells, dtype)
+        vars(self)["_is_written"] = True
 
 
 _source = functools.cache(_native.Chunks)
@@ -119,8 +123,7 @@ def chunks(
     for chunk in _chunks(_WatchedChunk, files, arrays):
         state = object.__getattribute__(chunk, "__dict__")
         yield chunk
-        users = state.get("_users", ())
-        if threading.get_ident() not in users and not (users and os.fstat(state["_output"].fileno()).st_size):
+        if threading.get_ident() not in state.get("_users", ()) and "_is_written" not in state:
             raise RuntimeError(
                 f"chunk {chunk.number} has not been used, and asking for the next would save its output as empty: "
                 "finish each chunk within the loop, with `chunk.write([], dtype)` if it has no output"
@@ -167,15 +170,19 @@ class Task:
     """The names of the script's globals, if the user's code can look at `__main__`."""
     subclasses: _subclasses.Families = ()
 
-    def serve(self, files: Mapping[str, Path]) -> _undo.Edits | None:
-        """Returns what takes the initializer back, or `None` if this kernel cannot serve another job."""
+    def serve(self, files: Mapping[str, Path], is_warm: bool) -> bool:
+        """Returns false, without having asked for a chunk, if the job needs a new kernel."""
         sys.argv[:] = self.argv or sys.argv[:1]
         _environ.start_job()
         _subclasses.arrange(self.subclasses)
         _restore.script_names[:] = self.script_names
-        edits = [] if self.initializer is None else _undo.call(self.initializer)
+        if self.initializer is not None:
+            if not is_warm:
+                self.initializer()
+            elif not _warm.changes_nothing(self.initializer):
+                return False
         self._compute(files)
-        return edits
+        return True
 
     def _compute(self, files: Mapping[str, Path]) -> None:
         arrays = {name: numpy.load(files[name], "r").view(kind) for name, kind in self.arrays.items()}
@@ -258,10 +265,9 @@ def _steps(shape: tuple[int, ...], below: int) -> set[int]:
 def _check_concatenated(given: tuple[int, ...], shape: tuple[int, ...]) -> None:
     """The result's shape may join axes of a chunk's array, or split them, but not cut across them."""
     ours, theirs = _steps(given, math.prod(given)), _steps(shape, math.prod(given))
-    cuts_outputs = any(step % math.prod(given) for step in _steps(shape, sys.maxsize) - theirs) if all(given) else False
     # Such as (samples, traces) for (samples, all traces), whatever the number of chunks.
     is_column = len(given) == len(shape) and given[0] == shape[0] > 1 and given[1:] != shape[1:]
-    if cuts_outputs or is_column and all(given) or not (ours <= theirs or theirs <= ours):
+    if is_column and all(given) or not (ours <= theirs or theirs <= ours):
         raise ValueError(f"the output has the shape {given}, which is no part of {shape}: transpose it, or ravel it")
 
 

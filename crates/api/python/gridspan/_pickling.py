@@ -96,7 +96,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Those that were pickled with their cells, by their ids."""
         self.code: list[Any] = []
         """The classes, functions and other callable objects in the pickle, and its code objects."""
-        self.generators = _installed.calls_for_generators()
+        self.generators = _installed.generators()
 
     def sequel(self) -> "_Pickler":
         """For a second pickle, which refers to this one's objects in place of copying them."""
@@ -139,7 +139,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _by_place(self, value: Any) -> _Call | None:
         """For what belongs to an installed package."""
         if id(value) in self.generators:
-            return _Call(*self.generators[id(value)])
+            return _Call(_installed.generator, self.generators[id(value)], _installed.seeded_state(value))
         if (decimal := sys.modules.get("decimal")) and type(value) is decimal.Context and value is decimal.getcontext():
             return _Call(_installed.decimal_context, value.copy())
         may_be_table = type(value) is list or hasattr(type(value), "keys")
@@ -442,7 +442,8 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
         copies.folder.mkdir(exist_ok=True)
         finds_files = copies.unsent or {"__file__", "__path__", "__spec__"} & (copies.names | pickler.names)
         unsent_files = sorted(copies.unsent) if finds_files else None
-        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected, unsent_files)
+        files = unsent_files, copies.nonexistent() if finds_files else []
+        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected, *files)
         _write_undated(copies.folder / CHANGES, pickle.dumps(modules))
     changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]
     changed += [("os.environ", name) for name in variables.changed]
@@ -455,7 +456,7 @@ def _lacking(task: Task, pickler: _Pickler, copies: _sources.Copies) -> dict[str
     wanted: dict[str, Any] = {}
     if any(map(_sources.ARGUMENT_READERS.fullmatch, names)):
         wanted["argv"] = tuple(sys.argv)
-    if names & {"__main__", "modules", "import_module"}:
+    if "__main__" in names or {"sys", "modules"} <= names:
         wanted["script_names"] = tuple(sorted(name for name in vars(sys.modules["__main__"]) if name[:2] != "__"))
     if "__subclasses__" in names:
         held = (value for value, _ in pickler.changes.ways.values())

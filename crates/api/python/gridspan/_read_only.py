@@ -4,8 +4,10 @@ Linux's Landlock binds compiled code and child processes too. An audit hook cove
 modes and dates, and all that Python itself writes on a machine that has no Landlock.
 """
 
+import builtins
 import ctypes
 import errno
+import io
 import os
 import struct
 import sys
@@ -14,6 +16,9 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from types import FrameType
 from typing import Any
+
+# The site of a local job's kernels.
+_LOCAL = "local"
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446
 _ASK_FOR_VERSION = _PATH_BENEATH = 1
@@ -40,16 +45,25 @@ _CHANGES: dict[str, list[tuple[int, int | None]]] = {
 def outside(folders: Sequence[str]) -> None:
     """From now on this process changes no file but in these folders. It may still write to devices."""
     _restrict([*filter(os.path.isdir, folders), "/dev"])
-    _watch(folders, lambda: True)
+    _watch(folders, lambda *_: True)
+    _divert_writes(folders)
 
 
 @contextmanager
 def while_importing(copies: str) -> Iterator[None]:
     """For a kernel's import of the user's modules. That of a local job has the user's files in its reach."""
+    if os.environ.get("GRIDSPAN_SITE") != _LOCAL:
+        yield
+        return
     places = "HOME", "GRIDSPAN_CACHE", "NUMBA_CACHE_DIR", "XDG_CACHE_HOME"
-    folders = [os.getcwd(), tempfile.gettempdir(), *filter(None, map(os.environ.get, places))]
+    folders = [os.getcwd(), tempfile.gettempdir(), "/tmp", "/var/tmp", *filter(None, map(os.environ.get, places))]
     is_importing = True
-    _watch(folders, lambda: is_importing and is_asked_by_the_user(copies))
+
+    def applies(event: str, arguments: tuple[Any, ...]) -> bool:
+        adds_to_a_log = event == "open" and arguments[2] & os.O_APPEND
+        return is_importing and not adds_to_a_log and is_asked_by_the_user(copies)
+
+    _watch(folders, applies)
     yield
     is_importing = False
 
@@ -62,14 +76,42 @@ def is_asked_by_the_user(copies: str) -> bool:
     return frame is not None and frame.f_code.co_filename.startswith(copies)
 
 
-def _watch(folders: Sequence[str], applies: Callable[[], bool]) -> None:
-    own = tuple(f"{os.path.realpath(folder)}/" for folder in folders)
+def _prefixes(folders: Sequence[str]) -> tuple[str, ...]:
+    return tuple(f"{os.path.realpath(folder)}/" for folder in folders)
+
+
+def _divert_writes(folders: Sequence[str]) -> None:
+    """Makes `open` write a private file in place of any other, such as a module's log."""
+    own = (*_prefixes(folders), "/dev/", "/proc/")
+    private = tempfile.mkdtemp(dir=folders[0])
+    diverted: dict[str, str] = {}
+    real_open = io.open
+
+    def open_private(file: Any, mode: str = "r", *rest: Any, **options: Any) -> Any:
+        path = "/dev/fd" if isinstance(file, int) else os.path.abspath(os.fsdecode(file))
+        if "r" not in mode and not f"{path}/".startswith(own):
+            diverted.setdefault(path, f"{private}/{len(diverted)}")
+        opened = real_open(diverted.get(path, file), mode, *rest, **options)
+        if path in diverted:
+            buffered = getattr(opened, "buffer", opened)
+            setattr(getattr(buffered, "raw", buffered), "name", os.fspath(file))
+        return opened
+
+    for module in builtins, io:
+        setattr(module, "open", open_private)
+
+
+def _watch(folders: Sequence[str], applies: Callable[[str, tuple[Any, ...]], bool]) -> None:
+    own = _prefixes(folders)
+    shared_memory: set[str] = set()
 
     def check(event: str, arguments: tuple[Any, ...]) -> None:
-        if event != "open" and event not in _CHANGES or not applies():
+        if event != "open" and event not in _CHANGES or not applies(event, arguments):
             return
         for path in _changed_by(event, arguments):
-            if not f"{path}/".startswith(own):
+            if event == "open" and arguments[2] & os.O_EXCL and path.startswith("/dev/shm/"):
+                shared_memory.update(() if os.access(path, os.F_OK) else [path])
+            elif not f"{path}/".startswith(own) and path not in shared_memory:
                 if event == "os.mkdir" and os.access(path, os.F_OK):
                     raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
                 why = "a module may not change your files as it is imported: do that in a function"

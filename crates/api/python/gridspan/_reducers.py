@@ -58,15 +58,23 @@ def of_text_file(file: io.TextIOWrapper, reduced: Reduced) -> Reduced:
 
 def of_array_with_gaps(array: Any) -> Reduced | None:
     """NumPy would turn its bytes to the machine's order and its axes to C's, and make it writeable."""
-    axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
-    if array.flags.forc or array.dtype.hasobject or array.dtype.isnative and array.flags.writeable and axes == sorted(axes):
+    if array.flags.forc or array.dtype.hasobject:
         return None
-    strides, step = [0] * array.ndim, array.itemsize
+    axes = sorted(range(array.ndim), key=lambda axis: -abs(array.strides[axis]))
+    # To ask a broadcast array's flag brings a warning.
+    is_writeable = not array.__array_interface__["data"][1]
+    if array.dtype.isnative and is_writeable and axes == sorted(axes):
+        return None
+    # Each gap shrinks to one cell, so that NumPy walks the cells in the same order and the same runs.
+    strides, step, original_step = [0] * array.ndim, array.itemsize, array.itemsize
     for axis in reversed(axes):
-        strides[axis] = step
-        step *= array.shape[axis]
-    cells = bytearray(array.transpose(axes).tobytes())
-    return _restore.view, (cells, array.shape, array.dtype, 0, tuple(strides), array.flags.writeable)
+        if stride := array.strides[axis]:
+            step += array.itemsize * (abs(stride) != original_step)
+            strides[axis] = step if stride > 0 else -step
+            step *= array.shape[axis]
+            original_step = abs(stride) * array.shape[axis]
+    distinct = array[tuple(slice(None if stride else 1) for stride in strides)]
+    return _restore.with_gaps, (distinct.tobytes(), array.shape, array.dtype, tuple(strides), is_writeable)
 
 
 def of_record(record: Any) -> Reduced | None:
@@ -93,9 +101,11 @@ def of_heir(value: Any, protocol: int) -> Reduced | None:
     if not isinstance(reduced, tuple) or reduced[0] is not type(value):
         return None
     state, items, pairs = (*reduced[2:], None, None, None)[:3]
-    attributes = _graph.own_attributes(value)
+    is_own_dict = type(value).__dictoffset__ and object.__getattribute__(value, "__dict__") is value
+    attributes = {"__dict__": value} if is_own_dict else _graph.own_attributes(value)
     own_state = state if hasattr(parent, "__setstate__") else None
-    return _restore.heir, (type(value), parent, *reduced[1]), (own_state, attributes), items, pairs, _restore.fill_heir
+    contents = parent, list(items or ()), list(pairs or ()), own_state, attributes
+    return _restore.heir, (type(value), parent, *reduced[1]), contents, None, None, _restore.fill_container
 
 
 def of_function(function: FunctionType, reduced: Reduced) -> Reduced:
@@ -103,7 +113,7 @@ def of_function(function: FunctionType, reduced: Reduced) -> Reduced:
     make, arguments, (attributes, slots), _, _, fill = reduced
     code, namespace = arguments[:2]
     unnamed: dict[str, object] = {}
-    if _graph.names_in(code) & {"globals", "eval", "exec"}:
+    if _graph.globals_of(code) & {"globals", "eval", "exec"}:
         others = {name: value for name, value in function.__globals__.items() if not name.startswith("__")}
         # These may be looked at with `is`, which no stand-in can refuse.
         unnamed = {name: value if value is None or type(value) is bool else ... for name, value in others.items()}

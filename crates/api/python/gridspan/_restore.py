@@ -5,6 +5,7 @@ import importlib
 import io
 import pickle
 import sys
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import ExitStack, suppress
 from contextvars import ContextVar
@@ -39,6 +40,8 @@ class Modules(NamedTuple):
     expected: _expected.Expected
     unsent_files: list[str] | None
     """Those that the user's packages lack. `None` if no code of theirs can look for any file among the modules."""
+    nonexistent: list[str]
+    """The names that their code may ask for beside itself, and that the user's folders lack too."""
 
 
 _METACLASS_HOOKS = "__prepare__", "__new__", "__init__"
@@ -92,7 +95,7 @@ def start(modules: Modules, folder: Path) -> None:
     unpickler.load()
     _sent.update(getattr(unpickler, "memo").copy())
     if modules.unsent_files is not None:
-        _unsent_files.guard(folder, set(modules.unsent_files), own)
+        _unsent_files.guard(folder, set(modules.unsent_files), modules.nonexistent, own)
 
 
 class _Unpickler(pickle.Unpickler):
@@ -119,11 +122,9 @@ def load(task: BinaryIO) -> Any:
 
 
 def apply(edit: Edit) -> None:
-    if edit.way[0] not in _failures:
-        change(at(edit.way), edit)
-
-
-def change(holder: Any, edit: Edit) -> None:
+    if edit.way[0] in _failures:
+        return
+    holder = at(edit.way)
     if edit.form == "file":
         holder.seek(edit.new["contents"])
     elif edit.form in ("list", "cells"):
@@ -223,6 +224,16 @@ def view(base: Any, shape: Any, dtype: Any, offset: int, strides: Any, is_writea
     return array
 
 
+def with_gaps(cells: bytes, shape: Any, dtype: Any, strides: Any, is_writeable: bool) -> Any:
+    axes = list(zip(shape, strides, strict=True))
+    reaches = [(size - 1) * stride for size, stride in axes]
+    room = bytearray(sum(map(abs, reaches)) + dtype.itemsize)
+    offset = -sum(reach for reach in reaches if reach < 0)
+    distinct = [size if stride else 1 for size, stride in axes]
+    view(room, distinct, dtype, offset, strides, True)[...] = numpy.frombuffer(cells, dtype).reshape(distinct)
+    return view(room, shape, dtype, offset, strides, is_writeable)
+
+
 def view_as(kind: type, array: Any) -> Any:
     """Where it can be, it is made as NumPy unpickles one: its `__array_finalize__` is given no parent."""
     make: Any = numpy.ndarray.__new__
@@ -285,9 +296,24 @@ def member(kind: type, base: Any, arguments: tuple[Any, ...], name: str) -> Any:
 
 def heir(kind: type, parent: Any, *arguments: Any) -> Any:
     made = parent.__new__(kind, *arguments)
-    if parent.__init__ is not object.__init__:
+    if parent is Counter:
+        # Its own would call the subclass's `update`.
+        dict.update(made, *arguments)
+    elif parent.__init__ is not object.__init__:
         parent.__init__(made, *arguments)
     return made
+
+
+def fill_container(value: Any, contents: tuple[Any, list[Any], list[Any], Any, dict[str, Any]]) -> None:
+    """By its parent's methods, since the subclass's own have had their effect already."""
+    parent, items, pairs, state, attributes = contents
+    for item in items:
+        parent.append(value, item)
+    for key, item in pairs:
+        parent.__setitem__(value, key, item)
+    if "__dict__" in attributes:
+        object.__setattr__(value, "__dict__", attributes.pop("__dict__"))
+    fill_heir(value, (state, attributes))
 
 
 def fill_heir(value: Any, state: tuple[Any, dict[str, Any]]) -> None:

@@ -1,29 +1,27 @@
 """The kernel that `submit` starts: `python -m gridspan._serve VERSION [NAME=PATH]...`"""
 
+import itertools
 import os
 import pickle
 import sys
 from pathlib import Path
 
-from . import _environ, _restore, _undo
+from . import _environ, _restore
 from ._kernel import CHANGES, MODULES, TASK, next_job, set_output_aside
 
 
 def _serve_jobs(task: Path, modules: Path | None, files: dict[str, Path]) -> None:
     """Returns when no job follows, or when the next could not begin with the values that were sent."""
-    unstarted = pickle.loads((modules / CHANGES).read_bytes()) if modules and (modules / CHANGES).exists() else None
-    own = {"__main__", *(unstarted.own if unstarted else ())}
-    while True:
+    sent = pickle.loads((modules / CHANGES).read_bytes()) if modules and (modules / CHANGES).exists() else None
+    own = {"__main__", *(sent.own if sent else ())}
+    for served in itertools.count():
         with task.open("rb") as file:
             # First, since a package may read a variable as it is imported.
             _environ.guard(pickle.load(file), own)
-            if modules and unstarted:
-                _restore.start(unstarted, modules)
-                unstarted = None
-            edits = _restore.load(file).serve(files)
-        if edits is None or not next_job():
-            return
-        _undo.apply(edits)
+            if modules and sent and not served:
+                _restore.start(sent, modules)
+            if not _restore.load(file).serve(files, is_warm=served > 0) or not next_job():
+                return
 
 
 if __name__ == "__main__":

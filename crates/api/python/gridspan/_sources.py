@@ -24,6 +24,7 @@ FIXED_DATE_S = 1_000_000_000
 _LARGEST_DATA_BYTES = 1 << 20
 # The names by which code reads the program's arguments.
 ARGUMENT_READERS = re.compile(r"argv|parse_(known_)?(intermixed_)?args")
+_ASKS_FOR_FILES = {"exists", "is_file", "isfile", "is_dir", "isdir", "glob", "rglob", "FileNotFoundError", "OSError"}
 
 
 class Copies:
@@ -36,6 +37,8 @@ class Copies:
         self.roots: set[str] = set()
         self.unsent: set[str] = set()
         """The files that are left out of the user's own packages, but for hidden ones."""
+        self._exists: dict[str, bool] = {}
+        """For each name that the user's own files put into a path, whether it lies beside one of them."""
         self.reads_any_variable = False
         self.names: set[str] = set()
         """The attributes, imports and special names that the user's own files mention."""
@@ -74,6 +77,11 @@ class Copies:
                 self.installed.add(name)
         return len(self.own) + len(self.installed) > known
 
+    def nonexistent(self) -> list[str]:
+        """The optional files that the user lacks. They are part of the job, so only code that can ask gets them."""
+        lacking = [name for name, exists in self._exists.items() if not exists and self.names & _ASKS_FOR_FILES]
+        return sorted(name for name in lacking if not any(os.path.lexists(f"{root}/{name}") for root in self.roots))
+
     def _in_place_of_the_nodes_own(self) -> list[str]:
         """The loaded modules that hide one of the environment's. An installed package may import any of them."""
         here = [entry for entry in sys.path if Path(entry).resolve() not in self._on_nodes]
@@ -98,6 +106,10 @@ class Copies:
                 nodes = list(_syntax(copy))
                 if relative.parts[0].removesuffix(".py") in self.own:
                     self.names.update(map(_name_in, nodes))
+                    for name in _names_in_paths(nodes):
+                        folders = source.parents[: len(relative.parts)]
+                        is_there = any(os.path.lexists(folder / name) for folder in folders)
+                        self._exists[name] = is_there or self._exists.get(name, False)
                     with suppress(SyntaxError, ValueError):
                         self.reads_any_variable |= bool(nodes) and may_read_any(_compiled(copy.read_bytes()))
                     constants = (node.value for node in nodes if isinstance(node, ast.Constant))
@@ -159,8 +171,21 @@ def _compiled(source: bytes) -> CodeType:
     return compile(source, "", "exec", dont_inherit=True)
 
 
+def _names_in_paths(nodes: Iterable[ast.AST]) -> Iterator[str]:
+    """As in `HERE / "name"` and `os.path.join(HERE, "name")`."""
+    for node in nodes:
+        parts: list[ast.expr] = []
+        if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Div):
+            parts = [node.right]
+        elif isinstance(node, ast.Call) and _name_in(node.func) in ("join", "joinpath", "with_name"):
+            parts = node.args
+        for part in parts:
+            if isinstance(part, ast.Constant) and isinstance(part.value, str):
+                yield part.value.partition("/")[0]
+
+
 def _name_in(node: ast.AST) -> str:
-    if isinstance(node, ast.Name) and node.id.startswith("__"):
+    if isinstance(node, ast.Name) and (node.id.startswith("__") or node.id in _ASKS_FOR_FILES):
         return node.id
     if isinstance(node, ast.ImportFrom):
         return node.module or ""

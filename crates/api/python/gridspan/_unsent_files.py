@@ -16,10 +16,10 @@ _SEEKERS_OF_CODE = "importlib._", "_frozen_importlib", "importlib.metadata", "in
 _LISTINGS = "os.listdir", "os.scandir"
 
 
-def guard(copies: Path, unsent: Collection[str], own: Collection[str]) -> None:
-    """In a kernel. `unsent` lists what the packages lack. Of hidden files and those beside a module, nothing is known.
+def guard(copies: Path, unsent: Collection[str], nonexistent: Collection[str], own: Collection[str]) -> None:
+    """In a kernel. `unsent` lists what the packages lack. Hidden files and those beside a module are not listed.
 
-    To list those would make a retry another job, as soon as the program had written anything in its folder.
+    That would make a retry another job, as soon as the program had written anything in its folder.
     """
     roots = {f"{copies}/", f"{copies.resolve()}/"}
     access = os.access
@@ -33,6 +33,9 @@ def guard(copies: Path, unsent: Collection[str], own: Collection[str]) -> None:
             return
         callers = list(_callers())
         modules = [str(frame.f_globals.get("__name__")) for frame in callers]
+        # To follow a path's links makes no use of what it leads to.
+        if any(frame.f_code.co_name in ("realpath", "resolve") for frame in callers[:-1]):
+            return
         if name in unsent:
             _refuse(f"the file {name} is not sent to the nodes")
         if any(module.startswith(_SEEKERS_OF_CODE) for module in modules) or modules[-1].partition(".")[0] not in own:
@@ -40,7 +43,7 @@ def guard(copies: Path, unsent: Collection[str], own: Collection[str]) -> None:
         if is_listing and not name:
             _refuse("the files beside your modules are not sent to the nodes")
         is_unknown = not access(copies / name.partition("/")[0], os.F_OK) or "/." in name
-        if is_unknown and not access(path, os.F_OK):
+        if is_unknown and not access(path, os.F_OK) and not any(part in nonexistent for part in name.split("/")):
             _refuse(f"{name}, which your code looks for beside its modules, is not sent to the nodes")
         for lacking in unsent if is_listing else ():
             folder, file = os.path.split(lacking)

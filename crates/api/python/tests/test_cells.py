@@ -49,6 +49,7 @@ def test_columns_are_no_parts_of_a_wider_result(tasks):
     with pytest.raises(gridspan.JobFailed, match="is no part of"):
         joined(lambda _: numpy.ones((3, 2)), "f8", tasks=tasks, shape=(3, 2 * tasks))
     assert joined(lambda _: numpy.ones((3, 2)), "f8", tasks=tasks, shape=(2, -1, 3, 2)).all()
+    assert joined(lambda _: numpy.ones((3, 2)), "f8", tasks=tasks, shape=(3, tasks, 2)).all()
 
 
 def test_a_broadcast_array_keeps_its_class_or_is_refused():
@@ -100,9 +101,16 @@ def test_traces_are_summed():
     assert total.tobytes() == header + numpy.full(2, 3, "<f4").tobytes()
 
 
-@pytest.mark.parametrize("taking, code", [("iter", 0), ("list", 1)])
-def test_a_script_cannot_take_a_chunk_before_it_has_used_the_last(taking, code):
-    script = f"import gridspan\nfor chunk in {taking}(gridspan.chunks()): chunk.number and chunk.write([7], 'u1')"
+@pytest.mark.parametrize(
+    "loop, code",
+    [
+        ("chunks(): chunk.number and chunk.write([7], 'u1')", 0),
+        ("chunks(): ThreadPoolExecutor().submit(lambda: chunk.write([], 'u1')).result()", 0),
+        ("list(chunks()): chunk.write([7], 'u1')", 1),
+    ],
+)
+def test_a_script_cannot_take_a_chunk_before_it_has_used_the_last(loop, code):
+    script = f"from concurrent.futures import *\nfrom gridspan import chunks\nfor chunk in {loop}"
     command = "gridspan run --local --software none --long-lived --tasks 2 --reduce concat -- env"
     done = subprocess.run([*command.split(), sys.executable, "-c", script], capture_output=True, text=True, check=False)
     assert (done.returncode, "has not been used" in done.stderr) == (code, bool(code)), done.stderr

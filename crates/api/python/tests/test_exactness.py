@@ -67,6 +67,17 @@ VALUES = {
     "a big-endian slice": ("x = numpy.arange(6, dtype='>f4')[::2]", "x.dtype.str, x.tobytes()"),
     "a transposed slice": ("x = numpy.arange(24).reshape(4, 6).copy()[::2, ::2].T", "x.tolist(), x.ravel('K').tolist()"),
     "missing picks": ("x = [1.5, numpy.nan]", "x.count(numpy.nan), x[1] is numpy.nan"),
+    "arrays that repeat, skip or reverse their cells": (
+        "grid = numpy.arange(24).reshape(4, 6)\nx = [numpy.broadcast_to(numpy.arange(3), (2, 3)), "
+        "*numpy.meshgrid([1, 2], [3, 4, 5], copy=False), grid.copy()[::-1, :4].T, grid.astype('>i2')[:, ::-2]]",
+        "[(each.ravel('K').tolist(), each.tobytes('A')) for each in x]",
+    ),
+    "heirs with their own ways to be filled": (
+        "import collections\nclass Last(collections.OrderedDict):\n    def __setitem__(self, key, value):\n"
+        "        super().__setitem__(key, value * self.gain)\nclass Bag(collections.OrderedDict): pass\n"
+        "x = Last(), Bag()\nx[0].gain, x[1].__dict__ = 2, x[1]\nx[0]['a'] = x[1]['a'] = 1",
+        "x[0], x[1].update(a=5), x[1].a",
+    ),
     "a record": ("rows = numpy.zeros(3, 'i4,f4')\nx = rows, rows[1]", "x[0]['f0'].fill(7), x[1].tolist()"),
     "memory with a format": ("x = memoryview(numpy.ones(2, 'f4').tobytes()).cast('f')", "x.tolist(), x.readonly"),
     "memory that can be written": ("raw = bytearray(2)\nx = raw, memoryview(raw)", "x[0].__setitem__(0, 7), x[1][0]"),
@@ -126,6 +137,31 @@ UNSET = "import os\nos.unsetenv('fwi_order'.upper())\n"
 PROGRAMS = {
     "NumPy's generator": ("from numpy.random import randn, seed\nlook = lambda: (seed(3), randn())", {}, None),
     "Python's generator": ("import random\nfrom random import gauss\nlook = lambda: (random.seed(3), gauss(0, 1))", {}, None),
+    "a generator that the script has seeded": ("from numpy.random import *\nseed(1)\nlook = lambda: randn()", {}, None),
+    "a module that opens a log and shared memory": (
+        "import os, solver\nlook = lambda: solver.V\nos.remove(solver.LOG)",
+        {
+            "solver.py": f"import logging, multiprocessing\nV, LOG = 1, '/tmp/gridspan-test-{os.getpid()}.log'\n"
+            "logging.basicConfig(filename=LOG)\nmultiprocessing.Value('i')"
+        },
+        None,
+    ),
+    "an optional file that the user lacks too": (
+        "from solver import look",
+        {"solver.py": "import pathlib\ndef look(): return (pathlib.Path(__file__).parent / 'override.cfg').exists()"},
+        None,
+    ),
+    "variables that are saved and put back": (
+        UNSET + "def look():\n    old = {name: str(value) for name, value in os.environ.items()}\n"
+        "    return os.environ.update(old)",
+        {},
+        None,
+    ),
+    "a named variable that is saved and put back": (
+        UNSET + "look = lambda: (os.environ.update(dict(os.environ)), 'FWI_ORDER')",
+        {},
+        None,
+    ),
     "the decimal context": (
         "import decimal\ncontext = decimal.getcontext()\nlook = lambda: (setattr(context, 'prec', 3), decimal.Decimal(1) / 3)",
         {},
@@ -185,7 +221,7 @@ PROGRAMS = {
     ),
     "a folder beside a module": ("import solver\nlook = lambda: len([*solver.DATA.glob('*')])", BESIDE, "statics, which"),
     "a test for a file beside a module": ("import solver\nlook = lambda: solver.DATA.exists()", BESIDE, "statics, which"),
-    "a path beside a module that is not used": ("import solver\nlook = lambda: solver.DATA.name", BESIDE, None),
+    "a path beside a module that is not used": ("import solver\nlook = lambda: solver.DATA.resolve().name", BESIDE, None),
     "a package's large table": ("import model\nlook = lambda: len([*model.HERE.glob('*.bin')])", PACKAGE, "salt.bin is not"),
     "a package's listing": ("import model\nlook = lambda: model.os.listdir(model.HERE)", PACKAGE, "salt.bin is not"),
     "a package's hidden file": ("import model\nlook = lambda: (model.HERE / '.settings').exists()", PACKAGE, ".settings, which"),
@@ -230,9 +266,12 @@ def test_a_program(name, tmp_path):
 
 def test_a_global_that_numba_has_frozen_is_refused_once_it_has_changed(tmp_path):
     pytest.importorskip("numba")
-    script = "import numba\nDT = 1.0\nstep = numba.njit(lambda: DT)\nstep()\nDT = 3.0\nlook = lambda: step()\n"
+    script = "import numba, numpy\nDT = 1.0\nstep = numba.njit(lambda: DT)\nstep()\nDT = 3.0\nlook = lambda: step()\n"
     assert "`DT` has changed since Numba compiled" in run(tmp_path, script, {}).stderr
-    assert (done := run(tmp_path, script + "step.recompile()", {})).returncode == 0, done.stderr
+    script += "step.recompile()\ntotal = numba.njit(parallel=True)(lambda: numpy.ones(2).sum())\ntotal()\n"
+    script += "from helper import dt\ninlining = numba.njit(lambda: dt())\ninlining()\n"
+    files = {"helper.py": "import numba\nDT = 2.0\n@numba.njit(inline='always')\ndef dt(): return DT"}
+    assert (done := run(tmp_path, script + "look = lambda: (step(), total(), inlining())", files)).returncode == 0, done.stderr
 
 
 @pytest.mark.parametrize(
@@ -262,3 +301,10 @@ def test_a_local_kernel_s_import_spares_the_user_s_files(tmp_path):
         script = f"import pathlib, project\npathlib.Path({log.name!r}).write_text('work')\nlook = lambda: bool(project)"
         done = run(tmp_path, script, {"project.py": project})
         assert (done.returncode, log.read()) == (0, b"work"), done.stderr
+
+
+def test_a_method_named_eval_does_not_tie_a_job_to_the_script_s_names(tmp_path):
+    script = "import gridspan\nlook = int\ndef shot(chunk): return [chunk.number and chunk.eval().modules()]\n"
+    submit = "gridspan.submit(shot, tasks=1, dtype='i8', shape=1, id='method', software=False).result()"
+    done = run(tmp_path, f"{script}first = {submit}\n{submit}", {})
+    assert done.returncode == 0, done.stderr

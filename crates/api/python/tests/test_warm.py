@@ -88,6 +88,7 @@ def test_a_warm_kernel_serves_only_jobs_with_its_initializer(module):
     "name, value, change",
     [
         ("number", "1.5", "V *= 1000"),
+        ("guarded", "1.5", "if V < 9: numpy.scale = getattr(numpy, 'scale', 1) * 1000; V *= numpy.scale"),
         ("array", "numpy.array([1.5])", "V[:] *= 1000"),
         ("queue", "collections.deque([1.5])", "V.append(V.pop() * 1000)"),
     ],
