@@ -67,6 +67,8 @@ pub struct Machine {
     pub longest_kernel: Option<Duration>,
     /// Kernels take their usual time, and every byte of their outputs is this.
     pub kernels_miscompute: Option<u8>,
+    /// Under `--verify`, the right output of all but every nth chunk passes for such rubbish.
+    pub live_shot_interval: Option<u64>,
     /// What a node that starts here offers besides its cores.
     pub gpus: u32,
     pub cannot_isolate: bool,

@@ -21,7 +21,11 @@ use gridspan_protocol::{
     request::{JobStatus, Request, Response},
 };
 
-use crate::{Client, Error, client::unexpected, environment::SearchPath};
+use crate::{
+    Client, Error,
+    client::unexpected,
+    environment::{SearchPath, parts},
+};
 
 /// The digests of programs on this machine, by name or by absolute path.
 pub(crate) type OwnPrograms = BTreeMap<RawPath, Digest>;
@@ -104,7 +108,7 @@ fn keep_what_nodes_can_answer(reads: &mut Reads, work: &Mpi) {
 }
 
 /// The first entries of a job's register: the installed programs that its command and its scripts
-/// name. `own_files` say where its uploads came from.
+/// name, and the files of data that its arguments name. `own_files` say where its uploads came from.
 pub(crate) async fn own_programs(work: &Divisible, own_files: &[(String, PathBuf)]) -> OwnPrograms {
     if work.acceptance.allowed.site_builds {
         return OwnPrograms::new();
@@ -120,12 +124,17 @@ pub(crate) async fn own_programs(work: &Divisible, own_files: &[(String, PathBuf
     let mut words = Vec::from_iter(given.map(|path| path.display().to_string()));
     words.extend(work.kernel.arguments.iter().cloned());
     let search_path = SearchPath::of_job(&work.kernel.environment);
+    let named =
+        work.kernel.arguments.iter().flat_map(|word| parts(word)).filter(|path| path.is_absolute());
+    let named = BTreeSet::from_iter(named.map(|path| PathBuf::from_iter(path.components())));
     let hash_all = move || {
         let words = search_path.mentions(&program, words.iter().map(String::as_str)).words;
         let is_key = |word: &&PathBuf| word.is_absolute() || word.iter().count() == 1;
         let hash =
             |word: &PathBuf| Some((RawPath::new(word), digest_of(&search_path.find(word)?)?));
-        words.iter().filter(is_key).filter_map(hash).collect()
+        let data =
+            named.iter().filter_map(|path| Some((RawPath::new(path), digest_of_data(path)?)));
+        words.iter().filter(is_key).filter_map(hash).chain(data).collect()
     };
     tokio::task::spawn_blocking(hash_all).await.expect("hashing does not panic")
 }
@@ -138,6 +147,20 @@ fn digest_of(program: &Path) -> Option<Digest> {
     std::os::unix::fs::FileExt::read_exact_at(&file, &mut start, 0).ok()?;
     (start == *b"\x7fELF" || start.starts_with(b"#!")).then_some(())?;
     Some(Digest(blake3::Hasher::new().update_reader(file).ok()?.finalize().into()))
+}
+
+/// A larger file is probably a survey or an output, which would hold up every submission.
+fn digest_of_data(path: &Path) -> Option<Digest> {
+    const MOST_BYTES: u64 = 1 << 30;
+    let is_live = |real: &Path| ["/proc", "/sys", "/dev"].iter().any(|top| real.starts_with(top));
+    let real = path
+        .canonicalize()
+        .ok()
+        .filter(|real| !(is_systems(real) || is_live(real) || is_live(path)))?;
+    real.metadata().ok().filter(|about| about.is_file() && about.len() <= MOST_BYTES)?;
+    Some(Digest(
+        blake3::Hasher::new().update_reader(File::open(real).ok()?).ok()?.finalize().into(),
+    ))
 }
 
 /// For a job that is done, and is asked for as if it ran now.
@@ -174,11 +197,6 @@ fn compare<T: Ord>(
 }
 
 fn compare_reads(reads: &Reads, programs: &OwnPrograms, now: &PresentEverywhere) -> Comparison {
-    for (path, &digest) in programs {
-        if reads.compared(&Use::of_program(path)).any(|(_, found)| found != Some(digest)) {
-            return Comparison::Changed(format!("{} on this machine", path.display()));
-        }
-    }
     let places = BTreeMap::from_iter(reads.inputs().into_iter().zip(0..));
     let mut comparison = match reads.is_partial {
         true => Comparison::Unknown(UNVOUCHED.into()),
@@ -209,6 +227,11 @@ fn compare_reads(reads: &Reads, programs: &OwnPrograms, now: &PresentEverywhere)
                 }
                 other => comparison = comparison.max(other),
             }
+        }
+    }
+    for (path, &digest) in programs {
+        if reads.compared(&Use::of_program(path)).any(|(_, found)| found != Some(digest)) {
+            return Comparison::Changed(format!("{} on this machine", path.display()));
         }
     }
     comparison

@@ -44,7 +44,11 @@ impl Client {
             reduce: Some("concat".into()),
             intermediate: true,
             software: Some(NO_SOFTWARE.into()),
-            allowed: AllowanceOptions { site_builds: true, ..AllowanceOptions::default() },
+            allowed: AllowanceOptions {
+                site_builds: true,
+                allow_untraced: true,
+                ..AllowanceOptions::default()
+            },
             kernel: vec!["cat".into()],
             ..JobOptions::default()
         };

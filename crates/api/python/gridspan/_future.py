@@ -98,10 +98,11 @@ class Future(concurrent.futures.Future[Any]):
         allow_empty: bool = False,
         allow_missing_programs: bool = False,
         site_builds: bool = False,
+        allow_untraced: bool = False,
     ) -> "Future":
         """Carries on the job after a failure or a cancellation, and returns its new future."""
         client = self._client("resumed")
-        allowed = allowances(allow_empty, allow_missing_programs, site_builds)
+        allowed = allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced)
         return resume(client, self.id, self._layout, self._progress_bar, skip_failed, allowed)
 
     def remove(self) -> None:
@@ -179,9 +180,10 @@ def preview(client: _native.Client, id: str, layout: Layout) -> tuple[Any, list[
     return array, output[1][1] if output[1] else []
 
 
-def allowances(empty: bool, missing_programs: bool, site_builds: bool) -> list[str]:
+def allowances(empty: bool, missing_programs: bool, site_builds: bool, untraced: bool) -> list[str]:
     """The command line's options for what the user allows."""
     options = {"--allow-empty": empty, "--allow-missing-programs": missing_programs, "--site-builds": site_builds}
+    options["--allow-untraced"] = untraced
     return [option for option, is_given in options.items() if is_given]
 
 

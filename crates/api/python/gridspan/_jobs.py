@@ -73,6 +73,7 @@ def submit(
     allow_empty: bool = False,
     allow_missing_programs: bool = False,
     site_builds: bool = False,
+    allow_untraced: bool = False,
     check: str | None = None,
     verify: float | Literal["all"] | None = None,
     expect_chunks: int | None = None,
@@ -155,7 +156,7 @@ def submit(
         *(["--windows"] if windows else []),
         *(["--intermediate"] if intermediate else []),
         f"--skip-failed={skip_failed}",
-        *_future.allowances(allow_empty, allow_missing_programs, site_builds),
+        *_future.allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced),
         *(["--accept-lost-files"] if accept_lost_files else []),
         *(["--long-lived"] if nodes == 1 else []),
         *(["--warm"] if warm else []),
@@ -224,6 +225,7 @@ def resume(
     allow_empty: bool = False,
     allow_missing_programs: bool = False,
     site_builds: bool = False,
+    allow_untraced: bool = False,
     output: PathName | None = None,
     progress_bar: bool | None = None,
     home: PathName | Lab | None = None,
@@ -233,7 +235,7 @@ def resume(
     Chunks that were finished are not computed again, unless their input has changed.
     """
     layout = Layout.of(dtype, shape, output)
-    allowed = _future.allowances(allow_empty, allow_missing_programs, site_builds)
+    allowed = _future.allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced)
     return _future.resume(connect(home), _id(id), layout, progress_bar, skip_failed, allowed)
 
 

@@ -69,6 +69,8 @@ pub enum Bug {
     HangHiddenByIdleSlots,
     /// Chunks are taken again and again from the sites that are fetching them.
     ChunksMoveForEver,
+    /// So is a chunk that has failed at one site, and is to be tried at another.
+    TrialsMoveForEver,
     /// A resumed job waits again for a site that its predecessor has awaited in vain.
     EveryResumptionWaits,
     /// A node counts as the only one although other sites have yet to elect their leaders.

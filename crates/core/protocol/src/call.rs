@@ -175,6 +175,8 @@ pub enum Call {
     Keep { job: JobId, chunk: Chunk, output: Blob },
     /// The same for another site that holds a stage. Answered with a `Result<(), SourceFault>`.
     KeepCopy { user: gridspan_model::User, keeping: Box<Keeping>, output: Blob },
+    /// The closing check of a job's register, from a gateway to one of its nodes.
+    Compare(Box<crate::reads::Comparison>),
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -327,7 +329,8 @@ impl Call {
                 Gateway,
             ) => true,
             (Self::Inspect(_) | Self::Base(_) | Self::Step(_), Gateway, Gateway) => true,
-            (Self::Read(..), Node, Gateway) | (Self::Present(..), Gateway, Node) => is_same_site,
+            (Self::Read(..), Node, Gateway)
+            | (Self::Present(..) | Self::Compare(_), Gateway, Node) => is_same_site,
             (Self::Present(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_) | Self::SentBy(..), Gateway, Gateway) => is_same_site,

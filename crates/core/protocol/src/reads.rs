@@ -3,6 +3,7 @@
 //! No output counts before the log has all that its kernel used. So a job cannot mix two versions
 //! of a file, and its work is the same as a new job's if the nodes still have what the log says.
 
+mod closing;
 mod listings;
 mod ruling;
 
@@ -16,6 +17,7 @@ use std::{
 use gridspan_model::{Digest, Site, folder::RawPath};
 use serde::{Deserialize, Serialize};
 
+pub use closing::{Comparison, Differences, Expected, Finding, MOST_REPORT_BYTES};
 pub use listings::{Listing, Listings, Modules};
 pub use ruling::Ruling;
 
@@ -27,10 +29,14 @@ pub const MOST_USES_A_SITE: usize = 50_000;
 /// such reports take turns, and shorter ones do not wait.
 pub const FEW_USES: usize = 8;
 
-/// Follows the name of a program that the tracing has disturbed.
+/// Follows the name of a rank that the tracing has disturbed.
 pub const UNTRACEABLE: &str = "cannot be traced, so what it reads cannot be compared between sites: \
     it is a 32-bit program, or a signal has interrupted its call. Give its handlers SA_RESTART, or \
     choose one site with --sites. If all sites have the same programs and data, give --site-builds";
+
+/// Follows the reason why a job's kernel cannot be traced.
+pub const UNTRACED_REMEDY: &str = "Nobody can then tell whether what it reads differs between hosts or \
+    changes. If you know that it does not, give --allow-untraced";
 
 /// A site has about one version of its system for each kind of node.
 const MOST_STATES: usize = 8;
@@ -130,6 +136,9 @@ pub struct Report {
     /// For those of the uses that are searches for modules.
     #[serde(default)]
     pub listings: BTreeMap<Use, Listing>,
+    /// It is the finding of a closing check.
+    #[serde(default)]
+    pub is_closing: bool,
 }
 
 /// The states that nodes have now for one use.

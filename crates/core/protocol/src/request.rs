@@ -109,6 +109,10 @@ pub enum Request {
     Chain(crate::chain::ChainRequest),
     /// Keeps the user's lease of this number from ending. Answered with its `Grant`.
     Renew(JobId),
+    /// A gateway asks what its site is to hold against its nodes, in a job's closing check.
+    Expected(JobId),
+    /// It answers the question of this number. Answered with `Confirmed`.
+    Compared(JobId, u64, crate::reads::Finding),
 }
 
 /// What an operator asks about all users' jobs.
@@ -176,6 +180,7 @@ pub enum Response {
     Verdict(crate::reads::Verdict),
     /// `None` until the sites have said what they can give.
     Grant(Option<crate::lease::Grant>),
+    Expected(Vec<crate::reads::Expected>),
 }
 
 /// The open jobs, or those that have ended, as an operator sees them.

@@ -102,13 +102,14 @@ impl Setup {
     }
 
     /// Replaces `{name}` with the path of the job's file of that name. Other braces stay, as in an
-    /// `awk` or shell program.
+    /// `awk` program, and so does a shell's `${name}`.
     fn substitute(&self, files: &Files, argument: &str) -> OsString {
         let mut pieces = argument.split('{');
         let mut result = OsString::from(pieces.next().unwrap_or_default());
         for piece in pieces {
             match piece
                 .split_once('}')
+                .filter(|_| !result.as_encoded_bytes().ends_with(b"$"))
                 .and_then(|(name, rest)| Some((self.file(files, name)?, rest)))
             {
                 Some((path, rest)) => result.extend([path.as_os_str(), rest.as_ref()]),

@@ -1,11 +1,12 @@
 //! Folders in which kernels keep what they compile, from one chunk to the next.
 //!
-//! A folder serves one kernel at a time, and is thrown away unless that kernel succeeds. So no kernel
+//! A folder serves one kernel at a time, and is thrown away unless its attempt counts. So no kernel
 //! meets another's half-written library, or the lock of one that was killed.
 //!
 //! A kernel that finds its table in the folder no longer reads what that was made from. So a folder
 //! remembers the reads of the attempts that filled it, and they count for that command's later ones,
-//! and for any other command that uses a file which they have made.
+//! and for any other command that uses a file which they have made. A job's own files are not traced,
+//! so a job with other files finds only the compilers' caches, which know their entries' sources.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -18,7 +19,7 @@ use std::{
 use gridspan_model::job::Kernel;
 
 use crate::{
-    ScratchFolder, remove_tree,
+    ScratchFolder, Standing, Task, remove_tree,
     sandbox::{Command, Found, Policy, Reach, Sighted, Sightings},
 };
 
@@ -38,6 +39,15 @@ struct Source {
 }
 
 type Sources = Vec<Source>;
+
+/// Whose work a folder holds.
+#[derive(Default)]
+struct Makers {
+    /// The digest of the last job's own files.
+    own_files: Option<blake3::Hash>,
+    /// Of the last attempt that wrote to it.
+    standing: Standing,
+}
 
 /// Every name in a folder, with a file's digest. Empty if it holds only empty folders.
 type Contents = BTreeMap<PathBuf, Option<blake3::Hash>>;
@@ -60,7 +70,7 @@ const IN_TEMPORARY: [&str; 2] = ["devito-jitcache-uid", "devito-codepy-uid"];
 pub struct CompiledCode {
     parent: PathBuf,
     /// Each with the digest of what its last kernel left, since a disk may rot.
-    idle: Mutex<Vec<(ScratchFolder, Contents, Sources)>>,
+    idle: Mutex<Vec<(ScratchFolder, Contents, Sources, Makers)>>,
 }
 
 /// A folder that one sandbox has.
@@ -72,6 +82,9 @@ pub(crate) struct Lease {
     /// As that kernel found it.
     opened_with: Option<Contents>,
     sources: Sources,
+    makers: Makers,
+    /// Of the attempt that has it.
+    standing: Standing,
 }
 
 impl CompiledCode {
@@ -82,15 +95,24 @@ impl CompiledCode {
 
     pub(crate) fn lease(self: &Arc<Self>) -> io::Result<Lease> {
         let idle = self.idle.lock().unwrap().pop();
-        let (folder, digest, sources) = match idle {
-            Some((folder, digest, sources)) => (folder, Some(digest), sources),
+        let (folder, digest, sources, makers) = match idle {
+            Some((folder, digest, sources, makers)) => (folder, Some(digest), sources, makers),
             None => (
                 ScratchFolder::new("compiled-", &self.parent.canonicalize()?)?,
                 None,
                 Sources::new(),
+                Makers::default(),
             ),
         };
-        Ok(Lease { owner: self.clone(), folder: Some(folder), digest, opened_with: None, sources })
+        Ok(Lease {
+            owner: self.clone(),
+            folder: Some(folder),
+            digest,
+            opened_with: None,
+            sources,
+            makers,
+            standing: Standing::default(),
+        })
     }
 }
 
@@ -111,9 +133,19 @@ impl Lease {
         IN_TEMPORARY.map(|name| self.path().join(format!("{name}{account}")))
     }
 
-    /// Readies the folder for a kernel, emptying it if it is not as the last one left it, or if what
-    /// this command has filled it from has changed.
-    pub(crate) async fn open(&mut self, kernel: &Kernel) -> io::Result<()> {
+    /// Whether it holds the work of another attempt, which has not counted so far.
+    pub(crate) fn is_doubted_by(&self, task: &Task) -> bool {
+        self.makers.standing.is_doubted_by(&task.standing)
+    }
+
+    /// Readies the folder for a kernel, emptying it if it is not as an attempt that counted has left
+    /// it, or if what this command has filled it from has changed.
+    pub(crate) async fn open(
+        &mut self,
+        kernel: &Kernel,
+        own_files: Option<blake3::Hash>,
+        task: &Task,
+    ) -> io::Result<()> {
         let sources = self.sources_of(kernel);
         let is_stale = !sources.is_empty() && {
             let has_moved = move || sources.iter().any(|(path, found)| path.find() != *found);
@@ -122,16 +154,39 @@ impl Lease {
         self.opened_with = self.digest.take();
         if let Some(expected) = &self.opened_with
             && (is_stale
+                || self.is_doubted_by(task)
                 || self.sources.len() > MOST_COMMANDS
                 || digest(self.path()).await.as_ref() != Some(expected))
         {
             self.sources.clear();
+            self.makers.standing = Standing::default();
             self.opened_with = None;
             for entry in fs::read_dir(self.path())?.flatten() {
                 remove_tree(&entry.path())?;
             }
         }
+        if std::mem::replace(&mut self.makers.own_files, own_files) != own_files {
+            self.keep_only_compilers_caches()?;
+        }
+        self.standing = task.standing.clone();
         self.linked_folders().iter().try_for_each(fs::create_dir_all)
+    }
+
+    fn keep_only_compilers_caches(&mut self) -> io::Result<()> {
+        let named = VARIABLES.iter().filter(|(_, name)| !name.is_empty());
+        let kept = Vec::from_iter(
+            named.map(|(_, name)| self.path().join(name)).chain(self.linked_folders()),
+        );
+        for entry in fs::read_dir(self.path())? {
+            let path = entry?.path();
+            if !kept.contains(&path) {
+                remove_tree(&path)?;
+                self.opened_with
+                    .iter_mut()
+                    .for_each(|all| all.retain(|known, _| !known.starts_with(&path)));
+            }
+        }
+        Ok(())
     }
 
     /// Keeps the user's own values.
@@ -180,6 +235,7 @@ impl Lease {
             self.digest.iter().flatten().filter(|&(path, now)| before.get(path) != Some(now));
         let made = Vec::from_iter(made.map(|(path, _)| path.clone()));
         if !made.is_empty() {
+            self.makers.standing = self.standing.clone();
             let (seen, source) = (seen.lock().unwrap(), self.source_for(kernel));
             source.reads.extend(
                 seen.paths.iter().filter(|(path, _)| path.reach != Reach::Writable).cloned(),
@@ -195,11 +251,12 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         let sources = std::mem::take(&mut self.sources);
+        let makers = std::mem::take(&mut self.makers);
         let kept = self
             .folder
             .take()
             .zip(self.digest.take())
-            .map(|(folder, digest)| (folder, digest, sources));
+            .map(|(folder, digest)| (folder, digest, sources, makers));
         self.owner.idle.lock().unwrap().extend(kept);
     }
 }

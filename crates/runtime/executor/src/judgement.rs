@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | it exits with 0, within its limits | | `process` |
 //! | none of its processes crashed, or was killed from outside | | `sandbox::mishaps` |
+//! | all of them could be watched | | `sandbox::mishaps`, `sandbox::trace` |
 //! | none failed to start a program | `--allow-missing-programs` | `sandbox::mishaps` |
 //! | it wrote something | `--allow-empty` | [`Runner::accept`] |
 //! | `--check` accepts the output | | [`Runner::accept`] |
@@ -11,6 +12,7 @@
 
 use std::{
     fs::File,
+    io,
     os::{fd::AsRawFd, unix::process::ExitStatusExt},
     process::ExitStatus,
 };
@@ -33,10 +35,23 @@ fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<Strin
             "a process of the kernel was ended by SIGKILL, perhaps for want of memory".into(),
         );
     }
+    if mishaps.crash == Some(libc::SIGXFSZ) {
+        return Some(
+            "a process of the kernel was ended by SIGXFSZ, for a file beyond its scratch space"
+                .into(),
+        );
+    }
     if let Some(signal) = mishaps.crash {
         return Some(format!(
             "a process of the kernel crashed with {}",
             ExitStatus::from_raw(signal)
+        ));
+    }
+    if let Some(path) = &mishaps.trespass {
+        return Some(format!(
+            "the kernel tried to write {}, which is not its own. This machine allows no user \
+             namespaces, so kernels share its temporary folders: keep scratch files in $TMPDIR",
+            path.display()
         ));
     }
     if let Some(name) = mishaps.missing_program.as_ref().filter(|_| !*allowed.missing_programs) {
@@ -58,7 +73,13 @@ impl Runner {
         sandbox: &Sandbox,
         ran: Result<String, Error>,
     ) -> Result<String, Error> {
-        self.judge(&sandbox.processes.take(), false, ran?)
+        let mishaps = sandbox.processes.take();
+        let stderr = ran?;
+        if let Some(why) = mishaps.oversight.clone().or_else(|| sandbox.trace.as_ref()?.oversight())
+        {
+            return Err(io::Error::other(format!("the kernel could not be watched: {why}")).into());
+        }
+        self.judge(&mishaps, false, stderr)
     }
 
     /// The rest of the judgement, once all of a chunk's output is in `output`.
@@ -122,8 +143,14 @@ mod tests {
             let mishaps = Mishaps {
                 missing_program: is_missing.then(String::new),
                 crash: crashed.then_some(libc::SIGSEGV),
+                ..Mishaps::default()
             };
-            let allowed = Allowances { empty, missing_programs: Since(may_miss), site_builds };
+            let allowed = Allowances {
+                empty,
+                missing_programs: Since(may_miss),
+                site_builds,
+                untraced: true,
+            };
             let expected = [
                 (crashed, "SIGSEGV"),
                 (is_missing && !may_miss, "--allow-missing-programs"),

@@ -47,7 +47,7 @@ pub use self::{
     removal::{ScratchFolder, remove_tree},
     slots::{Slot, Slots},
     stopwatch::{Lap, Stopwatch},
-    task::Task,
+    task::{Standing, Task},
 };
 
 /// All that a [`Runner`] needs to know of its job and its host.
@@ -88,6 +88,8 @@ pub struct Runner {
     /// Sandboxes that have been cleared for another chunk.
     clean: Mutex<Vec<(Sandbox, Lease)>>,
     compiled: Arc<CompiledCode>,
+    /// Stands for the bytes of all the job's own files.
+    own_files: Option<blake3::Hash>,
     idle: Arc<IdleKernels>,
     activity: Activity,
     /// Tells its kernels from those of other runners.
@@ -132,7 +134,20 @@ impl Runner {
         policy.readable.extend(setup.files.iter().map(|(_, path)| path.clone()));
         policy.readable.extend(setup.box_folder.clone());
         let id = RUNNERS.fetch_add(1, Relaxed);
-        Self { setup, clean: Mutex::default(), compiled, idle, activity: Activity::default(), id }
+        Self {
+            setup,
+            clean: Mutex::default(),
+            compiled,
+            own_files: None,
+            idle,
+            activity: Activity::default(),
+            id,
+        }
+    }
+
+    /// Its kernels find nothing in `$GRIDSPAN_CACHE` that a job with another `digest` has left.
+    pub fn with_own_files(self, digest: blake3::Hash) -> Self {
+        Self { own_files: Some(digest), ..self }
     }
 
     /// Returns the end of the kernel's standard error, for [`accept`](Self::accept). Dropping the
@@ -168,7 +183,12 @@ impl Runner {
     ) -> Result<Prepared, Error> {
         let slot = self.setup.slots.take(demand).await;
         let is_fit = |it: &Sandbox| it.is_alive() && !it.trace.iter().any(|it| it.is_outdated());
-        let clean = self.clean.lock().unwrap().pop().filter(|(it, _)| is_fit(it));
+        let clean = {
+            let clean = &mut *self.clean.lock().unwrap();
+            // A cache whose last attempt is still being judged would have to be emptied.
+            clean.sort_by_cached_key(|(_, compiled)| !compiled.is_doubted_by(task));
+            clean.pop().filter(|(it, _)| is_fit(it))
+        };
         let (mut sandbox, mut compiled) = match clean {
             Some(both) => both,
             None => {
@@ -177,7 +197,7 @@ impl Runner {
                 (Sandbox::start(&policy).await?, compiled)
             }
         };
-        compiled.open(&self.setup.kernel).await?;
+        compiled.open(&self.setup.kernel, self.own_files, task).await?;
         sandbox.firewall().reset();
         sandbox.trace.iter().for_each(|trace| {
             trace.restart();
@@ -296,6 +316,7 @@ async fn start(
     stdout: Option<OwnedFd>,
     extra: Option<(RawFd, OwnedFd)>,
 ) -> Result<Process, Error> {
+    sandbox.processes.restart();
     let (stderr, writer) = io::pipe()?;
     let stdout = stdout.map_or_else(|| writer.try_clone().map(OwnedFd::from), Ok)?;
     let standard = [(0, stdin), (1, stdout), (2, writer.into())];

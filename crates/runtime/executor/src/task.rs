@@ -5,7 +5,10 @@ use std::{
     io::{self, BufRead, BufReader, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use gridspan_model::job::{Crop, Region};
@@ -23,7 +26,29 @@ pub struct Task {
     pub stopwatch: Stopwatch,
     /// Filled in when its kernel has finished it, or has failed, if it is traced.
     pub sightings: Arc<Mutex<Sightings>>,
+    pub standing: Standing,
     boxes: Vec<Arc<BoxFile>>,
+}
+
+/// Whether later kernels may use what an attempt has left in its cache. They may once it has
+/// succeeded, unless the runner's caller has more to judge.
+#[derive(Clone, Default)]
+pub struct Standing(Arc<AtomicBool>);
+
+impl Standing {
+    /// Holds it all back, until it is confirmed.
+    pub fn doubt(&self) -> Self {
+        self.0.store(true, Relaxed);
+        self.clone()
+    }
+
+    pub fn confirm(self) {
+        self.0.store(false, Relaxed);
+    }
+
+    pub(crate) fn is_doubted_by(&self, attempt: &Self) -> bool {
+        self.0.load(Relaxed) && !Arc::ptr_eq(&self.0, &attempt.0)
+    }
 }
 
 /// A file with one chunk's box of a cropped array.
@@ -60,7 +85,7 @@ impl Task {
             checksum.update(&bytes);
             file.write_all(&bytes)?;
         }
-        file.as_file().set_permissions(Permissions::from_mode(0o444))?;
+        file.as_file().set_permissions(Permissions::from_mode(0o644))?;
         let (name, path) = (crop.name.clone(), file.into_temp_path());
         self.boxes.push(Arc::new(BoxFile { name, path, checksum: checksum.finalize() }));
         self.variables.extend(crop.variables(region));

@@ -1189,6 +1189,13 @@ async fn the_owner_learns_what_a_kernel_reads_or_looks_for_outside_its_job() {
 }
 
 #[tokio::test]
+async fn a_hidden_file_is_missed_through_a_link_in_the_kernels_folder_too() {
+    let (folder, script) = (folder(), "ln -s $FOLDER/home/statics table; cat table || echo none");
+    let (_, seen) = traced(&tracing_runner(folder.path(), isolations()[0], script)).await;
+    assert!(seen.paths.iter().any(|(missed, _)| missed.path.ends_with("home/statics")));
+}
+
+#[tokio::test]
 async fn what_a_kernel_has_cached_counts_as_read_again_and_is_dropped_once_its_source_changes() {
     let script =
         "[ -e $GRIDSPAN_CACHE/table ] && echo cached || cp $FOLDER/survey $GRIDSPAN_CACHE/table

@@ -111,6 +111,14 @@ impl Seal {
         let _ = (fs::remove_file(record_of(root)), fs::remove_dir_all(root));
     }
 
+    /// The same for folders with the same names and checksums.
+    pub fn fingerprint(&self) -> blake3::Hash {
+        let state = self.state.lock().unwrap();
+        let entries =
+            state.entries.iter().map(|entry| (&entry.name, entry.bytes, &entry.checksums));
+        blake3::hash(&codec::encode(&std::collections::BTreeSet::from_iter(entries)))
+    }
+
     /// Whether it is known to be intact without touching the disk.
     pub fn is_plainly_intact(&self) -> bool {
         let Ok(state) = self.state.try_lock() else { return false };

@@ -8,6 +8,7 @@ use std::{
         unix::fs::{MetadataExt, OpenOptionsExt},
     },
     path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use gridspan_model::{
@@ -230,6 +231,25 @@ pub fn stamp(metadata: &Metadata) -> u64 {
         | u64::from(half_stamp(&written))
 }
 
+/// Returns once a further write would change the [`stamp`]. On a file system that keeps whole seconds,
+/// that is when the second of the last change has passed.
+pub fn outlast_stamp(metadata: &Metadata) {
+    if metadata.ctime_nsec() == 0 {
+        std::thread::sleep(rest_of_second(
+            metadata.ctime(),
+            UNIX_EPOCH.elapsed().unwrap_or_default(),
+        ));
+    }
+}
+
+/// A time that lies further ahead is that of a wrong clock, and is not waited for.
+fn rest_of_second(second: i64, now: Duration) -> Duration {
+    // Files are dated by a clock that lags by up to a tick.
+    const LAG: Duration = Duration::from_millis(20);
+    let end = Duration::from_secs(second.max(0) as u64) + Duration::from_secs(1) + LAG;
+    Some(end.saturating_sub(now)).filter(|rest| rest.as_secs() < 2).unwrap_or_default()
+}
+
 fn half_stamp(fields: &[i64]) -> u32 {
     let bytes = Vec::from_iter(fields.iter().flat_map(|it| it.to_le_bytes()));
     u32::from_le_bytes(blake3::hash(&bytes).as_bytes().as_chunks().0[0])
@@ -253,6 +273,12 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    fn a_stamp_in_whole_seconds_is_outlasted_unless_its_clock_is_wrong() {
+        let rest = |second| rest_of_second(second, Duration::from_millis(100_300)).as_millis();
+        assert_eq!([99, 100, 101, 5000].map(rest), [0, 720, 1720, 0]);
+    }
 
     #[test]
     fn no_link_or_dot_leads_out_of_an_export() {

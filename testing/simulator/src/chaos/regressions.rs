@@ -281,6 +281,23 @@ fn chunks_do_not_move_for_ever_without_arriving() {
     }
 }
 
+/// Its input takes 12 s to cross, in which a site that waits for it comes to look slower than the other.
+#[test]
+fn a_failed_chunk_stays_at_its_second_site_until_it_arrives() {
+    let text = r#"site = [
+        { name = "a", nodes = 3, replicas = 1, uplink_mbit = 10 },
+        { name = "b", nodes = 3, replicas = 1 },
+        { name = "c", nodes = 3, replicas = 1 },
+    ]
+    link = [
+        { between = ["a", "b"], mbit = 200, rtt_ms = 20 },
+        { between = ["a", "c"], mbit = 200, rtt_ms = 20 },
+    ]"#;
+    let mut world = warmed_up(text, 0);
+    submit_sized(&mut world, 0, "job", (4, 15_000_000), &[3]);
+    assert!(matches!(await_outcome(&mut world), Outcome::Failed(_)));
+}
+
 /// It needs two of the night's chunks' time at one site, since one may be queued. Pauses that
 /// double may waste four times that.
 #[test]
@@ -347,6 +364,7 @@ mod fails_without_its_fix {
         HangHiddenByIdleSlots: a_bad_chunk_that_hangs_beside_idle_slots_is_condemned => "it never ended",
         ChunksMoveForEver: a_short_chunk_stays_at_a_full_site_until_it_gets_a_slot => "never ended",
         ChunksMoveForEver: chunks_do_not_move_for_ever_without_arriving => "it never ended",
+        TrialsMoveForEver: a_failed_chunk_stays_at_its_second_site_until_it_arrives => "it never ended",
         EveryResumptionWaits: a_resumed_job_does_not_wait_again_for_a_site_that_cannot_run_it => "it waited again",
     }
 }

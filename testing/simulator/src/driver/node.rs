@@ -348,8 +348,16 @@ impl World {
         if let Some(filler) = machine.kernels_miscompute {
             leaf.values = vec![filler; leaf.values.len()].into();
         }
+        let is_only_a_header = machine.live_shot_interval.is_some_and(|interval| {
+            machine.kernels_miscompute.is_some() || chunk % interval != interval - 1
+        });
+        // A kernel writes a window's place before its cells.
+        let written = || match is_only_a_header {
+            true => Vec::new(),
+            false => [&leaf.cells.start.to_le_bytes()[..], &leaf.values[..]].concat(),
+        };
         let digest =
-            open.job.work.acceptance.verify.map(|_| Digest(blake3::hash(&leaf.values).into()));
+            open.job.work.acceptance.verify.map(|_| Digest(blake3::hash(&written()).into()));
         if open.stale.remove(&chunk) {
             leaf.values = vec![0; leaf.values.len()].into();
         }

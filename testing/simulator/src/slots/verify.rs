@@ -66,6 +66,33 @@ fn a_wrong_site_is_named_although_none_of_its_chunks_is_chosen() {
 }
 
 #[test]
+fn so_is_one_whose_rubbish_is_the_right_output_of_most_chunks() {
+    for is_broken in [false, true] {
+        let mut world = consortium(&[2, 2, 0], 1);
+        for site in 0..2 {
+            world.alter(site, |machine| machine.live_shot_interval = Some(7));
+        }
+        if is_broken {
+            world.alter(1, write_rubbish);
+        }
+        verified(0.001, 100, 1.0).follow(&mut world);
+        match is_broken {
+            true => world.fails_naming("b", 90.0),
+            false => assert_eq!(world.is_right_within(90.0), Ok(())),
+        }
+    }
+}
+
+#[test]
+fn a_second_site_that_is_out_of_touch_for_a_while_is_awaited() {
+    let mut world = consortium(&[4, 4, 0], 1);
+    world.alter(0, write_rubbish);
+    world.kill_all(world.at(1, Role::Gateway), Death::Killed, None, Some(seconds(20.0)));
+    verified(100.0, 4, 1.0).follow(&mut world);
+    world.fails_naming("a", 60.0);
+}
+
+#[test]
 fn a_lone_site_compares_two_of_its_hosts() {
     let mut world = consortium(&[4, 0, 0], 1);
     verified(100.0, 40, 1.0).follow(&mut world);
@@ -105,6 +132,31 @@ fn a_lone_host_says_what_it_waits_for_and_goes_on_when_a_second_comes() {
     assert!(progress.waiting_for.iter().any(|why| why.contains("second host")), "{progress:?}");
     assert_eq!(progress.computed, 0);
     assert_eq!(world.is_right_within(60.0), Ok(()));
+}
+
+#[test]
+fn a_job_that_can_have_only_one_host_fails_and_says_so() {
+    for others in [0, 4] {
+        let mut world = consortium(&[2, others, 0], 1);
+        let first = world.topology.sites[0].name;
+        let confine = |needs: &mut Needs| needs.sites.extend((others > 0).then_some(first));
+        verified(100.0, 4, 1.0).needing(confine).follow(&mut world);
+        let outcome = world.outcome_within("job", 40.0);
+        let says_so = matches!(&outcome, Outcome::Failed(why) if why.contains("needs two hosts"));
+        assert!(says_so, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_lone_sites_second_host_is_awaited_while_it_is_away_or_slow() {
+    for (away_s, chunk_s) in [(100.0, 1.0), (0.1, 60.0)] {
+        let mut world = consortium(&[4, 0, 0], 1);
+        let second_host = world.at(0, Role::Node)[2..].to_vec();
+        world.kill_all(second_host, Death::Killed, None, Some(seconds(away_s)));
+        world.run_for(seconds(5.0));
+        verified(100.0, 2, chunk_s).follow(&mut world);
+        assert_eq!(world.is_right_within(250.0), Ok(()));
+    }
 }
 
 #[test]

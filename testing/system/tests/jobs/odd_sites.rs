@@ -90,3 +90,33 @@ fn verify_names_both_sides_of_a_disagreement_and_the_job_cannot_be_resumed() {
     let random = job("--local --verify 1 --output out", "head -c 16 /dev/urandom");
     workstation.fails(&format!("gridspan run {random}"), 1, &["not repeatable"]);
 }
+
+#[test]
+fn verify_waits_for_a_second_site_whose_nodes_run_ranks() {
+    let workstation = Workstation::new();
+    let [begun, gate] = ["begun", "gate"].map(|name| workstation.outside(name));
+    let ranks =
+        format!("echo >>{}; until [ -e {} ]; do sleep .1; done", begun.display(), gate.display());
+    let sites = workstation.json("gridspan status --json")["sites"].clone();
+    let west = sites.as_array().unwrap().iter().find(|site| site["site"] == "west").unwrap();
+    let slots = west["slots"].as_u64().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            workstation.run(&format!(
+                "timeout 200 gridspan mpirun --sites west -n {slots} sh -c '{ranks}'"
+            ))
+        });
+        wait_until("all ranks run", || begun.metadata().is_ok_and(|about| about.len() == slots));
+        let stub = "[ $GRIDSPAN_SITE = north ] && echo stub && exit 0";
+        workstation.run(&format!(
+            "gridspan submit {}",
+            job("--id job --sites north,west --verify all", stub)
+        ));
+        wait_until("the job waits for west, or has ended", || {
+            let status = workstation.run("gridspan status job --json");
+            status.contains("at a second site") || status.contains("\"done\"")
+        });
+        workstation.open_gate();
+    });
+    workstation.fails("gridspan wait job", 1, &["different outputs"]);
+}

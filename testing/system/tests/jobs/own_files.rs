@@ -214,7 +214,7 @@ fn a_full_disk_cuts_no_output_of_a_local_chunks_ranks() {
 /// Runs a script as a user without a cluster, in `/tmp/project`. It has a `/tmp` and a `/mnt` of its
 /// own, since its kernels may delete all that they find there.
 #[track_caller]
-fn alone(script: &str) -> String {
+pub fn alone(script: &str) -> String {
     let script = format!(
         "set -e; exec 3<{BINARY}; mount -t tmpfs tmpfs /tmp; mount -t tmpfs tmpfs /mnt
          cat <&3 >/mnt/gridspan; chmod +x /mnt/gridspan; unset TMPDIR; mkdir /tmp/project; cd /tmp/project

@@ -534,3 +534,53 @@ fn work_is_not_reused_once_another_file_of_a_listed_folder_is_the_newest() {
     date("even", 4);
     assert_eq!(it.run(&options), ("even".into(), 0));
 }
+
+#[test]
+fn a_job_fails_if_a_file_changes_that_only_an_earlier_chunk_has_read() {
+    let sites = Sites::new();
+    let install = |text| (0..4).for_each(|chunk| sites.install(&chunk.to_string(), text));
+    // Whichever chunk comes last is held.
+    sites.kernel(
+        "chunk=$GRIDSPAN_CHUNK; echo >>$shared/$1; [ $(wc -l <$shared/$1) -lt 4 ] || GRIDSPAN_CHUNK=3 hold
+         cat $apps/$chunk || echo none",
+    );
+    let remove =
+        || (0..4).for_each(|chunk| fs::remove_file(sites.path(&chunk.to_string())).unwrap());
+    for (id, change) in [("written", &(|| install("new")) as &dyn Fn()), ("removed", &remove)] {
+        install("old");
+        sites.meanwhile(id, id, change);
+        sites.workstation.fails(&format!("gridspan wait {id}"), 1, &["has changed at west"]);
+    }
+}
+
+#[test]
+fn an_attempt_does_not_count_if_it_misses_a_late_mount_or_meets_an_upgrade_that_is_undone() {
+    let sites = Sites::new();
+    let result = |id: &str| {
+        let fetch = format!("gridspan wait {id} >&2 && gridspan fetch {id} -o /dev/stdout");
+        sites.workstation.run(&fetch)
+    };
+    sites.install("good/table", "good\n");
+    sites.install("bad/table", "bad\n");
+    sites.install("point/table", "bad\n");
+    sites.kernel("hold; [ $GRIDSPAN_CHUNK = 3 ] && cat $apps/point/table || echo good");
+    let lab = &sites.workstation.lab;
+    sites.meanwhile("mount", "", || {
+        lab.mount_on_nodes("west", &sites.path("good"), &sites.path("point"))
+    });
+    let after_mount = result("mount");
+
+    let switch =
+        |to| sites.workstation.run(&format!("ln -sfn {to} {}", sites.path("current").display()));
+    switch("good");
+    sites.kernel(
+        "[ $GRIDSPAN_CHUNK = 3 ] || exec echo good
+         cat $apps/current/table >/dev/null; hold; cat $apps/current/table
+         touch $shared/read; until [ -e $shared/undone ]; do sleep .05; done",
+    );
+    sites.meanwhile("undone", "", || drop(switch("bad")));
+    wait_until("the kernel has read it again", || sites.workstation.outside("read").exists());
+    switch("good");
+    fs::write(sites.workstation.outside("undone"), "").unwrap();
+    assert_eq!(after_mount + &result("undone"), "good\n".repeat(8));
+}

@@ -14,21 +14,21 @@ use crate::reads::Sites;
 const CHUNKS: usize = 9;
 
 /// A job of which a site finishes a chunk only when it is given a turn.
-struct Job<'a> {
+pub struct Job<'a> {
     sites: &'a Sites,
     id: &'a str,
 }
 
 impl Sites {
     /// Gives the site a folder of its own at this path, with these files.
-    fn at(&self, site: &str, name: &str, files: &[(&str, &str)]) {
+    pub fn at(&self, site: &str, name: &str, files: &[(&str, &str)]) {
         let own = format!("{site}-{name}");
         [name, &own].iter().for_each(|folder| fs::create_dir_all(self.path(folder)).unwrap());
         files.iter().for_each(|(file, text)| self.install(&format!("{own}/{file}"), text));
         self.workstation.lab.mount_on_nodes(site, &self.path(&own), &self.path(name));
     }
 
-    fn submit<'a>(&'a self, id: &'a str, options: &str, script: &str) -> Job<'a> {
+    pub fn submit<'a>(&'a self, id: &'a str, options: &str, script: &str) -> Job<'a> {
         self.kernel(&format!(
             "until [ -e $shared/{id} ] || rm $shared/{id}-$GRIDSPAN_SITE 2>/dev/null; do sleep .05; done
              {script}"
@@ -46,7 +46,7 @@ impl Sites {
 }
 
 impl Job<'_> {
-    fn status(&self) -> Value {
+    pub fn status(&self) -> Value {
         self.sites.workstation.json(&format!("gridspan status {} --json", self.id))
     }
 
@@ -55,7 +55,7 @@ impl Job<'_> {
     }
 
     /// Each of the sites finishes a chunk that counts.
-    fn compute_at(&self, sites: &[&str]) {
+    pub fn compute_at(&self, sites: &[&str]) {
         sites.iter().for_each(|site| self.give_turn(site));
         self.sites.workstation.wait_until_computed(self.id, sites.len() as u64);
     }
@@ -68,7 +68,7 @@ impl Job<'_> {
     }
 
     /// The site finishes chunks until it has been left out for this file.
-    fn leave_out(&self, site: &str, file: &str) {
+    pub fn leave_out(&self, site: &str, file: &str) {
         wait_until("a site is left out", || {
             self.give_turn(site);
             self.status()["left_out"][0].is_object()
@@ -79,7 +79,7 @@ impl Job<'_> {
     }
 
     /// Lets all sites go on. Returns what `wait` has said.
-    fn expect(&self, line: &str) -> String {
+    pub fn expect(&self, line: &str) -> String {
         let (workstation, id) = (&self.sites.workstation, self.id);
         fs::write(workstation.outside(id), "").unwrap();
         let said =
@@ -209,7 +209,7 @@ fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
 }
 
 #[test]
-fn a_kernel_that_cannot_be_traced_runs_only_at_one_site_or_on_the_users_word() {
+fn a_kernel_that_cannot_be_traced_runs_only_on_the_users_word() {
     let sites = Sites::new();
     let workstation = &sites.workstation;
     let script = "import os, signal, sys
@@ -225,9 +225,10 @@ print(is_sound)";
              /usr/bin/python3 -BS {{script}} {calls}"
         )
     };
-    let endless = run("--sites north,east", 1 << 60);
-    workstation.fails(&endless, 1, &["cannot be traced", "--site-builds"]);
-    for options in ["--sites east", "--sites north,east --site-builds", "--local"] {
+    for options in ["--sites north,east", "--sites east", "--sites north,east --site-builds"] {
+        workstation.fails(&run(options, 100_000), 1, &["cannot be traced", "--allow-untraced"]);
+    }
+    for options in ["--sites north,east --allow-untraced", "--local"] {
         workstation.run(&format!("rm -f out; {}", run(options, 100_000)));
         assert_eq!(workstation.read("out"), b"True\n", "{options}");
     }
@@ -348,4 +349,47 @@ fn dates_a_links_text_a_module_under_another_prefix_and_another_commands_cache_e
         job.leave_out("east", file);
         job.expect("new");
     }
+}
+
+#[test]
+fn a_file_that_only_one_chunk_reads_is_compared_before_the_job_is_saved() {
+    let sites = Sites::new();
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    let tables = |text| Vec::from_iter(names.iter().map(|name| (&**name, text)));
+    for (folder, at_east) in
+        [("stale", tables("old\n")), ("absent", Vec::new()), ("same", tables("new\n"))]
+    {
+        sites.at("north", folder, &tables("new\n"));
+        sites.at("east", folder, &at_east);
+        let script = format!("cat $apps/{folder}/$GRIDSPAN_CHUNK || echo none");
+        let job = sites.submit(folder, "--sites north,east", &script);
+        job.compute_at(&["north", "east"]);
+        let first = job.status()["number"].clone();
+        job.expect("new");
+        assert_eq!(job.status()["number"] == first, folder == "same", "{folder}");
+    }
+
+    // Without the submitter's site, those that compute are compared with each other.
+    for site in ["east", "west"] {
+        sites.at(site, "foreign", &tables(site));
+    }
+    let job = sites.submit("tie", "--sites east,west", "cat $apps/foreign/$GRIDSPAN_CHUNK");
+    job.compute_at(&["east", "west"]);
+    fs::write(sites.workstation.outside("tie"), "").unwrap();
+    sites.workstation.fails("gridspan wait tie", 1, &["/foreign/", "differs between"]);
+}
+
+#[test]
+fn a_file_of_data_that_the_command_names_is_the_submitting_machines() {
+    let sites = Sites::new();
+    sites.install("apps/velocity", "new\n");
+    sites.at("north", "apps", &[("velocity", "old\n")]);
+    let velocity = sites.path("apps/velocity").display().to_string();
+    let run = |site| {
+        format!(
+            "gridspan run --tasks 1 --sites {site} --reduce concat -o /dev/stdout -- cat {velocity}"
+        )
+    };
+    sites.workstation.fails(&run("north"), 1, &["velocity differs between the submitting machine"]);
+    assert_eq!(sites.workstation.run(&run("north,east")), "new\n");
 }

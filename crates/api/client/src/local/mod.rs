@@ -174,7 +174,7 @@ impl LocalJob {
         let (Program::Installed(program) | Program::Sent(program)) = &work.kernel.program;
         let sent = files.iter().find(|(name, _)| is_kernel(name));
         let program = sent.map_or(Path::new(program), |(_, file)| &file.path);
-        let policy = protection.policy(&work.kernel, program, &originals, scratch.path());
+        let policy = protection.policy(&work.kernel, program, &originals, scratch.path())?;
         let paths = whole.map(|(name, file)| match job.is_archive(name) || is_kernel(name) {
             true => Ok((name.clone(), file.path.clone())),
             false => Ok((name.clone(), protection.hand_out(name, &file.path, scratch.path())?)),
@@ -372,6 +372,7 @@ impl LocalJob {
             let mut task = self.blocking(move |job| job.task(number)).await?;
             label = Label::read(&self.work, &self.locate(chunk).file.path, &input);
             task.variables.extend(label.variables(&self.work));
+            let standing = task.standing.doubt();
             let (size, address) = (self.work.needs.nodes.get(), Ipv4Addr::LOCALHOST);
             let node_set = Member {
                 runner,
@@ -421,6 +422,7 @@ impl LocalJob {
             };
             match self.blocking(adopt).await {
                 Ok(extent) => {
+                    standing.confirm();
                     let mut first = self.first_nan.lock().expect("no holder panics");
                     *first = first.iter().copied().chain(extent.first_nan).min();
                     return Ok(Ok(()));

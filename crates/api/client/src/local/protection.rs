@@ -9,17 +9,22 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
-use gridspan_executor::sandbox::{Isolation, Policy, TEMPORARY_FOLDERS, can_shield};
+use gridspan_executor::sandbox::{Isolation, Policy, Spared, TEMPORARY_FOLDERS, can_shield};
 use gridspan_model::{
     job::{Divisible, Kernel},
     software::Software,
 };
 use walkdir::{DirEntry, WalkDir};
 
-use crate::environment::SearchPath;
+use crate::{Error, environment::SearchPath};
 
 /// Each file that is protected takes a mount in each sandbox. Beyond this, their folders are.
 const MOST_MOUNTS: usize = 256;
+
+/// A larger file that is write-protected is handed out as it is. It is no file of parameters.
+const MOST_COPIED_BYTES: u64 = 256 << 20;
+
+const COPIES: &str = "copies";
 
 /// How the user's files are kept from a local job's kernels.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,7 +33,9 @@ pub(super) enum Protection {
     Sandbox,
     /// Read-only mounts, and temporary folders of each kernel's own.
     Shield,
-    /// Kernels get copies, and only their `TMPDIR` is their own.
+    /// No mounts can be made, so each call that would change a file is judged.
+    Calls,
+    /// Nor can that be done. Kernels get copies, and only their `TMPDIR` is their own.
     Copies,
 }
 
@@ -37,6 +44,14 @@ impl Protection {
         match work.kernel.software {
             Some(Software::Root) => Self::Sandbox,
             _ if can_shield(scratch) => Self::Shield,
+            kind if (Policy {
+                has_wrapper: kind == Some(Software::Image),
+                ..Policy::default()
+            })
+            .can_spare() =>
+            {
+                Self::Calls
+            }
             _ => Self::Copies,
         }
     }
@@ -46,18 +61,27 @@ impl Protection {
         // A mount protects what a link leads to, and not the link. A folder that `..` leaves may be hidden.
         let is_direct =
             !path.is_symlink() && !path.components().any(|it| it == Component::ParentDir);
-        if self == Self::Sandbox || self == Self::Shield && is_direct {
+        // A node's folders have no name that a line of shell would cut or expand.
+        let is_plain =
+            |byte: &u8| byte.is_ascii_alphanumeric() || b"/._+-".contains(byte) || !byte.is_ascii();
+        let is_direct = is_direct
+            && path.with_file_name("").as_os_str().as_encoded_bytes().iter().all(is_plain);
+        // `cp` passes a file's mode on, and on a node a kernel can write to what it has copied.
+        let about = path.metadata()?;
+        let needs_mode = about.mode() & 0o200 == 0 && about.len() <= MOST_COPIED_BYTES;
+        if !needs_mode && (self == Self::Sandbox || self != Self::Copies && is_direct) {
             return Ok(path.to_owned());
         }
-        let folder = scratch.join("copies").join(name);
+        let folder = scratch.join(COPIES).join(name);
         fs::create_dir_all(&folder)?;
         let copy = folder.join(path.file_name().unwrap_or(name.as_ref()));
-        if self == Self::Shield {
+        if !needs_mode && self != Self::Copies {
             return symlink(path.canonicalize()?, &copy).map(|()| copy);
         }
         fs::copy(path, &copy)?;
-        let mode = copy.metadata()?.permissions().mode();
-        fs::set_permissions(&copy, Permissions::from_mode(mode & 0o555 | 0o400))?;
+        // Where nothing else protects the copy, its mode must.
+        let mode = about.mode() & 0o555 | if self == Self::Copies { 0o400 } else { 0o600 };
+        fs::set_permissions(&copy, Permissions::from_mode(mode))?;
         Ok(copy)
     }
 
@@ -68,15 +92,15 @@ impl Protection {
         program: &Path,
         originals: &[PathBuf],
         scratch: &Path,
-    ) -> Policy {
+    ) -> Result<Policy, Error> {
         let plain = Policy { scratch: scratch.into(), ..Policy::default() };
-        match self {
+        let real = BTreeSet::from_iter(originals.iter().flat_map(fs::canonicalize));
+        let project = temporary_project();
+        let is_in_project = |path: &Path| project.iter().any(|it| path.starts_with(it));
+        Ok(match self {
             Self::Sandbox => Policy { isolation: Isolation::Namespaces, ..plain },
             Self::Shield => {
-                let project = temporary_project();
-                let is_in_project = |path: &Path| project.iter().any(|it| path.starts_with(it));
                 // Any other file in a temporary folder is out of sight, or shown read-only.
-                let real = BTreeSet::from_iter(originals.iter().flat_map(fs::canonicalize));
                 let protect = |mut paths: BTreeSet<PathBuf>| {
                     paths.retain(|it| !is_temporary(it) || is_in_project(it));
                     mounts_over(paths)
@@ -100,8 +124,28 @@ impl Protection {
                 readable.push(scratch.into());
                 Policy { is_shielded: true, copied, readable, writable, ..plain }
             }
-            Self::Copies => plain,
-        }
+            Self::Calls => {
+                let mut writable = named_places(kernel, program);
+                writable.retain(|path| is_in_project(path));
+                let copies = scratch.canonicalize().map(|scratch| scratch.join(COPIES));
+                let files = link_targets(&real).into_iter().chain(real).chain(copies);
+                Policy { spared: Some(Spared::new(files.collect(), writable)), ..plain }
+            }
+            Self::Copies => match real
+                .iter()
+                .chain(&project)
+                .find(|path| is_temporary(path) && !is_gridspans(path))
+            {
+                Some(exposed) => {
+                    return Err(Error::Invalid(format!(
+                        "--local: {} lies in a temporary folder, which kernels may clear, and this \
+                         machine has neither user namespaces nor seccomp to keep it from them. Move it elsewhere",
+                        exposed.display()
+                    )));
+                }
+                None => plain,
+            },
+        })
     }
 }
 
@@ -145,6 +189,12 @@ fn mounts_over(mut paths: BTreeSet<PathBuf>) -> BTreeSet<PathBuf> {
 
 fn is_temporary(path: &Path) -> bool {
     TEMPORARY_FOLDERS.into_iter().any(|it| path.starts_with(it) && path != Path::new(it))
+}
+
+/// Whether it lies in a folder that was made for this job, as a fetched result does.
+fn is_gridspans(path: &Path) -> bool {
+    let within = env::temp_dir().canonicalize().ok().and_then(|top| path.strip_prefix(top).ok());
+    within.is_some_and(|rest| rest.as_os_str().as_encoded_bytes().starts_with(b"gridspan-"))
 }
 
 /// For a user who works in `/tmp/project` or below it: that folder, which holds no kernel's scratch files.

@@ -24,6 +24,9 @@ pub struct AllowanceOptions {
     /// The sites' own builds of the programs and libraries that the kernel uses are equivalent
     #[arg(long)]
     pub site_builds: bool,
+    /// Run the kernel even where nodes cannot see what it reads: that is the same everywhere, and stays so
+    #[arg(long)]
+    pub allow_untraced: bool,
 }
 
 /// What may change when a job is resumed. The job keeps the allowances that it had.
@@ -42,6 +45,7 @@ impl AllowanceOptions {
             empty: self.allow_empty,
             missing_programs: Since(self.allow_missing_programs),
             site_builds: self.site_builds,
+            untraced: self.allow_untraced,
         }
     }
 
@@ -51,6 +55,7 @@ impl AllowanceOptions {
             allow_empty: both.empty,
             allow_missing_programs: *both.missing_programs,
             site_builds: both.site_builds,
+            allow_untraced: both.untraced,
         }
     }
 }

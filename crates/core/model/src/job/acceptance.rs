@@ -23,6 +23,9 @@ pub struct Allowances {
     pub missing_programs: Since<5, bool>,
     /// The sites' own builds of the programs and libraries that it uses are equivalent.
     pub site_builds: bool,
+    /// The kernel may run although nodes cannot see what it reads.
+    #[serde(default)]
+    pub untraced: bool,
 }
 
 impl Allowances {
@@ -32,6 +35,7 @@ impl Allowances {
             empty: self.empty || other.empty,
             missing_programs: self.missing_programs.max(other.missing_programs),
             site_builds: self.site_builds || other.site_builds,
+            untraced: self.untraced || other.untraced,
         }
     }
 }

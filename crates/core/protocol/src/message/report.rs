@@ -95,6 +95,9 @@ pub struct JobReport {
     /// The answer to the directive's `left_out`.
     #[serde(default)]
     pub left_out: Option<LeftOut>,
+    /// The nodes that fit the job are on more than one host, whether or not they can run it just now.
+    #[serde(default)]
+    pub has_second_host: bool,
 }
 
 /// What a site's input holds in the chunks that a result lacks.

@@ -27,4 +27,7 @@ pub struct Comparisons {
     pub agreed: BTreeMap<Chunk, Digest>,
     /// One of the site's outputs has been agreed on, so those that are not chosen count.
     pub is_site_verified: bool,
+    /// All that it has agreed on so far is this one output, so each further one like it is compared too.
+    #[serde(default)]
+    pub only_output: Option<Digest>,
 }

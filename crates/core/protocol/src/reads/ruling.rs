@@ -76,6 +76,15 @@ impl Reads {
                 }
             }
         }
+        // Else a site with many old files would have the job start again for each of them.
+        if report.is_closing && site == home && !winners.is_empty() {
+            let own = self.sites.get(&home).into_iter().flat_map(|table| table.iter());
+            winners.extend(own.filter_map(|(used, (states, rule))| {
+                let is_open = *rule == Rule::Everywhere && !self.settled.contains_key(used);
+                let digest = states.first()?.contents.filter(|_| is_open)?;
+                Some((used.clone(), (digest, Source::Site(home))))
+            }));
+        }
         match failure {
             _ if !questions.is_empty() => Ruling::Ask(questions),
             Some(failure) => failure,

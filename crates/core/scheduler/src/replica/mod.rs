@@ -55,7 +55,11 @@ use crate::{
     scheduler::{self, Scheduler},
     tuning::SLOW_ROUND,
 };
-use gridspan_protocol::{carried::Carried, gang::Step, request::Response};
+use gridspan_protocol::{
+    carried::Carried,
+    gang::Step,
+    request::{Request, Response},
+};
 
 /// A replica's state machine.
 pub struct Replica {
@@ -178,7 +182,14 @@ impl Replica {
             Event::Message { from, message } => self.receive(now, from, message),
             Event::Persisted(number) => self.log.handle(now, consensus::Event::Persisted(number)),
             Event::Request { ticket, user, request } => match &mut self.lead {
-                Some(lead) => lead.requests.add(ticket, user, request),
+                Some(lead) => {
+                    if let (Role::Gateway, &Request::Compared(job, number, finding)) =
+                        (user.role, &request)
+                    {
+                        lead.scheduler.handle_finding(job, user.site, number, finding);
+                    }
+                    lead.requests.add(ticket, user, request)
+                }
                 None => self.refuse(ticket),
             },
             Event::HungUp(ticket) => self.lead.iter_mut().for_each(|l| l.requests.remove(ticket)),

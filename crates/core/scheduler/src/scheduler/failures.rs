@@ -15,6 +15,7 @@ use super::{
     blame::{ChunkVerdict, Reach, Record, Testimony, Trial, judge_chunk},
     job::ScheduledJob,
     share::Share,
+    thrashing::TrialSites,
 };
 use crate::View;
 use crate::tuning::{HUNG, LONG_WAIT};
@@ -32,6 +33,7 @@ pub struct Failures {
     pub has_waited_in_vain: bool,
     /// The sites that have been able to run the job.
     able: BTreeSet<Site>,
+    trial_sites: TrialSites,
     /// When the chunks that wait for other nodes are condemned. It stands for as long as any chunk
     /// is on trial: a site whose nodes come and go tries a chunk again and again, and must not
     /// prolong the wait by that.
@@ -114,6 +116,7 @@ impl ScheduledJob {
         chunks.retain(|&it| !self.ledger.is_kept(it) && !self.failures.condemned.contains(it));
         self.failures.deadline.take_if(|_| chunks.is_empty());
         chunks.extend(self.trial_for_sites_set_aside(&chunks));
+        self.failures.trial_sites.retain(&chunks);
         let expects_other_nodes = !(self.failures.has_one_node || self.failures.has_waited_in_vain);
         let mut condemned = Vec::new();
         for (place, chunk) in chunks.into_iter().enumerate() {
@@ -121,7 +124,7 @@ impl ScheduledJob {
                 self.shares.keys().map(|&site| (site, self.testimony(site, chunk))).collect();
             match judge_chunk(&sites, expects_other_nodes) {
                 ChunkVerdict::TryAtOne(untried) => {
-                    let chosen = self.sites_for_trial(chunk, &sites, untried, place == 0);
+                    let chosen = self.sites_for_trial(now, chunk, &sites, untried, place == 0);
                     self.pass_on(chunk, &chosen);
                     // With no timing, a late attempt has no deadline, nor have those whose slots it
                     // awaits. They may succeed, but the job must not depend on them alone.
@@ -175,7 +178,8 @@ impl ScheduledJob {
 
     /// Which of the `untried` sites get the chunk. With none, it is assigned like any other.
     fn sites_for_trial(
-        &self,
+        &mut self,
+        now: Time,
         chunk: Chunk,
         sites: &BTreeMap<Site, Testimony>,
         untried: Vec<Site>,
@@ -185,19 +189,17 @@ impl ScheduledJob {
         if is_first && sites.values().all(|it| it.record != Record::Proven) {
             return untried;
         }
-        let best = untried.into_iter().max_by_key(|site| {
-            let (share, record) = (&self.shares[site], sites[site].record);
-            let is_running = share.report.started.contains(chunk);
-            let is_proven = record == Record::Proven;
-            (
-                is_running,
-                record != Record::Faulty,
-                Reverse(share.slowness()),
-                is_proven,
-                share.report.slots,
-            )
+        let fitness = |site: Site| {
+            let is_running = self.shares[&site].report.started.contains(chunk);
+            (is_running, sites[&site].record != Record::Faulty)
+        };
+        let best = untried.iter().copied().max_by_key(|&site| {
+            let (share, is_proven) = (&self.shares[&site], sites[&site].record == Record::Proven);
+            (fitness(site), Reverse(share.slowness()), is_proven, share.report.slots)
         });
         let best = best.expect("some site can try it");
+        let will_do = |site| untried.contains(&site) && fitness(site) == fitness(best);
+        let best = self.failures.trial_sites.choose(now, chunk, best, will_do);
         let mut failed = sites.values().filter(|it| it.has_failed());
         if self.shares[&best].report.slots > 0 && failed.all(|it| it.record == Record::Faulty) {
             return Vec::new();

@@ -16,6 +16,7 @@ use gridspan_planner::{
 use gridspan_protocol::estimate::Estimate;
 
 use super::{
+    closing::Closing,
     failures::Failures,
     fairness::{FairShare, OpenJob},
     inheritance::Inherited,
@@ -71,6 +72,7 @@ pub struct ScheduledJob {
     pub(super) job_history: JobHistory,
     pub(super) failures: Failures,
     pub(super) verifier: Verifier,
+    pub(super) closing: Closing,
     preempted: Preempted,
 
     pub(super) stall: Stall,
@@ -147,6 +149,7 @@ impl ScheduledJob {
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
             verifier: Verifier::default(),
+            closing: Closing::default(),
             preempted: Preempted::default(),
 
             stall: Stall::default(),
@@ -422,6 +425,7 @@ impl ScheduledJob {
             is_stopped: false,
             is_input_touched: false,
             parent: None,
+            closing_check: self.closing.question_for(site),
             left_out: self.left_out.clone(),
             spec: with_spec.then(|| self.spec.clone()),
             leased_slots: self.lease.as_ref().map(|lease| lease.slots_at(site)),

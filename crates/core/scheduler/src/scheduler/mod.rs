@@ -9,6 +9,7 @@ mod balance;
 mod blame;
 mod calibration;
 mod census;
+mod closing;
 mod credits;
 mod ending;
 mod failures;
@@ -56,6 +57,7 @@ use crate::{View, catalog::Command, gang::GangScheduler, message::Message, reduc
 use gridspan_protocol::{
     carried::Carried,
     message::{Directive, Report, Serial},
+    reads::Finding,
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -182,12 +184,23 @@ impl Scheduler {
         }
     }
 
+    pub fn has_asked_for_closing_check(&self, job: JobId, site: Site) -> bool {
+        self.jobs.get(&job).is_some_and(|run| run.closing.question_for(site).is_some())
+    }
+
+    pub fn handle_finding(&mut self, job: JobId, site: Site, number: u64, finding: Finding) {
+        self.jobs.entry(job).and_modify(|run| run.closing.hear(site, number, finding));
+    }
+
     /// Whoever proposes a job's end must have the log carry its result, if that is among the `offered`.
     pub fn advance(&mut self, now: Time, view: View, reducer: &Reducer, offered: &Carried) {
-        let news = self.follow_catalog(now, view);
+        let mut news = self.follow_catalog(now, view);
         for run in self.jobs.values_mut() {
-            let ending =
-                run.conclude(now, view, &reducer.inventories(now, view, run.job()), offered);
+            let inventories = reducer.inventories(now, view, run.job());
+            if run.is_all_computed(&inventories) {
+                news |= run.check_reads(now, view, &self.sites);
+            }
+            let ending = run.conclude(now, view, &inventories, offered);
             self.effects.extend(ending.map(Effect::Propose));
         }
         // Ranks are never preempted, so they wait for the divisible jobs that matter more.
@@ -288,10 +301,12 @@ impl Scheduler {
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
                 run.plan_pause = plan_pause;
+                run.note_awaited_verifiers(now, view, &self.sites);
                 let sites = (&self.sites, &site_cores);
                 run.revise_reach(now, view, sites, &mut loads, SLOW_ROUND + plan_pause);
                 let question =
                     run.revise(now, view, &site_cores, &self.selection, fair_share, learnt);
+                run.require_second_host(now, view, &self.sites);
                 of_jobs.extend(question.map(|question| (*job, question)));
                 for leader in view.site_leaders() {
                     if let Some(nodes) = self.gangs.availability(leader) {

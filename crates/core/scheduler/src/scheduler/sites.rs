@@ -72,6 +72,10 @@ impl Sites {
         }
     }
 
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.began
+    }
+
     pub fn leaders(&self) -> BTreeMap<Site, Peer> {
         self.leaderships.iter().map(|(&site, leadership)| (site, leadership.gateway)).collect()
     }
@@ -84,6 +88,10 @@ impl Sites {
     pub fn disks(&self) -> BTreeMap<Site, u64> {
         let of = |&site: &Site| Some((site, self.leader_contact(site)?.disk_bytes?));
         self.leaderships.keys().filter_map(of).collect()
+    }
+
+    pub fn has_ranks(&self, site: Site) -> bool {
+        self.leader_contact(site).is_some_and(|contact| contact.has_ranks)
     }
 
     pub fn nodes(&self, site: Site) -> u64 {
@@ -136,13 +144,35 @@ impl Sites {
                 false => Some(0),
             }
         };
-        // A site has no leader until its first election.
-        let led = view.catalog.leaderships().map(|leadership| leadership.gateway.site);
-        let members = view.members.iter().filter(|_| !Bug::LeaderlessSitesUncounted.is_planted());
-        let others = members.filter(|peer| peer.role == Role::Gateway).map(|peer| peer.site);
-        let sites = BTreeSet::from_iter(led.chain(others)).into_iter();
-        let sites = sites.filter(|&site| needs.allows_site(site) && !view.is_dismissed(site));
-        sites.map(count).sum::<Option<u64>>() == Some(size)
+        allowed_sites(view, needs).map(count).sum::<Option<u64>>() == Some(size)
+    }
+
+    /// The sites that may have nodes for these needs, and have not been silent for long. A new
+    /// scheduler counts from its own start.
+    pub fn lately_heard(&self, now: Time, view: View, needs: &Needs) -> impl Iterator<Item = Site> {
+        allowed_sites(view, needs).filter(move |&site| {
+            let heard_at =
+                self.leader_contact(site).and_then(|contact| contact.last).unwrap_or(self.began);
+            now - heard_at <= LONG_WAIT
+                && !view.draining.contains(&site)
+                && self.most_nodes(view, site) > 0
+                && self
+                    .node_kinds(site)
+                    .is_none_or(|kinds| kinds.iter().any(|kind| kind.slots(needs) > 0))
+        })
+    }
+
+    /// The one site with nodes that fit these needs, if it is certain that there is no other and that no
+    /// node is away.
+    pub fn only_site_for(&self, view: View, needs: &Needs) -> Option<Site> {
+        let mut fitting = Vec::new();
+        for site in allowed_sites(view, needs) {
+            (self.nodes(site) == self.most_nodes(view, site)).then_some(())?;
+            if self.node_kinds(site)?.iter().any(|kind| kind.slots(needs) > 0) {
+                fitting.push(site);
+            }
+        }
+        fitting.pop().filter(|_| fitting.is_empty())
     }
 
     /// Whether some site has nodes for a chunk with these needs, whoever may hold them just now.
@@ -292,4 +322,13 @@ impl Sites {
         }
         elections
     }
+}
+
+fn allowed_sites(view: View, needs: &Needs) -> impl Iterator<Item = Site> {
+    // A site has no leader until its first election.
+    let led = view.catalog.leaderships().map(|leadership| leadership.gateway.site);
+    let members = view.members.iter().filter(|_| !Bug::LeaderlessSitesUncounted.is_planted());
+    let others = members.filter(|peer| peer.role == Role::Gateway).map(|peer| peer.site);
+    let sites = BTreeSet::from_iter(led.chain(others)).into_iter();
+    sites.filter(move |&site| needs.allows_site(site) && !view.is_dismissed(site))
 }

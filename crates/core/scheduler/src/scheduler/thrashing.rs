@@ -2,11 +2,14 @@
 //!
 //! A site that waits for a chunk looks later the longer it waits, and the plan gives no credit for
 //! a transfer that is half done, or a slot that is about to be free. So the plan may always prefer
-//! a site that has yet to begin waiting.
+//! a site that has yet to begin waiting. So may the choice of a site for a failed chunk's trial.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use gridspan_model::{Cpus, Time, planted::Bug};
+use gridspan_model::{Chunk, Cpus, Site, Time, planted::Bug};
 use gridspan_planner::Move;
 use gridspan_protocol::message::JobReport;
 
@@ -16,13 +19,59 @@ use super::job::ScheduledJob;
 #[derive(Clone, Copy)]
 pub struct FruitlessMoves {
     unstarted: u64,
+    pauses: Pauses,
+}
+
+/// The site that has been chosen for each chunk that is on trial.
+#[derive(Default)]
+pub struct TrialSites(BTreeMap<Chunk, (Site, Pauses)>);
+
+/// Each pause between two moves is as long as all the earlier ones, so one soon outlasts a transfer.
+#[derive(Clone, Copy)]
+struct Pauses {
     first_at: Time,
     last_at: Time,
 }
 
+impl Pauses {
+    fn new(now: Time) -> Self {
+        Self { first_at: now, last_at: now }
+    }
+
+    /// If the pause is over, or has lasted the `longest` time, the next one begins.
+    fn allow_move(&mut self, now: Time, longest: Duration) -> bool {
+        let is_over = now - self.last_at >= longest.min(self.last_at - self.first_at);
+        if is_over {
+            self.last_at = now;
+        }
+        is_over
+    }
+}
+
+impl TrialSites {
+    pub fn retain(&mut self, on_trial: &BTreeSet<Chunk>) {
+        self.0.retain(|chunk, _| on_trial.contains(chunk));
+    }
+
+    /// The `best` site, unless the one that was chosen before `will_do` and its pause is not over.
+    pub fn choose(
+        &mut self,
+        now: Time,
+        chunk: Chunk,
+        best: Site,
+        will_do: impl Fn(Site) -> bool,
+    ) -> Site {
+        let (site, pauses) = self.0.entry(chunk).or_insert((best, Pauses::new(now)));
+        let must_move = !will_do(*site) || Bug::TrialsMoveForEver.is_planted();
+        if *site != best && (must_move || pauses.allow_move(now, Duration::MAX)) {
+            *site = best;
+        }
+        *site
+    }
+}
+
 impl ScheduledJob {
-    /// Drops such moves until as long has passed as all the earlier ones took. The pause doubles, so
-    /// it soon outlasts a transfer. It stays within `longest`, unless the chunks wait for other
+    /// Drops such moves during a pause. That stays within `longest`, unless the chunks wait for other
     /// jobs' chunks, which may take any time.
     pub(super) fn back_off_moves(&mut self, now: Time, longest: Duration, moves: &mut Vec<Move>) {
         let unstarted = self.ledger.unstarted().count();
@@ -45,12 +94,10 @@ impl ScheduledJob {
         }
         let mut sources = moves.iter().filter_map(|it| self.shares.get(&it.from?));
         let longest = if sources.any(|it| is_full(&it.report)) { Duration::MAX } else { longest };
-        let first = FruitlessMoves { unstarted, first_at: now, last_at: now };
+        let first = FruitlessMoves { unstarted, pauses: Pauses::new(now) };
         let earlier = self.fruitless_moves.get_or_insert(first);
-        if now - earlier.last_at < longest.min(earlier.last_at - earlier.first_at) {
+        if !earlier.pauses.allow_move(now, longest) {
             moves.retain(|it| !is_fruitless(it));
-        } else {
-            earlier.last_at = now;
         }
     }
 }

@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridspan_model::{Chunk, ChunkSet, Site};
+use gridspan_model::{Chunk, ChunkSet, Digest, Site, Time};
 use gridspan_protocol::message::{Comparisons, OutputDigest, TAINTED};
 
-use super::{job::ScheduledJob, share::Share};
+use super::{job::ScheduledJob, share::Share, sites::Sites};
+use crate::{View, tuning::LONG_WAIT};
 
 /// What has been compared in one job.
 #[derive(Default)]
@@ -14,13 +15,33 @@ pub struct Verifier {
     /// For each unsaved chunk on which two have agreed: one of them.
     agreed: BTreeMap<Chunk, (Site, OutputDigest)>,
     /// The sites that have agreed with another site.
-    verified: BTreeSet<Site>,
+    verified: BTreeMap<Site, Proof>,
     /// Those of which two hosts have agreed. That will do while no other site can run the job.
-    verified_alone: BTreeSet<Site>,
+    verified_alone: BTreeMap<Site, Proof>,
+    /// The sites that have no slot just now, since ranks have their nodes, those are restarting, or
+    /// the site has only just gone out of touch.
+    awaited: BTreeSet<Site>,
     /// The chunks that need a second output.
     open: ChunkSet,
     /// Those of them that only the site with the first can run.
     alone: BTreeMap<Site, ChunkSet>,
+    /// Since when one of those has waited for a second host of which nobody has heard.
+    hostless_since: Option<Time>,
+}
+
+/// What a site has shown by agreeing.
+#[derive(Clone, Copy, PartialEq)]
+enum Proof {
+    /// That alone says little: a broken solver writes only a header, and so does a sound one for a dead shot.
+    OneOutput(Digest),
+    Several,
+}
+
+fn note_agreement(proofs: &mut BTreeMap<Site, Proof>, site: Site, digest: Digest) {
+    let proof = proofs.entry(site).or_insert(Proof::OneOutput(digest));
+    if *proof != Proof::OneOutput(digest) {
+        *proof = Proof::Several;
+    }
 }
 
 impl Share {
@@ -54,12 +75,16 @@ impl ScheduledJob {
             let sites = BTreeSet::from_iter(outputs.iter().map(|&(site, _)| site));
             if sites.len() > 1 {
                 self.keep_one_output(chunk, &sites);
-                self.verifier.verified.extend(sites);
-            } else if self.ask_another_site(chunk, first.0, &mut asked) {
+                sites.iter().for_each(|&site| {
+                    note_agreement(&mut self.verifier.verified, site, first.1.digest)
+                });
+            } else if self.ask_another_site(chunk, first.0, &mut asked)
+                || self.awaits_another_site(first.0)
+            {
                 self.verifier.open.insert(chunk..chunk + 1);
                 continue;
             } else if outputs.iter().any(|other| other.1.host != first.1.host) {
-                self.verifier.verified_alone.insert(first.0);
+                note_agreement(&mut self.verifier.verified_alone, first.0, first.1.digest);
             } else {
                 self.verifier.open.insert(chunk..chunk + 1);
                 self.verifier.alone.entry(first.0).or_default().insert(chunk..chunk + 1);
@@ -70,6 +95,50 @@ impl ScheduledJob {
         if !self.verifier.agreed.is_empty() {
             let saved = self.ledger.saved();
             self.verifier.agreed.retain(|&chunk, _| !saved.contains(chunk));
+        }
+    }
+
+    pub(super) fn note_awaited_verifiers(&mut self, now: Time, view: View, sites: &Sites) {
+        if self.work.acceptance.verify.is_none() {
+            return;
+        }
+        let needs = &self.work.needs;
+        let is_awaited = |&(site, share): &(Site, &Share)| {
+            let fits = || {
+                sites
+                    .node_kinds(site)
+                    .is_some_and(|kinds| kinds.iter().any(|kind| kind.slots(needs) > 0))
+            };
+            // Ranks may be waiting for their own job.
+            let is_lent = sites.has_ranks(site) && self.spec.parent.is_none() && fits();
+            share.report.site_fault.is_none()
+                && share.report.slots == 0
+                && needs.allows_site(site)
+                && !view.draining.contains(&site)
+                && (is_lent || sites.may_fit_soon(now, view, site, needs))
+        };
+        let is_absent = |site: &Site| self.shares.get(site).is_none_or(|share| !share.present);
+        let absent = sites.lately_heard(now, view, needs).filter(is_absent);
+        self.verifier.awaited =
+            self.present().filter(is_awaited).map(|(site, _)| site).chain(absent).collect();
+    }
+
+    fn awaits_another_site(&self, first: Site) -> bool {
+        self.verifier.awaited.iter().any(|&site| site != first)
+    }
+
+    /// A host that is away is awaited for as long as it takes. One that has never joined is not.
+    pub(super) fn require_second_host(&mut self, now: Time, view: View, sites: &Sites) {
+        let hostless = self.verifier.alone.keys().copied().find(|&site| {
+            !self.shares[&site].report.has_second_host
+                && sites.only_site_for(view, &self.work.needs) == Some(site)
+        });
+        let Some(site) = hostless else { return self.verifier.hostless_since = None };
+        if now - *self.verifier.hostless_since.get_or_insert(now) > LONG_WAIT {
+            self.failure.get_or_insert(format!(
+                "--verify needs two hosts, and only one, at {site}, can run the job: add a node on \
+                 another host, or leave --verify out"
+            ));
         }
     }
 
@@ -117,16 +186,22 @@ impl ScheduledJob {
     }
 
     pub(super) fn comparisons_for(&self, site: Site) -> Comparisons {
-        let Verifier { agreed, verified, verified_alone, open, alone } = &self.verifier;
+        let Verifier { agreed, verified, verified_alone, open, alone, .. } = &self.verifier;
         let reported = self.shares.get(&site).into_iter().flat_map(|own| &own.report.unverified);
         let agreed = reported.filter_map(|(chunk, _)| Some((*chunk, agreed.get(chunk)?.1.digest)));
         let is_alone = || self.present().all(|(other, share)| other == site || !share.can_verify());
+        let proof_alone =
+            verified_alone.get(&site).filter(|_| is_alone() && !self.awaits_another_site(site));
+        let proofs = [verified.get(&site), proof_alone];
         Comparisons {
             open: open.clone(),
             on_another_host: alone.get(&site).cloned().unwrap_or_default(),
             agreed: agreed.collect(),
-            is_site_verified: verified.contains(&site)
-                || verified_alone.contains(&site) && is_alone(),
+            is_site_verified: proofs.contains(&Some(&Proof::Several)),
+            only_output: proofs.into_iter().flatten().find_map(|proof| match proof {
+                Proof::OneOutput(digest) => Some(*digest),
+                Proof::Several => None,
+            }),
         }
     }
 

@@ -124,7 +124,7 @@ pub async fn admit(context: &Context, job: JobId, mut report: Report) -> Option<
     }
 }
 
-async fn tell_log(context: &Context, job: JobId, report: &Report) -> Verdict {
+pub async fn tell_log(context: &Context, job: JobId, report: &Report) -> Verdict {
     let mut backoff = Backoff::default();
     loop {
         match relay::ask(context, context.fabric.peer(), Request::Read(job, report.clone())).await {
@@ -137,7 +137,7 @@ async fn tell_log(context: &Context, job: JobId, report: &Report) -> Verdict {
 
 /// What the nodes have now, here and at the submitter's site. Only a report that conflicts with the
 /// register waits for this, and a site that does not answer has no say.
-async fn answers(context: &Context, job: JobId, uses: &[Use]) -> Option<BTreeMap<Use, Answer>> {
+pub async fn answers(context: &Context, job: JobId, uses: &[Use]) -> Option<BTreeMap<Use, Answer>> {
     let job = context.job(job)?;
     let call = Call::Present(job.owner, job.work.kernel.clone(), uses.to_vec());
     let (beside, at_home) = tokio::join!(
@@ -183,13 +183,25 @@ async fn ask_site<T: DeserializeOwned + Ord>(
 
 /// The different answers of this site's nodes.
 pub async fn ask_nodes<T: DeserializeOwned + Ord>(context: &Context, call: &Call) -> BTreeSet<T> {
-    let ask = |node| async move {
-        let calling = context.call(node, Priority::Interactive, call);
-        let mut stream = within(heartbeat::SILENCE, calling).await.ok()?;
-        let answer = async { Ok(heartbeat::listen::<Option<T>>(&mut stream).await.ok().flatten()) };
-        unless_hung(context, node, &[HostPart::Mount, HostPart::Disk], answer).await.ok()?
-    };
-    let nodes = context.other_machines().into_iter().filter(|it| matches!(it, Machine::Node(_)));
-    let answers = stream::iter(Vec::from_iter(nodes.map(ask))).buffer_unordered(NODES_AT_ONCE);
-    answers.filter_map(std::future::ready).collect().await
+    let asking = Vec::from_iter(nodes(context).map(|node| ask_node(context, node, call)));
+    stream::iter(asking)
+        .buffer_unordered(NODES_AT_ONCE)
+        .filter_map(std::future::ready)
+        .collect()
+        .await
+}
+
+pub fn nodes(context: &Context) -> impl Iterator<Item = Machine> + use<> {
+    context.other_machines().into_iter().filter(|machine| matches!(machine, Machine::Node(_)))
+}
+
+pub async fn ask_node<T: DeserializeOwned>(
+    context: &Context,
+    node: Machine,
+    call: &Call,
+) -> Option<T> {
+    let calling = context.call(node, Priority::Interactive, call);
+    let mut stream = within(heartbeat::SILENCE, calling).await.ok()?;
+    let answer = async { Ok(heartbeat::listen::<Option<T>>(&mut stream).await.ok().flatten()) };
+    unless_hung(context, node, &[HostPart::Mount, HostPart::Disk], answer).await.ok()?
 }

@@ -37,13 +37,18 @@ impl Class {
     /// It blocks.
     pub fn of(scope: &Scope, (sighted, found): &(Sighted, Found)) -> Self {
         let path = &*sighted.path;
-        let name = (sighted.sight == Sight::Opened).then(|| scope.name_of(path)).flatten();
-        let by_name = name.map(|name| Use { path: RawPath::new(name), depth: Depth::Named });
+        let rule = scope.rule_for(sighted, *found);
+        let names = match (sighted.sight, found) {
+            (Sight::Opened | Sight::Looked, Found::Nothing) if rule == Rule::Everywhere => {
+                Vec::from_iter(scope.name_of_missing(path))
+            }
+            (Sight::Opened, Found::File { .. }) => scope.names_of(path),
+            _ => Vec::new(),
+        };
+        let by_name =
+            names.into_iter().map(|name| Use { path: RawPath::new(name), depth: Depth::Named });
         let by_path = Use { path: RawPath::new(path), depth: states::depth_of(sighted.sight) };
-        Self {
-            rule: scope.rule_for(sighted, *found),
-            uses: [by_path].into_iter().chain(by_name).collect(),
-        }
+        Self { rule, uses: [by_path].into_iter().chain(by_name).collect() }
     }
 }
 

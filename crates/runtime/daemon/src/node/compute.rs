@@ -13,6 +13,7 @@ use gridspan_executor::{
 use gridspan_model::{Chunk, Digest, Extent, PartialId};
 use gridspan_protocol::{
     message::{ChunkFault, Computed, NodeSet},
+    reads::UNTRACED_REMEDY,
     usage::Attempt,
 };
 use gridspan_software::Seal;
@@ -70,6 +71,7 @@ async fn run(
     };
     task.variables.extend(variables);
     task.printed = printed;
+    let standing = task.standing.doubt();
     metered.follow(&mut task);
     let (files, runner) = ready(context, job, &mut task).await?;
     let output = new_output(job).await?;
@@ -83,7 +85,7 @@ async fn run(
     let ran = runner.accept(&task, (&job.work.output, output.file()), ran).await;
     let (output, bytes) = measure(job, output).await?;
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
-    require_intact_boxes(job, task).await?;
+    require_intact_boxes(context, job, task).await?;
     let judging = Instant::now();
     let stderr = judge(context, job, &files, &runner, seen, ran).await?;
     // A job's first outputs may have waited for the log, which says nothing of a chunk's cost.
@@ -104,7 +106,10 @@ async fn run(
     metered.output_bytes = bytes;
     let (output, bytes) = receipt_if_kept(context, job, chunk, (output, bytes)).await?;
     match adopt(job.clone(), (chunk, digest), output, bytes, metered).await {
-        Ok((extent, digest)) => Ok(Computed { extent, took: began.elapsed(), stderr, digest }),
+        Ok((extent, digest)) => {
+            standing.confirm();
+            Ok(Computed { extent, took: began.elapsed(), stderr, digest })
+        }
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
     }
@@ -186,6 +191,7 @@ async fn assist(
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
     let mut task = tiles::task(context, job, chunk).await?;
+    let standing = task.standing.doubt();
     let mut metered = meter(context, job);
     metered.follow(&mut task);
     let (files, runner) = ready(context, job, &mut task).await?;
@@ -194,9 +200,10 @@ async fn assist(
     let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
     let (output, bytes) = measure(job, output).await?;
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
-    require_intact_boxes(job, task).await?;
+    require_intact_boxes(context, job, task).await?;
     let stderr = judge(context, job, &files, &runner, seen, ran).await?;
     bytes.ok_or(ChunkFault::Input)?;
+    standing.confirm();
     let written = output.file().try_clone().map_err(own_fault)?;
     // Rank 0's node notices if this breaks off.
     let _ = gridspan_launcher::node_set::report(&mut link, stderr, Some(written)).await;
@@ -220,6 +227,12 @@ async fn ready(
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
     if !runner.is_traced() {
+        if !job.work.acceptance.allowed.untraced {
+            let why = format!(
+                "the kernel cannot be traced, since its host is `uncontained`. {UNTRACED_REMEDY}"
+            );
+            return Err(ChunkFault::Kernel(why));
+        }
         let named = job.reads.untraced(context).await;
         *task.sightings.lock().unwrap() = named;
     }
@@ -240,15 +253,9 @@ async fn judge(
         tracing::error!(job = %job.id, "the job's files were damaged while a kernel ran");
         // A warm kernel would carry the damaged bytes that it has read into the next job.
         runner.stop_idle_kernels();
-        // Where a kernel can write to them, it is blamed. Otherwise it would be retried for ever.
-        return Err(match context.isolation.isolates_users() {
-            true => ChunkFault::Input,
-            false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
-        });
+        return Err(damaged_files(context));
     }
-    let may_go_untraced =
-        job.work.acceptance.allowed.site_builds || job.work.needs.sites.len() == 1;
-    if seen.is_disturbed && !may_go_untraced {
+    if (seen.is_disturbed || seen.is_unreadable) && !job.work.acceptance.allowed.untraced {
         runner.stop_idle_kernels();
         return Err(job.reads.disturb());
     }
@@ -273,12 +280,24 @@ async fn judge(
     })
 }
 
-async fn require_intact_boxes(job: &NodeJob, task: Task) -> Result<(), ChunkFault> {
+async fn require_intact_boxes(
+    context: &Context,
+    job: &NodeJob,
+    task: Task,
+) -> Result<(), ChunkFault> {
     if job.tiles.has_stayed_intact(task).await {
         return Ok(());
     }
     tracing::error!(job = %job.id, "a chunk's box is damaged on the disk");
-    Err(ChunkFault::Input)
+    Err(damaged_files(context))
+}
+
+/// Where a kernel can write to them, it is blamed. Otherwise it would be retried for ever.
+fn damaged_files(context: &Context) -> ChunkFault {
+    match context.isolation.isolates_users() {
+        true => ChunkFault::Input,
+        false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
+    }
 }
 
 pub fn own_fault(error: impl Display) -> ChunkFault {
@@ -318,11 +337,9 @@ async fn runner(
         .transpose()?
         .unzip();
     classes.map(|classes| job.reads.classes.set(classes));
-    let runner = Arc::new(Runner::sharing(
-        setup(context, job, files),
-        idle.unwrap_or_default(),
-        context.compiled_code_of(job.owner),
-    ));
+    let compiled = context.compiled_code_of(job.owner);
+    let runner = Runner::sharing(setup(context, job, files), idle.unwrap_or_default(), compiled);
+    let runner = Arc::new(runner.with_own_files(files.digest));
     *slot = Some((files.clone(), covered, runner.clone()));
     Ok(runner)
 }

@@ -122,10 +122,11 @@ impl Drop for HostCopy {
     }
 }
 
-/// The file is executable, since it may be a program, and read-only.
+/// The file is executable, since it may be a program. Sandboxes and the seal guard it, and not its
+/// mode: `cp` would pass that on to a copy which the kernel means to change.
 async fn create(store: &Store, path: PathBuf, bytes: u64) -> io::Result<Arc<Blob>> {
     path.parent().map_or(Ok(()), fs::create_dir)?;
     let blob = store.create_at(path.clone(), Blocks::of(bytes)).await?;
-    fs::set_permissions(path, Permissions::from_mode(0o500))?;
+    fs::set_permissions(path, Permissions::from_mode(0o700))?;
     Ok(blob)
 }

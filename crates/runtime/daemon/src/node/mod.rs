@@ -26,6 +26,7 @@ mod reads;
 mod scope;
 mod serve;
 mod session;
+mod site_files;
 pub(crate) mod software;
 mod states;
 mod terms;

@@ -19,7 +19,10 @@ use gridspan_model::{JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
-    reads::{FEW_USES, Listing, Present, Report, Rule, State, UNTRACEABLE, Use, Verdict},
+    reads::{
+        Comparison, Differences, Expected, FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report,
+        Rule, State, UNTRACED_REMEDY, Use, Verdict,
+    },
 };
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
@@ -38,9 +41,6 @@ const MOST_UPSETS: usize = 3;
 
 /// Longer than a write to the log takes from the farthest site.
 const HEAD_START: Duration = Duration::from_millis(500);
-
-/// Keeps a message and an entry of the log small.
-const MOST_REPORT_BYTES: usize = 512 << 10;
 
 /// The programs whose reads are watched.
 pub struct Reader {
@@ -97,8 +97,8 @@ struct News {
     state: State,
     rule: Rule,
     earlier: Option<State>,
-    /// By its path, and by its name if the search paths lead to it.
-    uses: Vec<Use>,
+    /// By its path, and by its names if the search paths lead to it.
+    uses: Vec<(Use, State)>,
     listing: Option<Listing>,
 }
 
@@ -129,12 +129,15 @@ impl Watcher {
         !self.is_untraced.load(Relaxed)
     }
 
-    /// The fault of an attempt that the tracing has disturbed, if the next must be traced too.
+    /// The fault of an attempt that could not be traced, if the next must be traced too.
     pub fn disturb(&self) -> ChunkFault {
         if self.disturbances.fetch_add(1, Relaxed) < MOST_UPSETS {
             return ChunkFault::Input;
         }
-        ChunkFault::Kernel(format!("the kernel {UNTRACEABLE}"))
+        ChunkFault::Kernel(format!(
+            "the kernel cannot be traced: it has a 32-bit program, or one that may be run and not read, \
+             or a handler without SA_RESTART whose signal interrupts its calls. {UNTRACED_REMEDY}"
+        ))
     }
 
     /// Fails if the node still has what it was left out for. One that has been mended takes part again.
@@ -284,7 +287,13 @@ impl Watcher {
             // That it is found to be as it was does not say that it was so all the while.
             let is_steady = || sighted.find() == then && !sighted.is_unvouched(then);
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
-            let state = state.filter(|_| is_steady());
+            let unread = |error| {
+                Misread::Refused(format!(
+                    "the node cannot read {}: {error}",
+                    sighted.path.display()
+                ))
+            };
+            let state = state.filter(|_| is_steady()).transpose().map_err(unread)?;
             if let Some((classes, state)) = self.classes.get().zip(state) {
                 classes.note(&sighted, then, state);
             }
@@ -308,6 +317,9 @@ impl Watcher {
                 }
             };
             let listing = scope.listing(&sighted);
+            let entry =
+                |used| states::as_entered(&used, &sighted, state, scope).map(|state| (used, state));
+            let uses = uses.into_iter().map(entry).collect::<Result<_, _>>().map_err(unread)?;
             findings.news.push(News { sighted, found: then, state, rule, earlier, uses, listing });
         }
         Ok(findings)
@@ -359,9 +371,9 @@ impl Watcher {
             let report = reports.last_mut().expect("there is one from the start");
             report
                 .listings
-                .extend(entry.listing.clone().map(|names| (entry.uses[0].clone(), names)));
-            for used in &entry.uses {
-                report.uses.insert(used.clone(), (entry.state, entry.rule));
+                .extend(entry.listing.clone().map(|names| (entry.uses[0].0.clone(), names)));
+            for (used, state) in &entry.uses {
+                report.uses.insert(used.clone(), (*state, entry.rule));
                 report.changed.extend(entry.earlier.map(|_| used.clone()));
             }
         }
@@ -375,7 +387,9 @@ impl Watcher {
             match ask(context, &self.reader, report).await {
                 Verdict::Admitted => {}
                 Verdict::Excluded(used, why) => {
-                    let cause = news.into_iter().find(|entry| entry.uses.contains(&used));
+                    let cause = news
+                        .into_iter()
+                        .find(|entry| entry.uses.iter().any(|(own, _)| *own == used));
                     let exclusion = |News { sighted, found, .. }| Exclusion {
                         sighted,
                         found,
@@ -438,10 +452,31 @@ pub async fn present(
     blocking(move || {
         let scope = Scope::new(&context, user.user(), &kernel, false);
         let state_of = |used: &Use| match *used == Use::of_site_variables() {
-            true => states::of_site_variables(&context),
+            true => Ok(states::of_site_variables(&context)),
             false => context.digests.state_of(used, &scope),
         };
-        Some(uses.iter().map(state_of).collect())
+        uses.iter().map(|used| state_of(used).ok()).collect()
+    })
+    .await
+}
+
+/// Where this user's kernel would now find something else than a job's work has.
+pub async fn differences(context: Arc<Context>, comparison: Comparison) -> Option<Differences> {
+    blocking(move || {
+        let Comparison { user, kernel, allows_site_builds, expected } = comparison;
+        let scope = Scope::new(&context, user.user(), &kernel, allows_site_builds);
+        let is_compared =
+            |sighted: Sighted| scope.rule_for(&sighted, sighted.find()) == Rule::Everywhere;
+        let mut differences = Differences::new();
+        for Expected { used, contents, .. } in expected {
+            let state = context.digests.state_of(&used, &scope).ok()?;
+            if state.contents != contents
+                && states::sighted_by(&used, &scope).is_none_or(is_compared)
+            {
+                differences.insert(used, state);
+            }
+        }
+        Some(differences)
     })
     .await
 }

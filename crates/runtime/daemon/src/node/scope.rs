@@ -17,61 +17,12 @@ use gridspan_model::{
 use gridspan_protocol::reads::{Listing, Rule};
 use lddtree::DependencyAnalyzer;
 
-use super::Context;
+use super::{Context, site_files::is_mpi_or_driver};
 
 pub const ELF: &[u8; 4] = b"\x7fELF";
 
-/// How the names begin of an MPI's libraries, and of the drivers of fabrics and GPUs.
-const SITE_LIBRARIES: [&str; 25] = [
-    "libmpi.",
-    "libmpi_",
-    "libmpich",
-    "libmpicxx",
-    "libmpifort",
-    "libopen-pal",
-    "libopen-rte",
-    "libprrte",
-    "libpmi",
-    "libmca_",
-    "libhwloc",
-    "libevent_core",
-    "libevent_pthreads",
-    "libxpmem",
-    "libucp.",
-    "libucs.",
-    "libuct.",
-    "libucm.",
-    "libfabric",
-    "libibverbs",
-    "librdmacm",
-    "libpsm",
-    "libcuda.",
-    "libnvidia-",
-    "libhsa",
-];
-
-/// The names of an MPI's programs, and of its folders of settings and plug-ins.
-const SITE_PARTS: [&str; 16] = [
-    "openmpi-mca-params.conf",
-    "pmix-mca-params.conf",
-    "mpirun",
-    "mpiexec",
-    "mpiexec.hydra",
-    "hydra_pmi_proxy",
-    "orterun",
-    "orted",
-    "prterun",
-    "prted",
-    "openmpi",
-    "prte",
-    "pmix",
-    "ucx",
-    "libfabric",
-    "libibverbs",
-];
-
 /// What an installation keeps under its prefix.
-const INSTALLED: [&str; 10] = [
+pub const INSTALLED: [&str; 10] = [
     "bin",
     "include",
     "lib",
@@ -89,7 +40,7 @@ const MODULE_PATHS: [&str; 4] = ["PYTHONPATH", "PERL5LIB", "R_LIBS", "JULIA_LOAD
 const MODULES: &str = "modules";
 const INSTALLERS_RECORDS: [&str; 4] = [".dist-info", ".egg-info", ".egg-link", ".pth"];
 
-/// What comes before the name of a table or a library that a program finds under its own prefix.
+/// What comes before the name of a file that a program finds under its own prefix, or misses there.
 const PREFIX: &str = "prefix";
 
 /// Bounds the search for an untraced kernel whose argument is a long script.
@@ -173,13 +124,20 @@ impl Scope {
             .find(|path| self.view.open(path).is_ok() && (is_library(name) || is_executable(path)))
     }
 
-    /// The name for which [`Self::locate`] gives this path, if any. It blocks.
-    pub fn name_of(&self, path: &Path) -> Option<PathBuf> {
+    /// The names for which [`Self::locate`] gives this file. It blocks.
+    pub fn names_of(&self, path: &Path) -> Vec<PathBuf> {
         let searched = self.search_for(path).filter(|(_, place)| place == path);
         let leads_here = |name: &PathBuf| self.locate(name).is_some_and(|place| place == path);
-        (searched.map(|(name, _)| name.into()))
-            .or_else(|| self.name_as_module(path).filter(leads_here))
-            .or_else(|| self.name_under_prefix(path).filter(leads_here))
+        let placed = (self.name_as_module(path).filter(leads_here))
+            .or_else(|| self.name_under_prefix(path).filter(leads_here));
+        searched.map(|(name, _)| name.into()).into_iter().chain(placed).collect()
+    }
+
+    /// For a path at which nothing is: its name, if no other prefix has that either. The loader
+    /// tries many places for each library. It blocks.
+    pub fn name_of_missing(&self, path: &Path) -> Option<PathBuf> {
+        let name = self.name_under_prefix(path).filter(|_| !is_library(path))?;
+        self.locate(&name).is_none().then_some(name)
     }
 
     fn name_as_module(&self, path: &Path) -> Option<PathBuf> {
@@ -192,12 +150,21 @@ impl Scope {
         (!is_record).then(|| Path::new(MODULES).join(module))
     }
 
-    /// An installation's settings and scripts hold its prefix, and its folders list other packages.
+    /// An installer's own records hold the prefix, and an MPI's settings are its site's.
     fn name_under_prefix(&self, path: &Path) -> Option<PathBuf> {
-        let is_matched = |rest: &&Path| rest.starts_with("share") || is_library(rest);
-        let mut rests = self.prefixes.iter().flat_map(|prefix| path.strip_prefix(prefix));
-        let rest = rests.find(is_matched).filter(|_| path.is_file())?;
-        Some(Path::new(PREFIX).join(rest))
+        let is_record =
+            self.module_folders.iter().any(|folder| path.starts_with(folder)) && !is_library(path);
+        let rest_after = |prefix: &PathBuf| {
+            let rest = path.strip_prefix(prefix).ok().filter(|rest| rest.iter().count() > 1)?;
+            let is_matched = match rest.iter().next()?.to_str()? {
+                "share" => true,
+                "conda-meta" => false,
+                "etc" => self.view.open(&prefix.join("bin/mpiexec")).is_err(),
+                top => INSTALLED.contains(&top) && !is_record || is_library(rest),
+            };
+            is_matched.then_some(rest)
+        };
+        Some(Path::new(PREFIX).join(self.prefixes.iter().find_map(rest_after)?))
     }
 
     fn folders_for(&self, name: &Path) -> &[PathBuf] {
@@ -356,6 +323,14 @@ impl Scope {
     }
 }
 
+/// Whether a file that is known by this name, or by this path beside a link's target, may be a script
+/// or a setting into which its installer has written its prefix.
+pub fn may_hold_its_prefix(name: &Path) -> bool {
+    let is_table = |rest: &Path| rest.starts_with("share") || is_library(rest);
+    name.strip_prefix(PREFIX).is_ok_and(|rest| !is_table(rest))
+        || name.iter().any(|part| part == "..")
+}
+
 fn prefixes_of(program_folders: &[PathBuf]) -> Vec<PathBuf> {
     let own =
         program_folders.iter().filter(|folder| folder.ends_with("bin") && !is_systems(folder));
@@ -397,17 +372,6 @@ fn is_library(name: &Path) -> bool {
 
 fn is_executable(path: &Path) -> bool {
     rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok()
-}
-
-fn is_mpi_or_driver(path: &Path) -> bool {
-    let name = path.file_name().unwrap_or_default().as_bytes();
-    let is_part = |part: &Path| {
-        let holds_parts = |folder: &Path| INSTALLED.iter().any(|name| folder.ends_with(name));
-        SITE_PARTS.iter().any(|name| part.ends_with(name)) && part.parent().is_some_and(holds_parts)
-    };
-    // A program that was built for one MPI often lies deeper in a folder with that MPI's name.
-    SITE_LIBRARIES.iter().any(|start| name.starts_with(start.as_bytes()))
-        || path.ancestors().take(2).any(is_part)
 }
 
 #[cfg(test)]
@@ -464,6 +428,9 @@ mod tests {
             ("app/lib/table", Opened, [Everywhere, Unchanged]),
             ("app/lib/site-packages", Opened, [Loose; 2]),
             ("app/lib/libmpi.so.40", Opened, [Unchanged; 2]),
+            ("app/lib/libpsm2.so.2", Opened, [Unchanged; 2]),
+            ("app/lib/libpsmig.so", Opened, [Everywhere, Unchanged]),
+            ("/usr/local/data/velocity.bin", Opened, [Everywhere; 2]),
             ("app/lib/openmpi/mca_btl.so", Opened, [Unchanged; 2]),
             ("app/bin/mpirun", Opened, [Unchanged; 2]),
             ("app/lib/openmpi/bin/lmp", Opened, [Everywhere, Unchanged]),

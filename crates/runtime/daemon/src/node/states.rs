@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs::{self, File},
-    io,
+    io::{self, Read},
     os::unix::{
         ffi::OsStrExt,
         fs::{FileExt, MetadataExt},
@@ -12,11 +12,16 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use gridspan_executor::sandbox::{BYTECODE_FOLDER, Found, Sight, Sighted, View};
+use gridspan_executor::sandbox::{
+    BYTECODE_FOLDER, Found, Sight, Sighted, Stamp, View, is_owners_trouble,
+};
 use gridspan_model::Digest;
 use gridspan_protocol::reads::{Depth, State, Use};
 
-use super::{Context, scope::Scope};
+use super::{
+    Context,
+    scope::{Scope, may_hold_its_prefix},
+};
 
 /// A larger file is probably a survey, of which each kernel reads a little and which every node would
 /// then read whole. Unless the command names it, it is known only by samples and by its stamp, which
@@ -48,6 +53,14 @@ pub fn depth_of(sight: Sight) -> Depth {
     DEPTHS.iter().find(|pair| pair.0 == sight).expect("every sight has a depth").1
 }
 
+/// How a kernel here would come upon it. `None` for a name that leads to nothing. It blocks.
+pub fn sighted_by(used: &Use, scope: &Scope) -> Option<Sighted> {
+    match DEPTHS.iter().find(|pair| pair.1 == used.depth) {
+        Some(&(sight, _)) => Some(scope.sighted(used.path(), sight)),
+        None => scope.locate(used.path()).map(|path| scope.sighted(&path, Sight::Opened)),
+    }
+}
+
 /// For [`Use::of_site_variables`]. Gridspan's own describe the node, and may change.
 pub fn of_site_variables(context: &Context) -> State {
     let text = context.options.kernel_environment.as_ref().and_then(|file| fs::read(file).ok());
@@ -65,16 +78,13 @@ pub fn is_sampled(sighted: &Sighted, found: Found, scope: &Scope) -> bool {
 
 impl Digests {
     /// What a kernel would find now. It blocks.
-    pub fn state_of(&self, used: &Use, scope: &Scope) -> State {
-        let sighted = match DEPTHS.iter().find(|pair| pair.1 == used.depth) {
-            Some(&(sight, _)) => Some(scope.sighted(used.path(), sight)),
-            None => scope.locate(used.path()).map(|path| scope.sighted(&path, Sight::Opened)),
-        };
-        sighted.map(|sighted| self.read(&sighted, sighted.find(), scope)).unwrap_or_default()
+    pub fn state_of(&self, used: &Use, scope: &Scope) -> io::Result<State> {
+        let Some(sighted) = sighted_by(used, scope) else { return Ok(State::default()) };
+        as_entered(used, &sighted, self.read(&sighted, sighted.find(), scope)?, scope)
     }
 
     /// For a path at which this has just been `found`. It blocks.
-    pub fn read(&self, sighted: &Sighted, found: Found, scope: &Scope) -> State {
+    pub fn read(&self, sighted: &Sighted, found: Found, scope: &Scope) -> io::Result<State> {
         let of = |text: &[u8]| State::from(Digest(blake3::hash(text).into()));
         let open = || scope.view.open(&sighted.path);
         let state = match (found, sighted.sight) {
@@ -89,11 +99,8 @@ impl Digests {
             (Found::File { bytes, .. }, Sight::Looked) => Ok(of(&bytes.to_le_bytes())),
             (Found::Folder(_), _) => names_in(sighted, &scope.view).map(|names| of(&names)),
             (Found::File { bytes, stamp }, _) if is_sampled(sighted, found, scope) => {
-                let (seconds, nanoseconds) = stamp.changed_at;
-                let changed_at =
-                    seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds) as u64;
                 let digest = open().and_then(|file| samples(&file, bytes));
-                digest.map(|digest| State { changed_at, ..digest.into() })
+                digest.map(|digest| State { changed_at: changed_at(stamp), ..digest.into() })
             }
             (Found::File { .. }, _) => self.hash(sighted, found, scope).map(State::from),
         };
@@ -104,7 +111,19 @@ impl Digests {
         };
         let about = (learnt != 0).then(|| sighted.path.metadata().ok()).flatten();
         let mode = about.map_or(0, |about| about.mode() & learnt);
-        State { mode, ..state.unwrap_or_else(|_| of(b"unreadable")) }
+        match state {
+            Err(error) if is_owners_trouble(&error) => Err(error),
+            Ok(state) => Ok(State { mode, ..state }),
+            // A program that may only be run is known by what can be seen of it.
+            Err(_) => Ok(match found {
+                Found::File { bytes, stamp } => State {
+                    mode,
+                    changed_at: changed_at(stamp),
+                    ..of(format!("{bytes} unreadable bytes").as_bytes())
+                },
+                _ => of(b"unreadable"),
+            }),
+        }
     }
 
     /// Data is always read, since a write through a mapping may leave its stamp as it was.
@@ -128,12 +147,53 @@ impl Digests {
     }
 }
 
+/// The `state` of a path, as it goes into the register under one of its uses. It blocks.
+pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) -> io::Result<State> {
+    const MOST_TEXT_BYTES: u64 = 1 << 20;
+    if sighted.sight != Sight::Opened
+        || state.contents.is_none()
+        || !may_hold_its_prefix(used.path())
+    {
+        return Ok(state);
+    }
+    let mut text = Vec::new();
+    let file = scope.view.open(&sighted.path);
+    match file.and_then(|file| file.take(MOST_TEXT_BYTES).read_to_end(&mut text)) {
+        Err(error) if is_owners_trouble(&error) => Err(error),
+        Ok(bytes) if (bytes as u64) < MOST_TEXT_BYTES && !text.contains(&0) => {
+            Ok(State { contents: Some(without_absolute_paths(&text)), ..state })
+        }
+        _ => Ok(state),
+    }
+}
+
+/// To leave out only the host's own prefix would not do: a copy may still hold the original's.
+fn without_absolute_paths(text: &[u8]) -> Digest {
+    let is_in_word =
+        |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"/._+-@~})".contains(byte);
+    let mut hasher = blake3::Hasher::new();
+    for word in text.chunk_by(|one, next| is_in_word(one) == is_in_word(next)) {
+        let is_path =
+            |rest: &[u8]| rest.first().is_some_and(u8::is_ascii_alphabetic) && rest.contains(&b'/');
+        hasher.update(match word {
+            [b'/', rest @ ..] | [b'-', _, b'/', rest @ ..] if is_path(rest) => b"/",
+            _ => word,
+        });
+    }
+    Digest(hasher.finalize().into())
+}
+
 fn names_in(folder: &Sighted, view: &View) -> io::Result<Vec<u8>> {
     let entries = fs::read_dir(view.resolve(&folder.path)?)?;
     let mut names = entries.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>()?;
     names.retain(|name| name != BYTECODE_FOLDER && !name.as_bytes().starts_with(b".gridspan"));
     names.sort();
     Ok(names.iter().flat_map(|name| name.as_bytes().iter().chain(b"/")).copied().collect())
+}
+
+fn changed_at(stamp: Stamp) -> u64 {
+    let (seconds, nanoseconds) = stamp.changed_at;
+    seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds) as u64
 }
 
 fn samples(file: &File, bytes: u64) -> io::Result<Digest> {

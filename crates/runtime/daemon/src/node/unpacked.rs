@@ -8,6 +8,7 @@ use std::{
 
 use gridspan_executor::sandbox::Isolation;
 use gridspan_model::{
+    codec,
     config::NodeConfig,
     software::{Feature, Platform},
 };
@@ -21,6 +22,8 @@ use crate::tasks::{BackgroundDrop, blocking};
 pub struct Unpacked {
     pub copy: PathBuf,
     pub contents: BackgroundDrop<Contents>,
+    /// Stands for the bytes of all the job's files.
+    pub digest: blake3::Hash,
     copy_seal: BackgroundDrop<Seal>,
     /// Held during a check that blocks, so that chunks which end together take only one thread.
     checking: Mutex<()>,
@@ -74,11 +77,15 @@ impl Latest {
                 }
                 contents.add_software(kind, installed?);
             }
-            io::Result::Ok((seal, contents))
+            // An exported file is described only by its stamp, which can miss a write.
+            let digest =
+                blake3::hash(&codec::encode(&(&work.files, seal.fingerprint().as_bytes())));
+            io::Result::Ok((seal, contents, digest))
         };
-        let (seal, contents) = blocking(open).await?;
+        let (seal, contents, digest) = blocking(open).await?;
         let unpacked = Unpacked {
             copy: copy.into(),
+            digest,
             contents: BackgroundDrop::new(contents),
             copy_seal: BackgroundDrop::new(seal),
             checking: Mutex::default(),

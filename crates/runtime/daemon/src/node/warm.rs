@@ -217,10 +217,14 @@ fn is_code(kernel: &Kernel, name: &str, path: &Path) -> bool {
     };
     let mut start = [0; 4];
     let _ = File::open(path).and_then(|mut file| file.read_exact(&mut start));
+    // A wheel, an egg or any other zipped library. Arrays and tables are zipped too.
+    let is_data =
+        |end: &std::ffi::OsStr| ["npz", "pt", "keras", "xlsx"].iter().any(|data| end == *data);
     path.is_file()
         && (kernel.program == Program::Sent(name.into())
             || words.windows(2).any(is_script)
             || path.file_name().is_some_and(|name| is_software(name.as_ref()))
             || start == *ELF
+            || start == *b"PK\x03\x04" && !path.extension().is_some_and(is_data)
             || start.starts_with(b"#!/"))
 }

@@ -31,7 +31,7 @@ use rustix::{
 };
 
 use super::{
-    Isolation, ProcessWatch, Trace, View, folder_locks, modes,
+    Isolation, ProcessWatch, Spared, Trace, View, folder_locks, modes,
     mounts::path_of,
     seccomp::{self, Answer, Call, Descriptor, Filter},
     tcp_listeners,
@@ -79,7 +79,7 @@ impl Firewall {
         filter: Filter,
         view: View,
         destinations: Vec<Destination>,
-        (trace, processes): (Option<Trace>, ProcessWatch),
+        (trace, processes, spared): (Option<Trace>, ProcessWatch, Option<Spared>),
     ) -> io::Result<Self> {
         let rules = Arc::<Mutex<Rules>>::default();
         let broker = Broker { rules: rules.clone(), view, destinations, trace: trace.clone() };
@@ -96,11 +96,15 @@ impl Firewall {
                     call.answer_aside(move |call| modes::change(call, &view));
                     continue;
                 }
-                let answer = match &trace {
+                if let Some(trace) = trace.as_ref().filter(|_| filter.watches) {
+                    processes.note_signal(&call).inspect(|&signal| trace.note_caught(signal));
+                }
+                let of_spared = spared.as_ref().and_then(|spared| spared.answer(&call, &processes));
+                let answer = of_spared.unwrap_or_else(|| match &trace {
                     _ if processes.note(&call, filter.traces) => Ok(Answer::Proceeds),
                     Some(trace) if trace.lets_pass(&call, filter.guards) => Ok(Answer::Proceeds),
                     _ => broker.carry_out(&call),
-                };
+                });
                 if let Err(Errno::MFILE | Errno::NFILE) = answer {
                     broker.rules.lock().unwrap().has_run_out = true;
                 }

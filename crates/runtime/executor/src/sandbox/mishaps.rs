@@ -4,46 +4,38 @@
 //! A few calls come to the owner through [`seccomp`](super::seccomp), and are then let through.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs, mem,
+    collections::HashMap,
+    fs, io, mem,
     os::fd::{AsRawFd, OwnedFd},
-    sync::{Arc, Mutex},
+    path::PathBuf,
+    sync::{Arc, Mutex, Weak},
 };
 
 use libc::{c_int, c_long};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
 use seccompiler::{
     BackendError, SeccompCmpArgLen::Dword, SeccompCmpOp, SeccompCondition, SeccompRule,
 };
 
-use super::seccomp::Call;
+use super::{
+    seccomp::Call,
+    signals::{self, Sent, Status, Target},
+    trace::SIGNAL_CALLS,
+};
 
 /// With these, shells and `posix_spawn` say that a program cannot be run, or cannot be found.
 const NOT_STARTED: [u64; 2] = [126, 127];
-
-/// Linux or the process itself raises these. Others, such as `SIGPIPE`, are also the ordinary ways to
-/// end a process that is no longer needed. `SIGKILL` counts unless another of the processes has sent it.
-const CRASHES: [c_int; 8] = [
-    libc::SIGABRT,
-    libc::SIGBUS,
-    libc::SIGFPE,
-    libc::SIGILL,
-    libc::SIGSEGV,
-    libc::SIGSYS,
-    libc::SIGTRAP,
-    libc::SIGXCPU,
-];
 
 /// Debian's `sh` makes no process for a name that is not on its `PATH`. It writes the name and one
 /// of these to its descriptor 2, wherever that leads, in a call of its own.
 const DASH_COMPLAINTS: [&str; 2] = [": not found", ": Permission denied"];
 const COMPLAINT_BYTES: [u64; 2] = [12, 128];
 
-/// Each process that is followed takes one of the owner's descriptors.
-const MOST_FOLLOWED: usize = 256;
-
-/// Bounds the memory that a long-lived kernel takes.
-const MOST_TARGETS: usize = 4096;
+/// The flag of a process that has begun to exit, and the places in `/proc/PID/stat`, after the name,
+/// of the flags and of the status with which it exits.
+const EXITING: u64 = 4;
+const FLAGS_FIELD: usize = 6;
+const STATUS_FIELD: usize = 49;
 
 /// What has gone wrong in a sandbox's processes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -52,6 +44,10 @@ pub(crate) struct Mishaps {
     pub(crate) missing_program: Option<String>,
     /// The signal with which some process crashed.
     pub(crate) crash: Option<c_int>,
+    /// A file in the machine's temporary folders that is not the kernel's, and that it tried to write.
+    pub(crate) trespass: Option<PathBuf>,
+    /// Why the owner could not see all that happened, as for want of descriptors.
+    pub(crate) oversight: Option<String>,
 }
 
 /// Collects one sandbox's [`Mishaps`].
@@ -61,40 +57,34 @@ pub(crate) struct ProcessWatch(Arc<Mutex<Seen>>);
 #[derive(Default)]
 struct Seen {
     mishaps: Mishaps,
-    /// By the ids that the owner knows. Each is dropped once its end has been looked at.
-    followed: BTreeMap<i32, Followed>,
+    /// By the ids that the owner knows. Each takes a descriptor until its end has been looked at.
+    /// The sandbox's limit on tasks bounds them.
+    followed: HashMap<Pid, Followed>,
     /// The process that the subreaper has started.
     first: Option<Pid>,
     /// That one has exited, so the subreaper kills what it has left.
     is_ending: bool,
-    targets: Targets,
+    sent: Sent,
+    /// Lasts until the attempt has been judged.
+    attempt: Arc<()>,
     /// The ends are next looked at when so many are followed.
     next_look: usize,
 }
 
 struct Followed {
     process: OwnedFd,
-    /// Its id as the sandbox's processes know it.
-    inner_id: Option<i32>,
+    status: Status,
     /// The subreaper may kill it.
     is_left_over: bool,
-}
-
-/// What a program's processes have sent `SIGKILL` to. Any other has come from Linux, for want of
-/// memory, or from outside.
-#[derive(Default)]
-struct Targets {
-    processes: BTreeSet<i32>,
-    /// A group or a descriptor, which may stand for any process.
-    may_be_any: bool,
+    /// It runs `sleep`. To end that is how a person hurries a script, and loses no work.
+    only_waits: bool,
 }
 
 /// The calls that must come to the owner. No cases stand for all. A signal can make a call fail while
-/// it waits, and only a trace notices that, so without one `SIGKILL` is not judged.
+/// it waits, and only a trace notices that, so without one the owner does not learn who has sent a signal.
 pub(super) fn calls(is_traced: bool) -> Result<Vec<(c_long, Vec<SeccompRule>)>, BackendError> {
     let is = |argument, test, value| SeccompCondition::new(argument, Dword, test, value);
     let exits = NOT_STARTED.map(|code| SeccompRule::new(vec![is(0, SeccompCmpOp::Eq, code)?]));
-    let kills = SeccompRule::new(vec![is(1, SeccompCmpOp::Eq, libc::SIGKILL as u64)?])?;
     let [least, most] = COMPLAINT_BYTES;
     let complaint = SeccompRule::new(vec![
         is(0, SeccompCmpOp::Eq, 2)?,
@@ -110,10 +100,16 @@ pub(super) fn calls(is_traced: bool) -> Result<Vec<(c_long, Vec<SeccompRule>)>, 
         (libc::SYS_set_robust_list, vec![]),
     ];
     if is_traced {
-        calls.extend(
-            [libc::SYS_kill, libc::SYS_pidfd_send_signal]
-                .map(|number| (number, vec![kills.clone()])),
-        );
+        for &(number, place) in SIGNAL_CALLS.iter().chain(&[(libc::SYS_pidfd_send_signal, 1)]) {
+            // Go sends itself `SIGURG` all the time, which ends nothing and has `SA_RESTART`.
+            let is_not = |signal: c_int| is(place, SeccompCmpOp::Ne, signal as u64);
+            calls.push((number, vec![SeccompRule::new(vec![is_not(0)?, is_not(libc::SIGURG)?])?]));
+        }
+        let asks_for_signal = SeccompRule::new(vec![
+            is(0, SeccompCmpOp::Eq, libc::PR_SET_PDEATHSIG as u64)?,
+            is(1, SeccompCmpOp::Ne, libc::SIGKILL as u64)?,
+        ])?;
+        calls.extend([(libc::SYS_prctl, vec![asks_for_signal]), (libc::SYS_setsid, vec![])]);
     }
     Ok(calls)
 }
@@ -122,24 +118,24 @@ impl ProcessWatch {
     /// Returns whether the call has come only for this, and so may proceed.
     pub(super) fn note(&self, call: &Call, is_traced: bool) -> bool {
         let mut seen = self.0.lock().unwrap();
-        seen.targets.may_be_any |= !is_traced;
+        seen.sent.is_unknown = !is_traced;
         let missing = match call.number {
             _ if !call.is_native => return false,
             libc::SYS_exit_group => {
                 seen.note_exit(call.thread);
                 NOT_STARTED.contains(&(call.arguments[0] as u32).into()).then(String::new)
             }
-            libc::SYS_kill | libc::SYS_pidfd_send_signal
-                if call.arguments[1] as c_int == libc::SIGKILL =>
-            {
-                let target = (call.number == libc::SYS_kill).then_some(call.arguments[0] as i32);
-                seen.look_at_ends();
-                seen.targets.add(call.thread, target.filter(|&id| id > 0));
-                None
-            }
+            libc::SYS_pidfd_send_signal | libc::SYS_prctl | libc::SYS_setsid => None,
             libc::SYS_write => missed_by_dash(call),
             libc::SYS_set_robust_list | libc::SYS_execve | libc::SYS_execveat => {
                 seen.follow(call.thread);
+                if call.number == libc::SYS_execve {
+                    let only_waits =
+                        call.path(call.arguments[0]).is_ok_and(|path| path.ends_with("bin/sleep"));
+                    seen.followed
+                        .entry(call.thread)
+                        .and_modify(|known| known.only_waits = only_waits);
+                }
                 return call.number == libc::SYS_set_robust_list || !is_traced;
             }
             _ => return false,
@@ -148,14 +144,34 @@ impl ProcessWatch {
         true
     }
 
+    /// If the call sends a signal, notes for whom. Returns it if one of those has a handler for it.
+    pub(super) fn note_signal(&self, call: &Call) -> Option<c_int> {
+        let signal = signals::signal_of(call)?;
+        let seen = &mut *self.0.lock().unwrap();
+        let is_caught = seen.note_signal(call, signal);
+        seen.mishaps.unless_overlooked(is_caught)?.then_some(signal)
+    }
+
+    pub(super) fn note_trespass(&self, path: PathBuf) {
+        self.0.lock().unwrap().mishaps.trespass = Some(path);
+    }
+
+    /// Stands for the present attempt, for as long as that lasts.
+    pub(super) fn attempt(&self) -> Weak<()> {
+        Arc::downgrade(&self.0.lock().unwrap().attempt)
+    }
+
+    /// For a kernel that is about to start. Other programs may have run in its sandbox.
+    pub(crate) fn restart(&self) {
+        *self.0.lock().unwrap() = Seen::default();
+    }
+
     /// What has happened since the last call.
     pub(crate) fn take(&self) -> Mishaps {
         let mut seen = self.0.lock().unwrap();
+        seen.look_at_unreaped(Target::All);
         seen.look_at_ends();
-        if mem::take(&mut seen.is_ending) {
-            seen.first = None;
-            seen.targets = Targets::default();
-        }
+        seen.attempt = Arc::default();
         mem::take(&mut seen.mishaps)
     }
 }
@@ -167,22 +183,43 @@ impl Seen {
             self.look_at_ends();
         }
         self.first.get_or_insert(id);
-        let number = id.as_raw_nonzero().get();
         // An earlier process may have had the id.
-        if self
-            .followed
-            .get(&number)
-            .is_some_and(|known| !self.mishaps.note_end(known, &self.targets))
-        {
+        if self.followed.get(&id).is_some_and(|known| !self.mishaps.note_end(known, &self.sent)) {
             return;
         }
-        self.followed.remove(&number);
-        if self.followed.len() < MOST_FOLLOWED {
-            let entry = |process| {
-                (number, Followed { process, inner_id: inner_id(id), is_left_over: self.is_ending })
-            };
-            self.followed.extend(pidfd_open(id, PidfdFlags::empty()).map(entry));
+        self.followed.remove(&id);
+        let open = || {
+            let process = pidfd_open(id, PidfdFlags::empty())?;
+            Ok((
+                id,
+                Followed {
+                    process,
+                    status: Status::of(id)?,
+                    is_left_over: self.is_ending,
+                    only_waits: false,
+                },
+            ))
+        };
+        self.followed.extend(self.mishaps.unless_overlooked(open()));
+    }
+
+    /// Returns whether a process that it is for has a handler for it.
+    fn note_signal(&mut self, call: &Call, signal: c_int) -> io::Result<bool> {
+        let sender = Status::of(call.thread)?;
+        let target = signals::target_of(call, sender)?;
+        // The signal must not excuse a death that has come before it.
+        self.look_at_unreaped(target);
+        self.look_at_ends();
+        self.sent.add(sender, target, signal);
+        let mut is_caught = false;
+        for (&id, followed) in self.followed.iter_mut().filter(|(_, it)| it.may_be(target)) {
+            if let Some(now) = self.mishaps.unless_overlooked(Status::of(id)) {
+                is_caught |= now.targets().contains(&target) && now.catches(signal);
+                // One that is being reaped has no ids any more.
+                followed.status = if now.id > 0 && now.group > 0 { now } else { followed.status };
+            }
         }
+        Ok(is_caught && ![libc::SYS_prctl, libc::SYS_setsid].contains(&call.number))
     }
 
     fn note_exit(&mut self, thread: Pid) {
@@ -191,45 +228,69 @@ impl Seen {
             fs::exists(format!("/proc/{first}/task/{thread}")).unwrap_or(false)
         };
         if self.first.is_some_and(has_thread) {
+            self.look_at_unreaped(Target::All);
             self.look_at_ends();
             self.followed.values_mut().for_each(|left| left.is_left_over = true);
             self.is_ending = true;
         }
     }
 
+    /// A parent may go on as soon as its child's pipe has closed, and never ask for its status.
+    fn look_at_unreaped(&mut self, among: Target) {
+        self.followed.retain(|&id, followed| {
+            let status =
+                followed.may_be(among).then(|| self.mishaps.unless_overlooked(exit_status(id)));
+            let signal = status.flatten().flatten().filter(|&status| libc::WIFSIGNALED(status));
+            // Had it been reaped, its id might be another's.
+            if let Some(status) = signal.filter(|_| !self.mishaps.note_end(followed, &self.sent)) {
+                self.mishaps.note_status(followed, status, &self.sent);
+            }
+            signal.is_none()
+        });
+    }
+
     fn look_at_ends(&mut self) {
-        self.followed.retain(|_, process| !self.mishaps.note_end(process, &self.targets));
-        self.next_look = (2 * self.followed.len()).clamp(8, MOST_FOLLOWED);
+        self.followed.retain(|_, process| !self.mishaps.note_end(process, &self.sent));
+        self.next_look = self.followed.len() + (self.followed.len() / 4).max(8);
     }
 }
 
-impl Targets {
-    /// `None` for anything but one process. One that kills itself has crashed.
-    fn add(&mut self, sender: Pid, target: Option<i32>) {
-        match target.filter(|_| self.processes.len() < MOST_TARGETS) {
-            Some(_) if target == inner_id(sender) => {}
-            Some(id) => _ = self.processes.insert(id),
-            None => self.may_be_any = true,
-        }
-    }
-
-    fn may_include(&self, id: Option<i32>) -> bool {
-        self.may_be_any || id.is_none_or(|id| self.processes.contains(&id))
+impl Followed {
+    /// It may have joined any group since it was last looked at.
+    fn may_be(&self, target: Target) -> bool {
+        !matches!(target, Target::Process(id) if id != self.status.id)
     }
 }
 
-/// The id of a thread's process in its own namespace.
-fn inner_id(thread: Pid) -> Option<i32> {
-    let status = fs::read(format!("/proc/{}/status", thread.as_raw_nonzero())).ok()?;
-    let status = String::from_utf8_lossy(&status);
-    let ids = status.lines().find_map(|line| line.strip_prefix("NStgid:"))?;
-    ids.split_whitespace().next_back()?.parse().ok()
+/// `None` for a process that has not begun to exit.
+fn exit_status(id: Pid) -> io::Result<Option<c_int>> {
+    let text = fs::read(format!("/proc/{}/stat", id.as_raw_nonzero()))?;
+    let text = String::from_utf8_lossy(&text);
+    let field =
+        |place| text.rsplit_once(") ")?.1.split_whitespace().nth(place)?.parse::<u64>().ok();
+    let is_exiting = field(FLAGS_FIELD).is_some_and(|flags| flags & EXITING != 0);
+    Ok(field(STATUS_FIELD).filter(|_| is_exiting).map(|status| status as c_int))
 }
 
 impl Mishaps {
+    /// That a process has gone, or is only a thread, is an answer. Any other failure is noted.
+    fn unless_overlooked<T>(&mut self, look: io::Result<T>) -> Option<T> {
+        let note = |error: &io::Error| {
+            if error.kind() != io::ErrorKind::NotFound
+                && !matches!(error.raw_os_error(), Some(libc::ESRCH | libc::EINVAL))
+            {
+                self.oversight = Some(error.to_string());
+                // A user's own process may have a low soft limit. The next attempt then has room.
+                let maximum = getrlimit(Resource::Nofile).maximum;
+                let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+            }
+        };
+        look.inspect_err(note).ok()
+    }
+
     /// False if there is more to learn of the process. Linux keeps a status that the parent has
     /// taken only from version 6.15 on. Before that no crash is seen here.
-    fn note_end(&mut self, followed: &Followed, targets: &Targets) -> bool {
+    fn note_end(&mut self, followed: &Followed, sent: &Sent) -> bool {
         let process = &followed.process;
         // SAFETY: all zeros is a valid request, which outlives the call and is of the type it takes.
         let (outcome, about) = unsafe {
@@ -238,13 +299,22 @@ impl Mishaps {
             (libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &mut about), about)
         };
         let has_ended = outcome == 0 && about.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0;
-        let signal = libc::WTERMSIG(about.exit_code);
-        let is_meant = followed.is_left_over || targets.may_include(followed.inner_id);
-        let is_crash = CRASHES.contains(&signal) || signal == libc::SIGKILL && !is_meant;
-        if has_ended && libc::WIFSIGNALED(about.exit_code) && is_crash {
-            self.crash = Some(signal);
+        if has_ended {
+            self.note_status(followed, about.exit_code, sent);
         }
         has_ended || outcome != 0
+    }
+
+    fn note_status(&mut self, followed: &Followed, status: c_int, sent: &Sent) {
+        let signal = libc::WTERMSIG(status);
+        let is_cleared_away =
+            followed.is_left_over && [libc::SIGKILL, libc::SIGHUP].contains(&signal);
+        let is_harmless = is_cleared_away
+            || followed.only_waits && signal == libc::SIGTERM
+            || sent.is_harmless(signal, followed.status);
+        if libc::WIFSIGNALED(status) && !is_harmless {
+            self.crash = Some(signal);
+        }
     }
 }
 

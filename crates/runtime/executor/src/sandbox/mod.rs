@@ -13,6 +13,7 @@ mod firewall;
 mod folder_locks;
 mod forbidden;
 mod helper;
+mod host_mounts;
 pub mod huge_files;
 mod imports;
 mod isolation;
@@ -29,6 +30,8 @@ mod seccomp;
 mod served;
 mod shared_memory;
 mod shield;
+mod signals;
+mod spared;
 mod subreaper;
 mod tcp_listeners;
 mod terminal;
@@ -53,8 +56,8 @@ use gridspan_model::destination::Destination;
 use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::{Deserialize, Serialize};
 
-use self::cgroup::Cgroup;
 pub(crate) use self::mishaps::{Mishaps, ProcessWatch};
+use self::{cgroup::Cgroup, host_mounts::HostMounts};
 pub use self::{
     cgroup::Cgroups,
     child::{Child, SpawnError},
@@ -66,9 +69,10 @@ pub use self::{
     protocol::{Command, Ending},
     served::{HeldFolder, Programs, why_none_is_served},
     shield::can_shield,
+    spared::Spared,
     trace::{
-        BYTECODE_FOLDER, Found, Reach, Sight, Sighted, Sightings, Stamp, Trace, is_software,
-        is_systems,
+        BYTECODE_FOLDER, Found, Reach, Sight, Sighted, Sightings, Stamp, Trace, is_owners_trouble,
+        is_software, is_systems,
     },
     usage::Excess,
     view::{TEMPORARY_FOLDERS, View},
@@ -85,6 +89,9 @@ pub struct Policy {
     /// Those of the `readable` files of which a shielded sandbox gets a copy that it may change, if
     /// they lie in its temporary folders.
     pub copied: Vec<PathBuf>,
+    /// For a host that cannot shield a sandbox: what the owner keeps programs from changing, if
+    /// [`Policy::can_spare`].
+    pub spared: Option<Spared>,
     /// The sandbox makes its own folder in this one.
     pub scratch: PathBuf,
     /// What stays hidden although it lies in something that is shown.
@@ -185,6 +192,11 @@ impl Policy {
         self.traced_outside.as_ref().is_some_and(can_tell) && seccomp::is_available(self.isolation)
     }
 
+    /// Whether this host lets the owner answer the calls by which programs change files.
+    pub fn can_spare(&self) -> bool {
+        !self.has_wrapper && seccomp::is_available(self.isolation)
+    }
+
     fn filter(&self) -> Option<seccomp::Filter> {
         let (guards, traces) = (self.has_guard(), self.is_traced());
         // Under a filter nothing is setuid, which an image's wrapper may need.
@@ -197,8 +209,9 @@ impl Policy {
             has_firewall: self.has_firewall(),
             traces,
             watches,
+            spares: self.spared.is_some() && self.can_spare(),
         };
-        (guards || traces || watches).then_some(filter)
+        (guards || traces || watches || filter.spares).then_some(filter)
     }
 
     /// Whether a folder that a user names may be made writable. Not if a hidden one lies within,
@@ -231,6 +244,7 @@ pub struct Sandbox {
     subreaper: Pid,
     folder: Folder,
     view: View,
+    host_mounts: Option<HostMounts>,
     terminals: Option<OwnedFd>,
     firewall: Firewall,
     /// `None` if it is not traced.
@@ -282,6 +296,11 @@ impl Folder {
     /// Is there only if the cover is seen through an overlay, and holds the rest of that.
     fn layers(&self) -> PathBuf {
         self.0.join("layers")
+    }
+
+    /// Is there only if the cover's own file system takes no overlay, so that memory stands in for it.
+    fn layers_in_memory(&self) -> PathBuf {
+        self.layers().join("memory")
     }
 
     fn temporary_inside(&self, isolation: Isolation) -> PathBuf {
@@ -336,10 +355,14 @@ impl Sandbox {
             self.trace = policy.traced_outside.as_ref().filter(|_| filter.traces).map(|own| {
                 let own = own.iter().chain([&policy.scratch]);
                 let own = own.flat_map(|it| [Ok(it.clone()), it.canonicalize()]).flatten();
-                Trace::new(self.view.clone(), own.collect())
+                Trace::new(self.view.clone(), own.collect(), self.host_mounts.take())
             });
             let (view, destinations) = (self.view.clone(), policy.destinations.clone());
-            let observers = (self.trace.clone(), self.processes.clone());
+            let own = [self.folder.home(), self.folder.temporary()]
+                .into_iter()
+                .chain(policy.counted.clone());
+            let spared = policy.spared.as_ref().map(|spared| spared.for_sandbox(own));
+            let observers = (self.trace.clone(), self.processes.clone(), spared);
             self.firewall = Firewall::start(calls, filter, view, destinations, observers)?;
         }
         Ok(self)
@@ -354,6 +377,8 @@ impl Sandbox {
         if !policy.served.is_empty() && policy.isolation != Isolation::Namespaces {
             return Err(io::Error::other("this host allows no user namespaces"));
         }
+        let follows_mounts = policy.isolation == Isolation::Namespaces && policy.is_traced();
+        let host_mounts = follows_mounts.then(HostMounts::now).transpose()?;
         let (control, theirs) = UnixStream::pair()?;
         let folder = Folder::create(policy)?;
         let view = View::new(policy, &folder);
@@ -371,6 +396,7 @@ impl Sandbox {
             subreaper,
             folder,
             view,
+            host_mounts,
             terminals: None,
             firewall: Firewall::default(),
             trace: None,
@@ -390,7 +416,9 @@ impl Sandbox {
         }
         // An overlay would go on showing what is taken from beneath it.
         let is_covered = |left: &PathBuf| left.starts_with(self.folder.cover());
-        if entries.difference(&self.furniture).any(is_covered) && self.folder.layers().exists() {
+        if entries.difference(&self.furniture).any(is_covered) && self.folder.layers().exists()
+            || self.folder.layers_in_memory().exists()
+        {
             return Err(io::ErrorKind::Unsupported.into());
         }
         if entries.len() > self.furniture.len() {

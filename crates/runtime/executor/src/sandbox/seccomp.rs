@@ -29,7 +29,7 @@ use seccompiler::{
     SeccompRule,
 };
 
-use super::{Isolation, account, mishaps, modes, trace};
+use super::{Isolation, account, mishaps, modes, spared, trace};
 
 /// Which calls come to the owner.
 #[derive(Clone, Copy)]
@@ -42,6 +42,8 @@ pub(super) struct Filter {
     /// Each `flock` that lacks this mark.
     pub(super) folder_lock_mark: Option<c_int>,
     pub(super) watches: bool,
+    /// Those that change a file.
+    pub(super) spares: bool,
 }
 
 /// `AUDIT_ARCH_AARCH64` or `AUDIT_ARCH_X86_64`.
@@ -58,6 +60,7 @@ pub(super) fn is_available(isolation: Isolation) -> bool {
         has_firewall: true,
         traces: false,
         watches: false,
+        spares: false,
     };
     let try_filter = move || install(wanted).is_ok();
     let has_filters = || thread::spawn(try_filter).join().unwrap_or(false);
@@ -100,7 +103,7 @@ pub(super) fn answer_promptly(listener: &OwnedFd) {
 }
 
 fn filter(
-    Filter { guards, folder_lock_mark, has_firewall, traces, watches }: Filter,
+    Filter { guards, folder_lock_mark, has_firewall, traces, watches, spares }: Filter,
 ) -> Result<BpfProgram> {
     let condition = |argument, comparison, value: c_int| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
@@ -166,6 +169,15 @@ fn filter(
     if let Some(mark) = folder_lock_mark {
         rules.insert(libc::SYS_flock, vec![is_none_of(2, &[mark])?]);
     }
+    for &(number, .., change) in spared::CALLS.iter().filter(|_| spares) {
+        let cases = match change {
+            spared::Change::Opens(flags) => {
+                vec![has_bit(flags, libc::O_WRONLY)?, has_bit(flags, libc::O_RDWR)?]
+            }
+            _ => Vec::new(),
+        };
+        rules.insert(number, cases);
+    }
     if watches {
         rules.extend(mishaps::calls(traces)?);
     }
@@ -193,7 +205,11 @@ fn filter(
             let has_action = SeccompCondition::new(1, SeccompCmpArgLen::Qword, SeccompCmpOp::Ne, 0);
             SeccompRule::new(vec![condition(0, test, signal)?, has_action?])
         };
-        let signals = own_signals().chain([(SeccompCmpOp::Eq, libc::SIGCHLD)]);
+        let signals = match watches {
+            true => vec![(SeccompCmpOp::Ne, 0)],
+            false => own_signals().chain([(SeccompCmpOp::Eq, libc::SIGCHLD)]).collect(),
+        };
+        let signals = signals.into_iter();
         rules.insert(libc::SYS_rt_sigaction, signals.map(sets_handler).collect::<Result<_, _>>()?);
     }
     let filter = SeccompFilter::new(rules, SeccompAction::Allow, stand_in, architecture)?;

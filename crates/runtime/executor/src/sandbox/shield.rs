@@ -74,7 +74,15 @@ pub(super) fn arrange(
         });
         BTreeSet::from_iter(within)
     };
-    let on_cover = Overlay::mount(&folder.cover(), &folder.layers(), unlisted_in(&on_disk));
+    let on_cover = Overlay::over(unlisted_in(&on_disk), |names| {
+        // Neither NFS nor another overlay can be an upper layer.
+        Overlay::mount(&folder.cover(), &folder.layers(), names).or_else(|| {
+            let layers = folder.layers_in_memory();
+            fs::create_dir_all(&layers).ok()?;
+            mount::mount("tmpfs", &layers, "tmpfs", MountFlags::empty(), c"").ok()?;
+            Overlay::mount(&layers.join("upper"), &layers, names)
+        })
+    })?;
     let cover = locate(on_cover.as_ref().map_or(&folder.cover(), |it| &it.merged))?;
     let mut overlays = Vec::from_iter(on_cover);
     for folder in on_disk.iter().flatten() {
@@ -83,7 +91,8 @@ pub(super) fn arrange(
     if let Some(folder) = &in_memory {
         mount::mount("tmpfs", folder, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, c"")?;
         let (layers, names) = (folder.join(".layers"), unlisted_in(slice::from_ref(&in_memory)));
-        if let Some(overlay) = Overlay::mount(&layers.join("upper"), &layers, names) {
+        let mount = |names: &_| Overlay::mount(&layers.join("upper"), &layers, names);
+        if let Some(overlay) = Overlay::over(names, mount)? {
             mount::mount_bind(&overlay.merged, folder)?;
             overlays.push(overlay);
         }
@@ -118,9 +127,22 @@ struct Overlay<'a> {
 }
 
 impl<'a> Overlay<'a> {
-    /// `None` if there is nothing to leave out, or if this Linux or this file system allows no overlay.
-    fn mount(upper: &Path, layers: &Path, names: BTreeSet<&'a OsStr>) -> Option<Self> {
-        names.first()?;
+    /// `None` if there is nothing to leave out.
+    fn over(
+        names: BTreeSet<&'a OsStr>,
+        mount: impl FnOnce(&BTreeSet<&'a OsStr>) -> Option<Self>,
+    ) -> Result<Option<Self>> {
+        let Some(project) = names.first() else { return Ok(None) };
+        mount(&names).map(Some).with_context(|| {
+            format!(
+                "your folder {project:?} lies in a temporary folder, and this Linux allows no overlay \
+                 to keep it from a kernel that clears that. Move your folder elsewhere"
+            )
+        })
+    }
+
+    /// `None` if this Linux or this file system allows no overlay.
+    fn mount(upper: &Path, layers: &Path, names: &BTreeSet<&'a OsStr>) -> Option<Self> {
         let [lower, work, merged] = ["lower", "work", "merged"].map(|it| layers.join(it));
         [upper, &lower, &work, &merged].into_iter().try_for_each(fs::create_dir_all).ok()?;
         // Linux never asks a tmpfs whether an entry is still there.
@@ -134,7 +156,7 @@ impl<'a> Overlay<'a> {
         let options = CString::new(options).ok()?;
         mount::mount("overlay", &merged, "overlay", MountFlags::empty(), &*options).ok()?;
         let [lower, ..] = held;
-        Some(Self { merged, lower, names })
+        Some(Self { merged, lower, names: names.clone() })
     }
 
     fn unlist(&self) {

@@ -25,9 +25,11 @@ use super::{
     choice::Choice,
     detours::{Detours, PathUse},
     exec,
+    host_mounts::HostMounts,
     imports::Imports,
     modes,
     seccomp::Call,
+    signals::bit_of,
     timers::Timers,
     view::{Access, MAX_LINKS},
 };
@@ -232,7 +234,7 @@ impl Sighted {
             return target.map_or(Found::Nothing, |it| Found::Link(it.into()));
         }
         let is_opened = self.sight != Sight::Looked;
-        let Ok(about) = self.path.metadata() else { return Found::Nothing };
+        let Ok(about) = metadata(&self.path) else { return Found::Nothing };
         if matches!(self.sight, Sight::Dated | Sight::Picked) {
             return Found::Order(match about.is_dir() {
                 true => order_in(&self.path),
@@ -255,6 +257,19 @@ impl Sighted {
         }
     }
 
+    /// For a further use. A link or a folder that is exchanged and put back moves no file's stamp, so
+    /// if something else is there now, this returns what will never be found.
+    fn found_again(&self, first: Found) -> Found {
+        let is_watched = self.reach == Reach::Readable
+            && matches!(self.sight, Sight::Opened | Sight::Followed)
+            && !matches!(first, Found::Folder(_) | Found::Order(_))
+            && !is_systems(&self.path);
+        match is_watched.then(|| self.find()).filter(|&now| now != first) {
+            Some(now) => Found::Order(blake3::hash(format!("{now:?}").as_bytes()).into()),
+            None => first,
+        }
+    }
+
     /// Whether a program that has found this has read something where any program may write. That
     /// a folder or an empty file is there can be confirmed, like an absence.
     pub fn is_unvouched(&self, found: Found) -> bool {
@@ -264,6 +279,20 @@ impl Sighted {
         );
         self.reach == Reach::Writable && !is_only_there
     }
+}
+
+/// Here `..` also leads to the folder of a file, as in the aliases of a linked program's neighbours.
+fn metadata(path: &Path) -> std::io::Result<std::fs::Metadata> {
+    let Some(link) =
+        path.ancestors().filter(|part| part.ends_with("..")).last().and_then(Path::parent)
+    else {
+        return path.metadata();
+    };
+    let mut real = link.canonicalize()?;
+    for part in path.iter().skip(link.iter().count()) {
+        if part == ".." { _ = real.pop() } else { real.push(part) }
+    }
+    real.metadata()
 }
 
 fn order_in(folder: &Path) -> [u8; 32] {
@@ -291,6 +320,8 @@ pub struct Sightings {
     /// The tracing may have made one of the kernel's calls fail, so neither its output nor its
     /// failure counts. It must be run without.
     pub is_disturbed: bool,
+    /// One of its programs may be run and not read, so that none of its paths could be seen.
+    pub is_unreadable: bool,
     origins: Vec<(Trace, u64)>,
 }
 
@@ -305,6 +336,7 @@ impl Sightings {
         self.paths.extend(other.paths);
         self.is_complete &= other.is_complete;
         self.is_disturbed |= other.is_disturbed;
+        self.is_unreadable |= other.is_unreadable;
         self.origins.extend(other.origins);
     }
 
@@ -313,7 +345,10 @@ impl Sightings {
     pub fn are_outdated(&self) -> bool {
         let is_replaced = |it: &Shown| it.is_used.load(Relaxed) && inode_at(&it.path) != it.inode;
         self.origins.iter().any(|(trace, _)| {
-            trace.0.is_outdated.fetch_or(trace.0.shown.iter().any(is_replaced), Relaxed);
+            trace.0.is_outdated.fetch_or(
+                trace.0.shown.iter().any(is_replaced) || trace.has_used_other_mounts(),
+                Relaxed,
+            );
             trace.is_outdated()
         })
     }
@@ -343,6 +378,8 @@ struct Shared {
     own: Vec<PathBuf>,
     /// The host's folders and links that the sandbox shows, which stay as they were when it began.
     shown: Vec<Shown>,
+    /// If it has mounts of its own: the host's, as they were before it began.
+    mounts: Option<HostMounts>,
     /// The sandbox has a root of the user's own, which stands in for all that is hidden.
     has_own_root: bool,
     began: Instant,
@@ -375,6 +412,8 @@ struct Notes {
     settled_at: u64,
     is_launching: bool,
     has_missed_some: bool,
+    /// The owner may not read some process's memory, and so sees none of its paths.
+    is_unreadable: bool,
     imports: Imports,
     timers: Timers,
     detours: Detours,
@@ -388,10 +427,20 @@ struct Notes {
     has_signals: bool,
     /// Such a signal has a handler, after which an interrupted call is not made again.
     has_interrupting_handler: bool,
+    /// The other signals that have such a handler, and those that have been sent to a handler.
+    interrupting: u64,
+    caught: u64,
+    oversight: Option<String>,
     is_disturbed: bool,
 }
 
 impl Notes {
+    fn add_alias(&mut self, alias: (PathBuf, PathBuf)) {
+        if self.aliases.len() < MOST_ALIASES {
+            self.aliases.insert(alias);
+        }
+    }
+
     /// Whether a link's text is all that programs have had from it, which makes that data.
     fn is_only_read(&self, link: &Path) -> bool {
         let is_through =
@@ -416,7 +465,7 @@ struct Place {
 }
 
 impl Trace {
-    pub(super) fn new(view: View, own: Vec<PathBuf>) -> Self {
+    pub(super) fn new(view: View, own: Vec<PathBuf>, mounts: Option<HostMounts>) -> Self {
         let is_hosts = |(path, access): &&(PathBuf, Access)| {
             matches!(access, Access::Link | Access::Readable | Access::Writable)
                 && may_be_input(path, &view)
@@ -434,6 +483,7 @@ impl Trace {
             view,
             own,
             shown,
+            mounts,
             has_own_root,
             began: Instant::now(),
             is_outdated,
@@ -444,6 +494,22 @@ impl Trace {
     /// Whether the sandbox has been found to show what the host has since replaced.
     pub(crate) fn is_outdated(&self) -> bool {
         self.0.is_outdated.load(Relaxed)
+    }
+
+    /// Whether programs have used a path on whose way the host has mounted or unmounted something since.
+    fn has_used_other_mounts(&self) -> bool {
+        let Some(mounts) = &self.0.mounts else { return false };
+        let Ok(mut points) = mounts.changed_points() else { return true };
+        points.retain(|point| {
+            self.0.shown.iter().any(|shown| point.starts_with(&shown.path) && *point != shown.path)
+        });
+        let notes = self.notes();
+        points.iter().any(|point| {
+            let placed = notes.places.values().flatten().map(|place| &place.real);
+            placed
+                .chain(notes.seen.keys().map(|sighted| &sighted.path))
+                .any(|path| path.starts_with(point))
+        })
     }
 
     fn notes(&self) -> std::sync::MutexGuard<'_, Notes> {
@@ -507,6 +573,7 @@ impl Trace {
             paths: due.map(|(sighted, note)| (judged(sighted), note.found)).collect(),
             is_complete: !notes.has_missed_some,
             is_disturbed: notes.is_disturbed,
+            is_unreadable: notes.is_unreadable,
             origins: vec![(self.clone(), notes.clock)],
         }
     }
@@ -515,6 +582,19 @@ impl Trace {
     pub fn is_interruptible(&self) -> bool {
         let notes = self.notes();
         (notes.has_signals || notes.timers.may_interrupt()) && notes.has_interrupting_handler
+            || notes.interrupting & notes.caught != 0
+    }
+
+    /// A program is sending this signal to a process that has a handler for it.
+    pub(super) fn note_caught(&self, signal: c_int) {
+        let notes = &mut *self.notes();
+        notes.caught |= bit_of(signal);
+        notes.has_signals |= is_own_signal(signal);
+    }
+
+    /// Why the owner has failed to look at something that the programs have used.
+    pub(crate) fn oversight(&self) -> Option<String> {
+        self.notes().oversight.clone()
     }
 
     /// A call has ended before it was answered.
@@ -565,8 +645,8 @@ impl Trace {
         } else if TIMER_CALLS.contains(&call.number) {
             self.notes().timers.note_timer(call.thread);
             return true;
-        } else if SIGNAL_CALLS.iter().any(|it| it.0 == call.number) {
-            self.notes().has_signals = true;
+        } else if let Some(&(_, place)) = SIGNAL_CALLS.iter().find(|it| it.0 == call.number) {
+            self.notes().has_signals |= is_own_signal(call.arguments[usize::from(place)] as c_int);
             return true;
         }
         let mut rows = CALLS.iter().filter(|row| row.0 == call.number).peekable();
@@ -597,6 +677,7 @@ impl Trace {
                 Err(Errno::PERM | Errno::ACCESS) => {
                     let notes = &mut self.notes();
                     notes.has_missed_some |= !notes.is_launching;
+                    notes.is_unreadable |= !notes.is_launching;
                 }
                 // The call itself will fail.
                 Err(_) => continue,
@@ -676,6 +757,11 @@ impl Trace {
         if handler <= libc::SIG_IGN as u64 {
             return;
         }
+        if signal as c_int != libc::SIGCHLD && !is_own_signal(signal as c_int) {
+            self.notes().interrupting |=
+                if flags == restarting { 0 } else { bit_of(signal as c_int) };
+            return;
+        }
         if signal as c_int != libc::SIGCHLD {
             self.notes().timers.note_handler(call.thread, signal as c_int, flags == restarting);
         }
@@ -716,14 +802,47 @@ impl Trace {
     fn note_program(&self, path: &Path, depth: usize) {
         const MOST_INTERPRETERS: usize = 4;
         self.note(path, Sight::Opened);
+        self.note_installation(path);
         let mut start = [0; 256];
         let read = self.0.view.open(path).and_then(|mut file| file.read(&mut start));
+        match read.as_ref().map_err(|error| (error.raw_os_error(), error)) {
+            Err((Some(libc::EACCES), _)) => {
+                let may_run = |real| rustix::fs::access(real, rustix::fs::Access::EXEC_OK).is_ok();
+                let is_run = self.0.view.resolve(path).is_ok_and(may_run);
+                self.notes().is_unreadable |= is_run;
+            }
+            Err((_, error)) if is_owners_trouble(error) => {
+                let notes = &mut *self.notes();
+                notes.has_missed_some = true;
+                notes.oversight = Some(format!("{}: {error}", path.display()));
+            }
+            _ => {}
+        }
         let line = start[..read.unwrap_or(0)].strip_prefix(b"#!").unwrap_or_default();
         let word = line.trim_ascii_start().split(u8::is_ascii_whitespace).next();
         let interpreter = Path::new(OsStr::from_bytes(word.unwrap_or_default()));
         if interpreter.is_absolute() && depth < MOST_INTERPRETERS {
             self.note_program(interpreter, depth + 1);
         }
+    }
+
+    /// A program learns its real path without a call that names it, and finds its neighbours by that.
+    /// They are known by the name that has started it too.
+    fn note_installation(&self, program: &Path) {
+        let Some(Place { named, real, reach }) = self.place_of(program) else { return };
+        if named == real || reach != Reach::Readable || is_systems(&real) {
+            return;
+        }
+        self.note_links(program);
+        let Some(folder) = real.parent().filter(|_| named.is_symlink()) else { return };
+        if named.parent().and_then(|beside| beside.canonicalize().ok()).as_deref() == Some(folder) {
+            return;
+        }
+        let alias = match folder.parent().filter(|_| folder.ends_with("bin")) {
+            Some(prefix) => (prefix.into(), named.join("../..")),
+            None => (folder.into(), named.join("..")),
+        };
+        self.notes().add_alias(alias);
     }
 
     /// For a link to `target` in the sandbox's own memory, through which the owner cannot follow paths.
@@ -755,7 +874,13 @@ impl Trace {
                 self.note_comparing(&path);
             }
             let alias = |(real, link): &(PathBuf, PathBuf)| {
-                Some(PathBuf::from_iter(link.iter().chain(path.strip_prefix(real).ok()?)))
+                let rest = path.strip_prefix(real).ok()?;
+                // Beside a program, folders list other packages, and sizes may depend on the prefix.
+                let is_compared = !link.ends_with("..")
+                    || path
+                        .metadata()
+                        .map_or(true, |about| about.is_file() && sight == Sight::Opened);
+                is_compared.then(|| PathBuf::from_iter(link.iter().chain(rest)))
             };
             let aliases = Vec::from_iter(self.notes().aliases.iter().filter_map(alias));
             for alias in aliases {
@@ -799,10 +924,7 @@ impl Trace {
             let reach = Reach::of(&link, view);
             let real = view.resolve(&link).ok().filter(|real| !is_systems(real));
             if let Some(real) = real.filter(|_| reach == Reach::Readable) {
-                let notes = &mut *self.notes();
-                if notes.aliases.len() < MOST_ALIASES {
-                    notes.aliases.insert((real, link.clone()));
-                }
+                self.notes().add_alias((real, link.clone()));
             }
             self.insert(Sighted { path: link.into(), sight: Sight::Followed, reach });
         }
@@ -810,7 +932,7 @@ impl Trace {
 
     fn insert(&self, sighted: Sighted) {
         let known = self.notes().seen.get(&sighted).map(|note| note.found);
-        let found = known.unwrap_or_else(|| sighted.find());
+        let found = known.map_or_else(|| sighted.find(), |first| sighted.found_again(first));
         let may_stay_open = sighted.sight == Sight::Opened
             && matches!(found, Found::File { .. })
             && !is_software(&sighted.path);
@@ -870,6 +992,13 @@ impl Trace {
             Some(Err(error)) if error.kind() == ErrorKind::PermissionDenied && !is_redirectable => {
                 self.hidden_place(path)
             }
+            Some(Err(error))
+                if error.kind() == ErrorKind::PermissionDenied && !links.is_empty() =>
+            {
+                let end =
+                    view.end_of(path).filter(|end| may_be_input(end, view) && !self.is_own(end));
+                end.and_then(|end| self.hidden_place(&end))
+            }
             _ => None,
         };
         if !is_redirectable {
@@ -894,6 +1023,24 @@ impl Trace {
     fn is_own(&self, path: &Path) -> bool {
         self.0.own.iter().any(|folder| path.starts_with(folder))
     }
+}
+
+/// Whether the owner's failure to read a file says nothing of what a program finds there.
+pub fn is_owners_trouble(error: &std::io::Error) -> bool {
+    const OF_THE_PATH: [c_int; 7] = [
+        libc::EACCES,
+        libc::EPERM,
+        libc::ENOENT,
+        libc::ENOTDIR,
+        libc::EISDIR,
+        libc::ELOOP,
+        libc::ENAMETOOLONG,
+    ];
+    error.raw_os_error().is_some_and(|code| !OF_THE_PATH.contains(&code))
+}
+
+fn is_own_signal(signal: c_int) -> bool {
+    OWN_SIGNALS.contains(&signal) || signal >= FIRST_REAL_TIME_SIGNAL
 }
 
 fn is_from_shell(call: &Call) -> bool {
@@ -930,7 +1077,7 @@ pub fn is_software(path: &Path) -> bool {
         "rb", "lua", "jar", "R",
     ];
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    super::view::SYSTEM.iter().any(|folder| path.starts_with(folder))
+    is_systems(path)
         || path.extension().is_some_and(|it| CODE.iter().any(|code| it == *code))
         || name.contains(".so.")
 }

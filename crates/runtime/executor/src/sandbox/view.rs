@@ -257,6 +257,13 @@ impl View {
         self.on_host(&found)
     }
 
+    /// Where the links that programs can see lead this path, even if that is hidden.
+    pub(super) fn end_of(&self, path: &Path) -> Option<PathBuf> {
+        let (mut found, read_link) =
+            (PathBuf::new(), |part: &Path| self.on_host(part)?.read_link());
+        follow(path, &mut found, &mut Vec::new(), &read_link, &|_| true).ok().map(|()| found)
+    }
+
     /// Opens a regular file. It checks where a handle leads before it reads, since a program can
     /// change a link at any time, and a pipe or a device would hold the owner for ever.
     pub fn open(&self, path: &Path) -> io::Result<fs::File> {

@@ -179,6 +179,7 @@ impl FileSource {
             let described = exports::open_under(&real, path).and_then(|(file, at)| {
                 hidden.iter().try_for_each(|hidden| hidden.check(&at))?;
                 let (is_quiet, metadata) = (exports::watch_mappings(&file), file.metadata()?);
+                exports::outlast_stamp(&metadata);
                 // Asking a network file system what it is takes a round trip.
                 let query = || exports::times_show_writes(&file);
                 let is_local = *devices.lock().unwrap().entry(metadata.dev()).or_insert_with(query);

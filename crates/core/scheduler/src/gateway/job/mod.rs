@@ -381,6 +381,7 @@ impl SiteJob {
             dispatched: self.attempts.live_count() + self.runs.count(),
             charge: self.running,
             idle_slots: self.counts.idle,
+            has_second_host: self.counts.has_second_host,
             shortage: self.counts.shortage.clone(),
             has_files: self.hosts.any_ready(),
             given_up: self.attempts.given_up(&self.health),

@@ -37,6 +37,8 @@ pub struct SlotCount {
     /// How many chunks need a slot.
     pub waiting: u64,
     pub usable: UsableNodes,
+    /// The nodes that fit are on more than one host.
+    pub has_second_host: bool,
     /// Why there are no slots, if there are nodes that fit.
     pub shortage: Option<String>,
 }
@@ -58,6 +60,7 @@ pub enum ReviewStage {
 #[derive(Default)]
 pub struct CountInProgress {
     counts: SlotCount,
+    first_fitting_host: Option<HostId>,
     last_host: Option<HostId>,
     fitting_nodes: usize,
     /// Of the nodes that fit: how many have time for a chunk, and when the last leaves.
@@ -207,6 +210,8 @@ impl SiteJob {
             return;
         }
         let has_time = self.can_lead(now, node);
+        let host = node.hello.host;
+        count.counts.has_second_host |= *count.first_fitting_host.get_or_insert(host) != host;
         count.fitting_nodes += 1;
         count.nodes_with_time += usize::from(has_time);
         count.last_leaves_at = count.last_leaves_at.max(node.leaves_at);
@@ -221,7 +226,7 @@ impl SiteJob {
             counts.idle += u64::from(node.free_slots(&self.request));
         }
         counts.usable.nodes += 1;
-        if count.last_host.replace(node.hello.host) != Some(node.hello.host) {
+        if count.last_host.replace(host) != Some(host) {
             counts.usable.hosts += 1;
             let is_isolated = node.hello.resources.isolates_users;
             counts.grain =

@@ -1,7 +1,7 @@
 //! A site's side of `--verify`: an output that must be agreed on stays on its node until it is.
 //!
-//! That is the output of each chosen chunk, and every output until one of the site's has been
-//! agreed on. Whatever is combined or uploaded therefore counts, whoever fails afterwards.
+//! That is the output of each chosen chunk, and every output until two different ones of the site's have
+//! been agreed on. Whatever is combined or uploaded therefore counts, whoever fails afterwards.
 
 use std::collections::BTreeMap;
 
@@ -83,15 +83,22 @@ impl Unverified {
         taken
     }
 
-    /// The outputs that are to be compared. A site that is not verified yet offers any one.
+    /// The outputs that are to be compared. A site that is not verified yet offers one that is
+    /// unlike what it has agreed on.
     pub fn report(&self, slots: u64) -> BTreeMap<Chunk, Vec<OutputDigest>> {
         let open = self.comparisons.open.shared_with(&self.chunks);
         let room = (2 * slots as usize + SPARE_COMPARISONS).saturating_sub(open.count() as usize);
         let others = self.outputs.keys().copied().filter(|&chunk| !open.contains(chunk));
-        let chosen = others.filter(|&chunk| self.is_chosen(chunk)).take(room);
+        let Comparisons { is_site_verified, only_output, .. } = self.comparisons;
+        let is_novel = |chunk: &Chunk| {
+            self.outputs[chunk].iter().any(|output| Some(output.written.digest) != only_output)
+        };
+        // With nothing else to show, a site can only have each of its outputs compared.
+        let offers_all = !is_site_verified && !self.outputs.keys().any(is_novel);
+        let chosen = others.filter(|&chunk| offers_all || self.is_chosen(chunk)).take(room);
         let mut chunks = Vec::from_iter(open.ranges().flatten().chain(chosen));
-        if chunks.is_empty() && !self.comparisons.is_site_verified {
-            chunks.extend(self.outputs.keys().next());
+        if !is_site_verified && !chunks.iter().any(is_novel) {
+            chunks.extend(self.outputs.keys().copied().find(is_novel));
         }
         let digests = |chunk| self.outputs[&chunk].iter().map(|output| output.written).collect();
         chunks.into_iter().map(|chunk| (chunk, digests(chunk))).collect()

@@ -1,0 +1,190 @@
+//! Guards a user's files against accidents of the user's own kernels, on a host that can mount
+//! nothing. Kernels have the machine's real `/tmp` there, so the owner answers each call that would
+//! change a file: in a temporary folder, a kernel may change only what its job has made.
+//!
+//! This is no guard against a program that means harm.
+
+use std::{
+    collections::HashMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, Weak},
+};
+
+use libc::{c_int, c_long};
+use rustix::io::Errno;
+
+use super::{
+    ProcessWatch, TEMPORARY_FOLDERS,
+    seccomp::{Answer, Call},
+};
+
+/// What a call does to a path.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Change {
+    /// With the flags in this argument.
+    Opens(u8),
+    Writes,
+    /// It puts another file in its place.
+    Replaces,
+    Removes,
+    /// It fails if anything is there.
+    Makes,
+}
+
+/// Which argument has the folder that a path starts from, and which the path.
+pub(super) const CALLS: &[(c_long, Option<u8>, u8, Change)] = &[
+    (libc::SYS_openat, Some(0), 1, Change::Opens(2)),
+    (libc::SYS_truncate, None, 0, Change::Writes),
+    (libc::SYS_unlinkat, Some(0), 1, Change::Removes),
+    (libc::SYS_renameat2, Some(0), 1, Change::Removes),
+    (libc::SYS_renameat2, Some(2), 3, Change::Replaces),
+    (RENAMEAT, Some(0), 1, Change::Removes),
+    (RENAMEAT, Some(2), 3, Change::Replaces),
+    (libc::SYS_mkdirat, Some(0), 1, Change::Makes),
+    (libc::SYS_mknodat, Some(0), 1, Change::Makes),
+    (libc::SYS_symlinkat, Some(1), 2, Change::Makes),
+    (libc::SYS_linkat, Some(2), 3, Change::Makes),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_open, None, 0, Change::Opens(1)),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_creat, None, 0, Change::Writes),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_unlink, None, 0, Change::Removes),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_rmdir, None, 0, Change::Removes),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_rename, None, 0, Change::Removes),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_rename, None, 1, Change::Replaces),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_mkdir, None, 0, Change::Makes),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_symlink, None, 1, Change::Makes),
+    #[cfg(target_arch = "x86_64")]
+    (libc::SYS_link, None, 1, Change::Makes),
+];
+
+/// The C library's list lacks it for AArch64.
+const RENAMEAT: c_long = if cfg!(target_arch = "aarch64") { 38 } else { 264 };
+
+/// What one job's kernels may not change. All its paths are real ones.
+#[derive(Clone, Debug, Default)]
+pub struct Spared {
+    /// The job's files and folders, wherever they lie.
+    files: Vec<PathBuf>,
+    /// In the temporary folders: where the command means to write.
+    writable: Vec<PathBuf>,
+    /// The folders of the sandbox whose calls are answered.
+    own: Vec<PathBuf>,
+    temporary: Vec<PathBuf>,
+    /// What kernels have made in the temporary folders, each with the attempt that last wrote it.
+    made: Arc<Mutex<HashMap<PathBuf, Weak<()>>>>,
+}
+
+impl Spared {
+    pub fn new(files: Vec<PathBuf>, writable: Vec<PathBuf>) -> Self {
+        Self {
+            files,
+            writable,
+            own: Vec::new(),
+            temporary: TEMPORARY_FOLDERS.iter().flat_map(fs::canonicalize).collect(),
+            made: Arc::default(),
+        }
+    }
+
+    /// For one sandbox, which may do as it likes within these folders.
+    pub(super) fn for_sandbox(&self, own: impl Iterator<Item = PathBuf>) -> Self {
+        Self { own: own.collect(), ..self.clone() }
+    }
+
+    /// `None` for a call that changes no file.
+    pub(super) fn answer(
+        &self,
+        call: &Call,
+        processes: &ProcessWatch,
+    ) -> Option<Result<Answer, Errno>> {
+        let mut rows = CALLS.iter().filter(|row| call.is_native && row.0 == call.number).peekable();
+        rows.peek()?;
+        let argument = |place: u8| call.arguments[usize::from(place)];
+        let judge = |&(_, folder, path, change): &(c_long, Option<u8>, u8, Change)| {
+            let flags = match change {
+                Change::Opens(flags) => argument(flags) as c_int,
+                _ => libc::O_WRONLY,
+            };
+            if flags & libc::O_ACCMODE == libc::O_RDONLY {
+                return Ok(());
+            }
+            let change = match change {
+                Change::Opens(_) if flags & libc::O_EXCL != 0 => Change::Makes,
+                Change::Opens(_) => Change::Writes,
+                other => other,
+            };
+            let folder = folder.map_or(libc::AT_FDCWD, |place| argument(place) as c_int);
+            let path = match call.full_path(folder, argument(path)) {
+                Err(Errno::NOENT | Errno::FAULT) => return Ok(()),
+                outcome => outcome?,
+            };
+            let appends = flags & (libc::O_APPEND | libc::O_TRUNC) == libc::O_APPEND;
+            real_path(&path, change)
+                .map_or(Ok(()), |real| self.judge(real, change, appends, processes))
+        };
+        Some(rows.try_for_each(judge).map(|()| Answer::Proceeds))
+    }
+
+    fn judge(
+        &self,
+        path: PathBuf,
+        change: Change,
+        appends: bool,
+        processes: &ProcessWatch,
+    ) -> Result<(), Errno> {
+        let is_in = |folders: &[PathBuf]| folders.iter().any(|folder| path.starts_with(folder));
+        let there = path.symlink_metadata().ok();
+        // Nothing is lost by a write to a device or a pipe, or by an unnamed file in a folder.
+        let is_harmless = |about: &fs::Metadata| {
+            change == Change::Makes || change == Change::Writes && !about.is_file()
+        };
+        if there.as_ref().is_some_and(is_harmless) {
+            return Ok(());
+        } else if is_in(&self.files) && !(change == Change::Removes && is_in(&self.temporary)) {
+            return Err(Errno::ROFS);
+        } else if !is_in(&self.temporary) || is_in(&self.own) && !self.own.contains(&path) {
+            return Ok(());
+        }
+        let made = &mut *self.made.lock().unwrap();
+        if made.len() == made.capacity() {
+            made.retain(|path, maker| maker.strong_count() > 0 || path.symlink_metadata().is_ok());
+            made.reserve(made.len() + 1);
+        }
+        let attempt = processes.attempt();
+        let maker = path.ancestors().find_map(|part| made.get(part));
+        let is_free =
+            maker.is_some_and(|maker| maker.ptr_eq(&attempt) || maker.strong_count() == 0);
+        match change {
+            // It stays the kernel's, since the call may yet fail.
+            Change::Removes if is_free => {}
+            Change::Removes if is_in(&self.writable) && there.is_some() => return Err(Errno::ROFS),
+            // So it would be on a node.
+            Change::Removes => return Err(Errno::NOENT),
+            _ if is_free || there.is_none() => _ = made.insert(path, attempt),
+            _ if appends || is_in(&self.writable) => {}
+            // A script might go on, and read the other's bytes for its own.
+            _ => {
+                processes.note_trespass(path);
+                return Err(Errno::ROFS);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `None` if the call will fail by itself, or is for one of the caller's own descriptors.
+fn real_path(path: &Path, change: Change) -> Option<PathBuf> {
+    let is_own = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/proc"];
+    if is_own.iter().any(|own| path.starts_with(own)) {
+        return None;
+    }
+    let followed = (change == Change::Writes).then(|| path.canonicalize().ok()).flatten();
+    followed.or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
+}

@@ -1,0 +1,13 @@
+# A long-lived kernel read a changed table in `/usr/local`
+
+**Found by** an independent test of kernels and their nodes.
+
+**Seen** Rows of two versions, with exit 0.
+
+**Cause** `is_software` took all of `/usr` for software.
+
+**Fix** It asks `is_systems`, which leaves `/usr/local` out.
+
+**Test** `all_is_compared_between_sites_but_what_rightly_differs`.
+
+**Cost** Data there is hashed in every job.

@@ -1,0 +1,95 @@
+//! However a kernel comes to a file, a site with another version is left out, and one with the same
+//! version under another prefix is used.
+
+use std::{fs, os::unix::fs::symlink, process::Command};
+
+use crate::reads::Sites;
+
+const OPTIONS: &str = "--sites north,east --software none";
+const NEW: &str = "#!/bin/sh\necho new\n";
+
+/// Runs the program `../lib/wave` beside its real path, which it learns as the loader does.
+const FINDER: &str = r#"#include <string.h>
+#include <unistd.h>
+int main() {
+    char path[4096] = "";
+    if (readlink("/proc/self/exe", path, 4000) > 0) strcpy(strrchr(path, '/'), "/../lib/wave");
+    return execl(path, path, NULL);
+}"#;
+
+/// Each way's command, and the file of the installation that it leads to.
+const WAYS: [(&str, &str); 8] = [
+    ("launch libexec/solver/core", "env/libexec/solver/core"),
+    ("launch lib/solver/step", "env/lib/solver/step"),
+    ("launch lib/libpsmig.so", "env/lib/libpsmig.so"),
+    ("launch share/solver/optional", "env/share/solver/optional"),
+    ("command -v optional >/dev/null && optional || echo old", "env/bin/optional"),
+    ("echo old | tac", "env/bin/tac"),
+    ("$apps/apps/current/bin/finder", "release/lib/wave"),
+    ("$apps/apps/linked", "tool/core"),
+];
+
+/// Gives the site an installation under `top`, in folders that bear its name.
+fn install(sites: &Sites, site: &str, top: &str) -> String {
+    sites.at(site, top, &[]);
+    let (own, prefix) = (format!("{site}-{top}/{site}"), sites.path(top).join(site));
+    WAYS.iter().for_each(|(_, file)| sites.install(&format!("{own}/{file}"), NEW));
+    for file in ["env/libexec/solver/core", "tool/core"] {
+        sites.install(&format!("{own}/{file}"), &format!("{NEW}PREFIX={}\n", prefix.display()));
+    }
+    let launch = "#!/bin/sh\npart=${0%/bin/*}/$1\n[ -e $part ] && exec $part; echo old\n";
+    sites.install(&format!("{own}/env/bin/launch"), launch);
+    sites
+        .install(&format!("{own}/tool/run"), "#!/bin/sh\nexec $(dirname $(readlink -f $0))/core\n");
+    fs::create_dir(sites.path(&own).join("release/bin")).unwrap();
+    fs::copy(sites.path("finder"), sites.path(&own).join("release/bin/finder")).unwrap();
+    for (link, target) in [("current", "release"), ("linked", "tool/run")] {
+        symlink(format!("{site}/{target}"), sites.path(&format!("{site}-{top}/{link}"))).unwrap();
+    }
+    own
+}
+
+/// North and east have equal installations. Returns east's folder too.
+fn two_installations() -> (Sites, String) {
+    let sites = Sites::new();
+    sites.install("finder.c", FINDER);
+    let mut compiler = Command::new("cc");
+    compiler.args(["-o", "finder", "finder.c"]).current_dir(sites.path(""));
+    assert!(compiler.status().unwrap().success());
+    let [_, at_east] = ["north", "east"].map(|site| {
+        let bin = sites.path(&format!("apps/{site}/env/bin"));
+        let hosts = sites.workstation.lab.folder().logs().with_file_name(format!("sites/{site}/hosts"));
+        let edit = r#"for file in "$0"/*/node*.env; do printf '\nPATH=%s:/usr/bin:/bin\n' "$1" >>"$file"; done"#;
+        assert!(Command::new("sh").args(["-c", edit]).args([hosts, bin]).status().unwrap().success());
+        install(&sites, site, "apps")
+    });
+    (sites, at_east)
+}
+
+#[test]
+fn equal_installations_under_different_prefixes_use_every_site() {
+    let (sites, _) = two_installations();
+    let script = WAYS.map(|(command, _)| format!("$({command})")).join(" ");
+    let job = sites.submit("all", OPTIONS, &format!("echo {script}"));
+    job.compute_at(&["north", "east"]);
+    let first = job.status()["number"].clone();
+    job.expect(&["new"; WAYS.len()].join(" "));
+    let status = job.status();
+    assert!(status["left_out"][0].is_null() && status["number"] == first, "{status}");
+}
+
+#[test]
+fn a_file_that_differs_or_is_missing_under_another_prefix_is_found_whichever_way_leads_to_it() {
+    let (sites, at_east) = two_installations();
+    for (number, (command, file)) in WAYS.into_iter().enumerate() {
+        let (id, path) = (format!("way{number}"), format!("{at_east}/{file}"));
+        match file.ends_with("optional") || file.ends_with("tac") {
+            true => fs::remove_file(sites.path(&path)).unwrap(),
+            false => sites.install(&path, &NEW.replace("new", "old")),
+        }
+        let job = sites.submit(&id, OPTIONS, command);
+        job.compute_at(&["north"]);
+        job.leave_out("east", file.rsplit('/').next().unwrap());
+        job.expect("new");
+    }
+}
