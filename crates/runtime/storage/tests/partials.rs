@@ -752,3 +752,14 @@ fn damage_is_found_in_every_threads_share_of_a_large_partial() {
     }
     partials.check(id).unwrap();
 }
+
+#[test]
+fn attempts_whose_records_end_with_their_own_checksums_have_different_digests() {
+    let digests = [1, 2, 1].map(|number: u32| {
+        let number = number.to_le_bytes();
+        let (_folder, partials) = store(1, Output::Concat);
+        let record = [number, crc32fast::hash(&number).to_le_bytes()].concat();
+        partials.check(leaf(&partials, 0, &record).unwrap()).unwrap().digest
+    });
+    assert!(digests[0] != digests[1] && digests[0] == digests[2]);
+}

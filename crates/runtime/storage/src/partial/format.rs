@@ -7,6 +7,7 @@ use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, thread};
 
 use gridspan_model::{Chunk, Extent, InputDigest, JobId, PartialId, codec, tiles::PartialDigest};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Error, source::Source};
 
@@ -33,12 +34,27 @@ struct Index {
     contents: Contents,
     /// One for each block of the data and headers.
     checksums: Vec<u32>,
+    /// Of the same bytes, to tell attempts apart. The checksums cannot: they are linear, so records
+    /// that end with their own CRCs give the same ones whatever they hold. Zero before release 0.6.
+    #[serde(default)]
+    hash: u64,
 }
 
 impl Index {
+    fn new(job: JobId, id: PartialId, contents: Contents, sums: BlockChecksums) -> Self {
+        Self { job, id, contents, checksums: sums.checksums, hash: sums.hasher.digest() }
+    }
+
+    fn append_to(&self, file: &File) -> io::Result<Extent> {
+        let body_bytes = file.metadata()?.len();
+        let end = self.encode()?;
+        file.write_all_at(&end, body_bytes)?;
+        Ok(self.extent(body_bytes + end.len() as u64))
+    }
+
     /// It leaves out the job, since a partial stays the same when another job inherits it.
     fn digest(&self) -> PartialDigest {
-        PartialDigest::of(&codec::encode(&(self.id, &self.contents, &self.checksums)))
+        PartialDigest::of(&codec::encode(&(self.id, &self.contents, &self.checksums, self.hash)))
     }
 
     fn extent(&self, file_bytes: u64) -> Extent {
@@ -111,6 +127,7 @@ impl Contents {
 pub struct BlockChecksums {
     bytes: u64,
     checksums: Vec<u32>,
+    hasher: Xxh3Default,
 }
 
 impl BlockChecksums {
@@ -119,6 +136,7 @@ impl BlockChecksums {
     }
 
     pub fn append(&mut self, mut bytes: &[u8]) {
+        self.hasher.update(bytes);
         while !bytes.is_empty() {
             let used = self.bytes % BLOCK_BYTES;
             let (block, rest) = bytes.split_at(bytes.len().min((BLOCK_BYTES - used) as usize));
@@ -129,10 +147,6 @@ impl BlockChecksums {
             self.bytes += block.len() as u64;
             bytes = rest;
         }
-    }
-
-    pub fn finish(self) -> Vec<u32> {
-        self.checksums
     }
 }
 
@@ -155,7 +169,7 @@ impl Partial {
         let [length, checksum, magic] = trailer;
         let length = u64::from(u32::from_le_bytes(length));
         // An index takes some 25 bytes a block, so a damaged length cannot cost much memory.
-        (magic == MAGIC && length <= 512 + file_bytes / 1024).then_some(())?;
+        (magic == MAGIC && length <= 528 + file_bytes / 1024).then_some(())?;
         let body_bytes = index_end.checked_sub(length)?;
         let mut encoded = vec![0; length as usize];
         file.read_exact_at(&mut encoded, body_bytes).ok()?;
@@ -169,10 +183,9 @@ impl Partial {
 
     /// Makes it another job's, in place.
     pub fn reseal(self, job: JobId) -> io::Result<()> {
-        let Index { id, contents, checksums, .. } = self.index;
         let Source::Here(file) = self.file else { return Err(io::ErrorKind::Unsupported.into()) };
         file.set_len(self.body_bytes)?;
-        seal(&file, job, id, contents, checksums).map(drop)
+        Index { job, ..self.index }.append_to(&file).map(drop)
     }
 
     pub fn id(&self) -> PartialId {
@@ -246,15 +259,17 @@ impl Partial {
 pub fn checksum_blocks(
     file: &File,
     mut inspect: impl FnMut(u64, &[u8]) -> io::Result<()>,
-) -> io::Result<Vec<u32>> {
+) -> io::Result<BlockChecksums> {
     let bytes = file.metadata()?.len();
     let mut block = vec![0; BLOCK_BYTES.min(bytes) as usize];
-    let checksum = |start| {
+    let mut checksums = BlockChecksums::default();
+    for start in (0..bytes).step_by(BLOCK_BYTES as usize) {
         let block = &mut block[..BLOCK_BYTES.min(bytes - start) as usize];
         file.read_exact_at(block, start)?;
-        inspect(start, block).map(|()| crc32fast::hash(block))
-    };
-    (0..bytes).step_by(BLOCK_BYTES as usize).map(checksum).collect()
+        inspect(start, block)?;
+        checksums.append(block);
+    }
+    Ok(checksums)
 }
 
 /// Appends the index and the trailer.
@@ -263,13 +278,9 @@ pub fn seal(
     job: JobId,
     id: PartialId,
     contents: Contents,
-    checksums: Vec<u32>,
+    checksums: BlockChecksums,
 ) -> io::Result<Extent> {
-    let body_bytes = file.metadata()?.len();
-    let index = Index { job, id, contents, checksums };
-    let end = index.encode()?;
-    file.write_all_at(&end, body_bytes)?;
-    Ok(index.extent(body_bytes + end.len() as u64))
+    Index::new(job, id, contents, checksums).append_to(file)
 }
 
 /// With the trailer.
@@ -277,9 +288,9 @@ pub fn encode_index(
     job: JobId,
     id: PartialId,
     contents: Contents,
-    checksums: Vec<u32>,
+    checksums: BlockChecksums,
 ) -> io::Result<Vec<u8>> {
-    Index { job, id, contents, checksums }.encode()
+    Index::new(job, id, contents, checksums).encode()
 }
 
 #[cfg(test)]

@@ -127,7 +127,7 @@ impl Resident {
         }
         (contents.inputs, contents.first_nan) = (self.inputs, self.first_nan);
         contents.data_bytes = checksums.bytes();
-        let index = format::encode_index(job, id, contents, checksums.finish())?;
+        let index = format::encode_index(job, id, contents, checksums)?;
         Ok(Encoded { partial: self, headers, index })
     }
 

@@ -61,8 +61,8 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    pub fn into_checksums(self) -> Vec<u32> {
-        self.checksums.finish()
+    pub fn into_checksums(self) -> BlockChecksums {
+        self.checksums
     }
 
     fn close_window(&mut self) {
