@@ -145,6 +145,8 @@ pub enum Command {
         users: BTreeSet<User>,
         may_read: bool,
     },
+    /// As `PassTime`, but dates only these jobs' results.
+    PassTimeAfter(Duration, Vec<JobId>),
 }
 
 impl Command {
@@ -398,7 +400,10 @@ impl Catalog {
                     self.most_nodes.insert(site, most);
                 }
             }
-            Command::PassTime(clock) => self.pass_time(clock),
+            Command::PassTime(clock) => self.pass_time(clock, |_| true),
+            Command::PassTimeAfter(clock, ended) => {
+                self.pass_time(clock, |job| ended.contains(job))
+            }
             Command::Carry(blobs) => self.carried.extend(blobs),
             Command::Release(stored) => {
                 self.carried.retain(|blob| self.jobs.has_blob(blob) && !stored.contains(blob))

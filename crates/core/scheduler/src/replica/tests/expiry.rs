@@ -3,7 +3,7 @@
 use gridspan_model::{Digest, JobId, job::Blob, status::Outcome};
 
 use super::*;
-use crate::catalog::{Command, Ending};
+use crate::catalog::{Catalog, Command, Ending};
 
 #[test]
 fn a_result_goes_once_its_time_has_passed_under_any_leader_and_nothing_else_does() {
@@ -38,4 +38,25 @@ fn a_result_goes_once_its_time_has_passed_under_any_leader_and_nothing_else_does
     cluster.leader_cut_off = true;
     assert_eq!(left_after(&mut cluster, 17), "longer failed endless ordinary");
     assert_eq!(left_after(&mut cluster, 20), "failed endless ordinary");
+}
+
+#[test]
+fn a_result_is_not_dated_by_a_clock_that_was_read_before_its_job_had_ended() {
+    let mut catalog = Catalog::default();
+    let keep = Duration::from_secs(10);
+    let end = |job| {
+        let outcome = Outcome::Saved(Blob { digest: Digest([1; 32]), bytes: 1 });
+        Command::End { job: JobId(job), ending: Ending { outcome, job_record: Arc::default() } }
+    };
+    for name in ["first", "second"] {
+        let spec = JobSpec { keep: Some(keep), ..JobSpec::clone(&spec(name, |_| {})) };
+        catalog.apply(Command::Submit(Arc::new(spec)));
+    }
+    catalog.apply(end(1));
+    let read_at = Duration::from_secs(1);
+    let passage = catalog.passage_to(read_at).unwrap();
+    catalog.apply(end(2));
+    catalog.apply(passage);
+    catalog.apply(catalog.passage_to(read_at + keep).unwrap());
+    assert_eq!(Vec::from_iter(catalog.jobs().map(|(job, _)| job)), [JobId(2)]);
 }
