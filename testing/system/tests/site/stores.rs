@@ -1,5 +1,8 @@
 //! Results that are larger than any host's disk, on store hosts that fail.
 
+mod operators;
+mod rot;
+
 use std::fs;
 
 use gridspan_lab::testing::{TestLab, site, wait_until};
@@ -34,12 +37,29 @@ struct Consortium {
 impl Consortium {
     /// `north` exports the result as `plain`, and as `windows` with one for each chunk.
     fn new() -> Self {
-        let lab = TestLab::up_with(env!("GRIDSPAN_PROGRAM"), TOPOLOGY, |options| {
+        const { assert!(CHUNKS * CHUNK_BYTES > (DISK_MIB as usize) << 20) };
+        Self::with(STORES, CHUNKS)
+    }
+
+    /// With so many store hosts at each site, all of whose replicas have the small result `night`.
+    fn with_a_result(stores: usize) -> Self {
+        let consortium = Self::with(stores, 2);
+        consortium.submit(&format!("--input plain --split bytes:{CHUNK_BYTES} --reduce concat"), 2);
+        consortium.wait();
+        consortium.operate("north", "upgrade wait");
+        consortium
+    }
+
+    fn with(stores: usize, chunks: usize) -> Self {
+        Self::on_topology(TOPOLOGY, stores, chunks)
+    }
+
+    fn on_topology(topology: &str, stores: usize, chunks: usize) -> Self {
+        let lab = TestLab::up_with(env!("GRIDSPAN_PROGRAM"), topology, |options| {
             options.disk_mib = Some(DISK_MIB);
-            options.stores = Some(STORES as u32);
+            options.stores = Some(stores as u32);
         });
-        let result = noise(CHUNKS * CHUNK_BYTES);
-        assert!(result.len() > (DISK_MIB as usize) << 20);
+        let result = noise(chunks * CHUNK_BYTES);
         let cells = CHUNK_BYTES as u64 / 4;
         let window = |(chunk, number): (&[u8], u64)| {
             [&(number * cells).to_le_bytes(), &cells.to_le_bytes(), chunk].concat()
@@ -48,7 +68,7 @@ impl Consortium {
         fs::write(lab.dir(site("north")).join("windows"), windows.concat()).unwrap();
         fs::write(lab.dir(site("north")).join("plain"), &result).unwrap();
         let joined = || lab.logged("a store host has joined").len();
-        wait_until("the store hosts have joined", || joined() >= SITES.len() * STORES);
+        wait_until("the store hosts have joined", || joined() >= SITES.len() * stores);
         Self { lab, result }
     }
 
@@ -65,6 +85,28 @@ impl Consortium {
         let gate = self.lab.shared().join("gate").display().to_string();
         let wait = format!("until [ $GRIDSPAN_CHUNK -lt {held} -o -e {gate} ]; do sleep .1; done");
         self.lab.run("north", &format!("gridspan submit --id night {job} -- sh -c '{wait}; cat'"));
+    }
+
+    /// Cancels the job `stopped` with one of its two chunks saved on every replica, and returns its preview.
+    fn stop_a_job(&self) -> Vec<u8> {
+        let kernel =
+            "while [ $GRIDSPAN_CHUNK = 1 ]; do sleep .1; done; head -c 6000000 /dev/urandom";
+        let job = "--tasks 2 --reduce sum:u64 --cells 750000";
+        self.lab.run("north", &format!("gridspan submit --id stopped {job} -- sh -c '{kernel}'"));
+        let count = |field: &str| {
+            let status = self.lab.attempt("north", "gridspan status stopped --json").stdout;
+            serde_json::from_slice::<serde_json::Value>(&status).unwrap()[field].as_u64()
+        };
+        wait_until("a chunk is computed", || count("computed") == Some(1));
+        self.lab.run("north", "gridspan cancel stopped");
+        wait_until("the chunk is kept", || self.preview().iter().any(|&byte| byte != 0));
+        self.operate("north", "upgrade wait");
+        self.preview()
+    }
+
+    fn preview(&self) -> Vec<u8> {
+        self.lab.attempt("north", "rm -f kept; gridspan fetch stopped --partial -o kept");
+        fs::read(self.lab.dir(site("north")).join("kept")).unwrap_or_default()
     }
 
     fn open_gate(&self) {
@@ -108,9 +150,22 @@ impl Consortium {
         String::from_utf8(output.stdout).unwrap()
     }
 
+    /// Runs a command of the site's operator.
+    fn operate(&self, at: &str, command: &str) -> String {
+        let gateway = self.lab.options().host(site(at), "gateway0".parse().ok()).unwrap();
+        let home = self.lab.folder().home(&gateway);
+        self.on(at, "gateway0", &format!("GRIDSPAN_HOME={} gridspan {command}", home.display()))
+    }
+
     /// The lab starts the daemon again.
     fn lose_disk(&self, at: &str, host: &str) {
         self.on(at, host, "kill -STOP $daemon; until rm -rf ./*; do :; done; kill -KILL $daemon");
+    }
+
+    /// Leaves the site's log host room for its log, but for no result.
+    fn fill_disk(&self, at: &str) {
+        let bytes = "$(($(df -B1 --output=avail . | tail -1) - 3000000))";
+        self.on(at, "replica0", &format!("fallocate -l {bytes} filler"));
     }
 
     fn freeze_stores(&self, at: &str) {
@@ -126,7 +181,7 @@ impl Consortium {
             let blocks = self.on(at, &format!("store{number}"), count);
             blocks.lines().map(|blocks| 512 * blocks.parse::<usize>().unwrap()).sum()
         };
-        (0..STORES).map(bytes).collect()
+        (0..self.lab.options().stores.unwrap()).map(bytes).collect()
     }
 
     fn wait_until_all_have_it(&self) {
@@ -199,10 +254,7 @@ fn store_hosts_that_lose_their_disks_before_and_after_the_save_lose_no_result() 
 
     consortium.lose_disk("east", "store0");
     consortium.wait_until_all_have_it();
-    let gateway = consortium.lab.options().host(site("east"), "gateway0".parse().ok()).unwrap();
-    let home = consortium.lab.folder().home(&gateway);
-    let dismiss = format!("gridspan dismiss --home {} east/store/store3", home.display());
-    consortium.on("east", "gateway0", &dismiss);
+    consortium.operate("east", "dismiss east/store/store3");
     consortium.on("east", "store3", "rm -f labels/* shares/*");
     consortium.wait_until_all_have_it();
     // Only the copy that has just been repaired is left.
