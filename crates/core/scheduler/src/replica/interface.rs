@@ -55,6 +55,8 @@ pub enum Event {
     Reducer(reducer::Event),
     BlobStore(scrubber::Event),
     Restocked(Restocked),
+    /// A preview of the job could not read one of its partials.
+    PreviewDamaged(JobId),
     /// A store host has joined or left, perhaps with some work of stopped jobs.
     StoreHostsChanged,
     /// Due whenever it changes, and before a blob is said to be lost with a store host.

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use gridspan_consensus::Index;
 use gridspan_model::{ChunkSet, JobId, Peer, Time, job::Divisible};
 
+use super::scrubber::SCRUB_ROUND;
 use crate::catalog::{Catalog, Class};
 
 /// Between two attempts at one job.
@@ -79,7 +80,7 @@ struct Job {
     held: Option<ChunkSet>,
     /// This replica has all that it can get, or needs to.
     is_stocked: bool,
-    /// And no later attempt could bring more.
+    /// And no later attempt could bring more. The next only rereads it all, for rot.
     is_settled: bool,
     next_attempt: Time,
 }
@@ -105,7 +106,7 @@ impl KeptWork {
         lacking_bytes: impl FnOnce() -> u64,
     ) -> Option<Restock> {
         self.under_way.is_none().then_some(())?;
-        let due = self.jobs.iter().filter(|(_, it)| !it.is_settled && it.next_attempt <= now);
+        let due = self.jobs.iter().filter(|(_, it)| it.next_attempt <= now);
         let due = due.filter_map(|(&job, state)| Some((job, state, catalog.job(job)?)));
         let (job, state, entry) =
             due.filter(|it| !it.2.kept.is_salvaging).min_by_key(|it| it.1.next_attempt)?;
@@ -114,7 +115,7 @@ impl KeptWork {
             work: entry.divisible()?.clone(),
             chunks: entry.salvaged_chunks(),
             skipped: entry.kept.skipped.clone(),
-            held: state.held.clone(),
+            held: state.held.clone().filter(|_| !state.is_settled),
             sources: sources.ready.clone(),
             voters: sources.voters.clone(),
             lacking_bytes: lacking_bytes(),
@@ -130,7 +131,11 @@ impl KeptWork {
         let is_lost = stock == Stock::Exhausted && !sources.are_some_away;
         state.is_stocked = matches!(stock, Stock::Whole | Stock::Crowded) || is_lost;
         state.is_settled = stock == Stock::Whole || is_lost && !sources.are_some_excused;
-        let rest = if stock == Stock::Crowded { RETRY_CROWDED_AFTER } else { RETRY_AFTER };
+        let rest = match stock {
+            _ if state.is_settled => SCRUB_ROUND,
+            Stock::Crowded => RETRY_CROWDED_AFTER,
+            _ => RETRY_AFTER,
+        };
         (state.held, state.next_attempt) = (held, now + rest);
     }
 
@@ -138,6 +143,12 @@ impl KeptWork {
     pub fn doubt(&mut self) {
         self.jobs.values_mut().for_each(|job| *job = Job::default());
         self.is_outdated = true;
+    }
+
+    /// The same for one job, if it has stopped.
+    pub fn doubt_job(&mut self, job: JobId) {
+        self.jobs.entry(job).and_modify(|state| *state = Job::default());
+        self.is_outdated |= self.under_way.as_ref().is_some_and(|&(other, _)| other == job);
     }
 
     /// It has the work of every job that had stopped by this entry, as far as any replica has.

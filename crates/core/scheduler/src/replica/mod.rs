@@ -200,6 +200,7 @@ impl Replica {
                 self.tell_reducer(now, event);
             }
             Event::StoreHostsChanged => self.kept_work.doubt(),
+            Event::PreviewDamaged(job) => self.kept_work.doubt_job(job),
             Event::Uncounted(uncounted) => self.scrubber.uncounted = uncounted,
             Event::Made(result) => self.offer(result),
             Event::Restocked(restocked) => {

@@ -41,7 +41,7 @@ const SCRUB_MBIT: f64 = 16.0;
 pub const SCRUB_AGE: Duration = Duration::from_secs(30);
 
 /// A host rereads all that it has in this time, however much that is.
-const SCRUB_ROUND: Duration = Duration::from_secs(7 * 24 * 3600);
+pub(super) const SCRUB_ROUND: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Nothing here is urgent, and a pass looks at every blob.
 const PASS_EVERY: Duration = Duration::from_millis(250);

@@ -8,12 +8,13 @@ use gridspan_protocol::{
     client_api::{ApiError, PartialList, Preview},
     thumbnail::{Grid, Sampler, Subject},
 };
+use gridspan_scheduler::replica::Event;
 use gridspan_storage::partial::{self, Partials};
 use gridspan_transport::{Stream, heartbeat, wire};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 
-use super::{Context, blobs, partials::folder_of, stores::roster::Roster};
+use super::{Context, Input, blobs, partials::folder_of, stores::roster::Roster};
 use crate::{
     blob_store::load_range,
     tasks::blocking,
@@ -49,8 +50,12 @@ pub async fn preview(
     let shared = context.clone();
     let making = blocking(move || {
         let file = tempfile::tempfile_in(shared.data.top())?;
-        let (partials, _stand_in) = open(&shared, job)?;
+        let (partials, _stand_in) = open(&shared, job.clone())?;
+        let listed = partials.inventory()?;
         let missing = partials.preview(&file)?;
+        if listed.iter().any(|&(id, _)| missing.covers(&Tree::new(job.chunks).span(id))) {
+            let _ = shared.inputs.blocking_send(Input::Event(Event::PreviewDamaged(job.job)));
+        }
         Ok::<_, partial::Error>((Preview { result: describe(&file)?, missing }, file))
     });
     let made = heartbeat::during(stream, making).await?.map_err(|error| match error {

@@ -26,6 +26,9 @@ fn copies_that_each_have_a_bad_block_are_mended_without_room_for_another() {
 fn a_preview_comes_from_a_replica_whose_partials_are_sound() {
     let consortium = Consortium::with(0, 1);
     let kept = consortium.stop_a_job();
+    let hash = || consortium.on("north", "replica0", "sha256sum partials/*/0-0");
+    let sound = hash();
     consortium.on("north", "replica0", &spoil("partials/*/0-0", 1));
     assert!(consortium.preview() == kept);
+    wait_until("the partial is replaced", || hash() == sound);
 }
