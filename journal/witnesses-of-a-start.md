@@ -20,10 +20,18 @@ A start has two steps. It first asks under the disk's own incarnation, with a no
 
 - One step, with the incarnation written first, mends the two quick restarts. But a restored machine that starts twice, unheard, then outranks the start that the others know. In two steps it does not advance until a witness has answered.
 - To fall back on a full recovery when the named peer is silent gives up the mark, although that peer may only be starting too. The quorum needs no fallback. The exception is a refounded log, whose replica says that the asker has no vote.
+- Witnesses were first counted by name, so that one with an empty disk would not be waited for. But it has forgotten the start that it witnessed, and an independent test lost a job so, with five replicas. They are counted by identity, unless all have answered.
+
+## What it costs
+
+Of three replicas, a follower that is down while its leader is lost waits for that leader, or for `--trust-disk`. Release 0.5 went on. This is the very case that lost the job:
+the two that are left cannot tell whether the follower was merely down, or ran with the leader meanwhile and was put back. A wait is better than a loss.
 
 ## What is left
 
-A snapshot that was taken **while the process ran**. Take two histories, in both of which b is cut off, and later reaches a but not c.
+A witness whose own disk has gone back at the same time still counts. To leave out every replica that is recovering would make two that restart together wait for each other.
+
+And a snapshot that was taken **while the process ran**. Take two histories, in both of which b is cut off, and later reaches a but not c.
 In the first, a was frozen meanwhile. In the second, it ran on, saved a job with c, and was then put back to the moment of the freeze. The memory and disks of a and b are the same in both, and so is every message between them.
 In the first they must go on, since two of three run. In the second they must not. Only the hypervisor knows which it is. A restart after such a snapshot changes nothing, since no start lies between.
 

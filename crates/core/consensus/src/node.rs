@@ -253,7 +253,7 @@ impl<M: Machine> Consensus<M> {
                         **recovery =
                             Recovery::new(recovery.durable.clone(), self.context.random.random())
                     }
-                    false => recovery.hear_testimony(peer, nonce),
+                    false => recovery.hear_testimony(from, peer, nonce),
                 }
             }
             (_, Stage::Recovering(recovery)) if recovery.is_inquiring() => {}

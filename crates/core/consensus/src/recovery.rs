@@ -25,7 +25,7 @@ use crate::{
     members::{Identity, Members},
     message::{Answer, Body},
     node::Context,
-    witnesses::Witnesses,
+    witnesses::{Heard, Witnesses},
 };
 
 /// A question is a few bytes, and the first ones are lost while the fabric connects.
@@ -64,7 +64,7 @@ struct Inquiry {
     /// Tells the replies from those to an earlier start from the same snapshot.
     nonce: u64,
     wall_clock: Duration,
-    heard: BTreeSet<Peer>,
+    heard: Heard,
 }
 
 impl Recovery {
@@ -105,17 +105,16 @@ impl Recovery {
     }
 
     /// Takes the word of a replica that knows of no later start.
-    pub fn hear_testimony(&mut self, peer: Peer, nonce: u64) {
+    pub fn hear_testimony(&mut self, from: Identity, peer: Peer, nonce: u64) {
         let inquiry = self.marked.as_mut().and_then(|marked| marked.inquiry.as_mut());
         if let Some(inquiry) = inquiry.filter(|inquiry| inquiry.nonce == nonce) {
-            inquiry.heard.insert(peer);
+            inquiry.heard.insert((peer, from));
         }
     }
 
     fn inquire(&mut self, context: &mut Context) {
         let Some(Marked { witnesses, inquiry, .. }) = &mut self.marked else { return };
-        let is_over =
-            |inquiry: &mut Inquiry| witnesses.are_enough(|peer| inquiry.heard.contains(&peer));
+        let is_over = |inquiry: &mut Inquiry| witnesses.are_enough(&inquiry.heard);
         if let Some(Inquiry { wall_clock, .. }) = inquiry.take_if(is_over) {
             self.durable.header.incarnations.resume(self.durable.identity, wall_clock);
             context.outbox.persist(context.now, Write::Replace(self.durable.clone()));
@@ -124,7 +123,9 @@ impl Recovery {
             && context.now >= self.next_query
         {
             self.next_query = context.now + QUERY_EVERY;
-            for &peer in context.others(witnesses.all().iter().copied()).difference(heard) {
+            let mut unheard = context.others(witnesses.peers());
+            unheard.retain(|&peer| heard.iter().all(|&(other, _)| other != peer));
+            for peer in unheard {
                 context.outbox.send(&self.durable, peer, Body::Inquiry { nonce: *nonce });
             }
         }
@@ -198,29 +199,29 @@ impl Recovery {
     pub fn is_complete(&self, now: Time) -> bool {
         let is_behind = self.answers.keys().any(|&other| !self.covers(other));
         let wait = if is_behind { CURRENT_LOG_WAIT } else { CURRENT_WAIT };
-        let has_answered = |peer| self.answers.values().any(|&(other, _)| other == peer);
         let has_waited = |marked: &Marked| {
-            now - marked.since >= wait && marked.witnesses.are_enough(has_answered)
+            now - marked.since >= wait && marked.witnesses.are_enough(&self.heard())
         };
         let has_heard_enough =
             || self.durable.memberships().iter().all(|members| self.lacking(members) == 0);
         !self.is_inquiring() && (self.marked.as_ref().is_some_and(has_waited) || has_heard_enough())
     }
 
+    fn heard(&self) -> Heard {
+        self.answers.iter().map(|(&identity, &(peer, _))| (peer, identity)).collect()
+    }
+
     pub fn why_waiting(&self) -> String {
         if let Some(Marked { witnesses, inquiry, .. }) = &self.marked {
-            let has_answered = |peer: &Peer| match inquiry {
-                Some(inquiry) => inquiry.heard.contains(peer),
-                None => self.answers.values().any(|(other, _)| other == peer),
-            };
-            if witnesses.are_enough(|peer| has_answered(&peer)) {
+            let heard = inquiry.as_ref().map_or_else(|| self.heard(), |open| open.heard.clone());
+            if witnesses.are_enough(&heard) {
                 return "it has just restarted".into();
             }
-            let silent = witnesses.all().iter().filter(|peer| !has_answered(peer));
+            let silent = witnesses.silent(&heard);
             return format!(
                 "it has just restarted, and needs to hear from more of {} that its machine has not gone \
                  back to a snapshot. If they are gone for good, and it has not, start it once with --trust-disk",
-                Vec::from_iter(silent.map(Peer::to_string)).join(", ")
+                Vec::from_iter(silent.map(|peer| peer.to_string())).join(", ")
             );
         }
         let memberships = self.durable.memberships();

@@ -10,32 +10,44 @@
 //! to a full recovery. A running replica keeps a tie-breaker with which it is in touch, so one of
 //! three can still restart while another is gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::Peer;
 
-use crate::durable::Durable;
+use crate::{durable::Durable, members::Identity};
+
+/// The replicas that have answered, and as whom.
+pub type Heard = BTreeSet<(Peer, Identity)>;
 
 /// The other voters, as one state of a replica's disk has them.
 pub struct Witnesses {
-    all: BTreeSet<Peer>,
+    all: BTreeMap<Peer, Identity>,
     tie_breaker: Option<Peer>,
 }
 
 impl Witnesses {
     pub fn of(durable: &Durable, me: Peer) -> Self {
         let members = durable.memberships().pop().expect("there is always one");
-        let all = BTreeSet::from_iter(members.voting_peers().filter(|&peer| peer != me));
-        let chosen = durable.header.tie_breaker.filter(|peer| all.contains(peer));
-        Self { tie_breaker: chosen.or(all.first().copied()), all }
+        let voters = members.voters().filter_map(|voter| Some((members.peer_of(voter)?, voter)));
+        let all = BTreeMap::from_iter(voters.filter(|&(peer, _)| peer != me));
+        let chosen = durable.header.tie_breaker.filter(|peer| all.contains_key(peer));
+        Self { tie_breaker: chosen.or(all.keys().next().copied()), all }
     }
 
-    pub fn are_enough(&self, has_answered: impl Fn(Peer) -> bool) -> bool {
-        let answers = self.all.iter().filter(|&&peer| has_answered(peer)).count();
-        2 * answers + usize::from(self.tie_breaker.is_none_or(has_answered)) > self.all.len()
+    /// One that answers under a new identity has lost its disk, and what it had witnessed. It only
+    /// shows that there is no use in waiting for it.
+    pub fn are_enough(&self, heard: &Heard) -> bool {
+        let remembers = |peer| heard.contains(&(peer, self.all[&peer]));
+        let answers = self.peers().filter(|&peer| remembers(peer)).count();
+        2 * answers + usize::from(self.tie_breaker.is_some_and(remembers)) > self.all.len()
+            || self.silent(heard).next().is_none()
     }
 
-    pub fn all(&self) -> &BTreeSet<Peer> {
-        &self.all
+    pub fn silent(&self, heard: &Heard) -> impl Iterator<Item = Peer> {
+        self.peers().filter(|&peer| heard.iter().all(|&(other, _)| other != peer))
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Peer> {
+        self.all.keys().copied()
     }
 }

@@ -49,3 +49,23 @@ fn two_of_three_go_on_whenever_one_is_killed_again_as_it_starts() {
         }
     }
 }
+
+#[test]
+fn a_tie_breaker_that_has_lost_its_disk_is_no_witness() {
+    let mut world = settled(5, 0);
+    let leader = world.leader().unwrap();
+    let [reverted, sound, ..] = all_but(&world, leader)[..] else { unreachable!() };
+    let snapshot = (world.hosts[reverted].disk.clone(), world.hosts[reverted].mark.clone());
+    world.partition(&[leader, reverted, sound]);
+    world.restart_process(reverted);
+    world.commit(2);
+    world.partition(&[sound]);
+    world.restart_from(leader, None);
+    (world.hosts[reverted].disk, world.hosts[reverted].mark) = snapshot;
+    world.restart_process(reverted);
+    world.run(30_000);
+    assert_eq!(world.leader(), None);
+    world.cut.clear();
+    world.commit(3);
+    assert!(world.history.contains(&2));
+}
