@@ -10,4 +10,4 @@
 
 **Test.** `any_lock_guards_any_file_however_it_ends` in `testing/system/tests/folder`, habit `random_turns`.
 
-**Cost.** Each lock and unlock in a job on several nodes now writes back and drops the pages of all files that the node has open for reading and writing, and each lock asks the gateway about all its open files. Not measured.
+**Cost.** Each lock and unlock in a job on several nodes now writes back and drops the pages of all files that the node has open for reading and writing, and each lock asks the gateway about all its open files. Four ranks that store to alternate bytes of a mapping, and take an unrelated lock at each step, went from 0.04 s to about 1.5 s a step on a busy machine.

@@ -6,7 +6,7 @@
 
 **Cause.** Write-only descriptors bypassed Linux's cache. A page that was read in during the write had the old header, and was written back over the new one.
 
-**Fix.** They go through the cache. Appends and `O_DSYNC` must still bypass it on several nodes. Their bytes are no longer taken to be in Linux's pages, so that the old bytes in a page do not count as stores.
+**Fix.** On one node they go through the cache. On several they must still bypass it, as appends and `O_DSYNC` do. Their bytes are no longer taken to be in Linux's pages, so that the old bytes in a page do not count as stores.
 
 **Test.** `ranks_of_one_node_see_each_others_writes_and_their_dates` in `testing/system/tests/folder`.
 

@@ -1,3 +1,3 @@
-HABITS="random_turns retaking"
+HABITS="random_turns retaking beside_locks"
 RANKS=4
 . "$SOURCES/habits/posix.sh"

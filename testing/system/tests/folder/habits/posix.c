@@ -348,6 +348,30 @@ static void retaking(void) {
     meet(), MUST(munmap(cells, BYTES)), MUST(close(image));
 }
 
+/* Ranks 0 and 3 fill images of their own and append rows to one table, while the others keep taking a lock that guards neither. */
+static void beside_locks(void) {
+    int ledger = MUST(open("given", O_RDONLY)), is_over = 0;
+    MPI_Request end;
+    for (int i = 0; rank % 3 == 0 && i < 100; i++) {
+        char name[32];
+        sprintf(name, "image.%d.%d", rank, i);
+        int image = MUST(open(name, O_RDWR | O_CREAT, 0644));
+        MUST(ftruncate(image, 1));
+        volatile char *cell = (void *)MUST(mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, image, 0));
+        for (int shot = 0; shot < 3000000; shot++) ++*cell;
+        MUST(munmap((void *)cell, 1)), MUST(close(image));
+    }
+    if (rank % 3 == 0) {
+        FILE *table = fdopen(MUST(open("table", O_WRONLY | O_CREAT, 0644)), "a");
+        MPI_Sendrecv_replace(&is_over, 1, MPI_INT, 3 - rank, 0, 3 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        for (int i = 0; i < 5000; i++) fprintf(table, "%999d\n", 0), MUST(fflush(table));
+        MUST(fclose(table));
+    }
+    MPI_Ibarrier(MPI_COMM_WORLD, &end);
+    while (!is_over) MUST(flock(ledger, LOCK_SH)), MUST(flock(ledger, LOCK_UN)), MPI_Test(&end, &is_over, MPI_STATUS_IGNORE);
+    MUST(close(ledger));
+}
+
 /* One rank writes traces' headers, while the others store to their samples through a mapping. */
 static void writing_beside_a_mapping(void) {
     enum { TRACE = 512, TRACES = 8, SHOTS = 2000, BYTES = TRACE * TRACES * SHOTS };
@@ -459,7 +483,7 @@ int main(int count, char **arguments) {
         HABIT(consuming), HABIT(handing_on), HABIT(mapping_written), HABIT(mapping_in_turns),
         HABIT(locking_folders), HABIT(guarding), HABIT(following), HABIT(making_sure),
         HABIT(making_sure_while_busy), HABIT(following_unawares), HABIT(mapping_after_writes),
-        HABIT(random_turns), HABIT(retaking), HABIT(writing_beside_a_mapping), HABIT(dating)};
+        HABIT(random_turns), HABIT(retaking), HABIT(writing_beside_a_mapping), HABIT(dating), HABIT(beside_locks)};
     MPI_Init(&count, &arguments);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     seen = fopen(named("seen", rank), "w");

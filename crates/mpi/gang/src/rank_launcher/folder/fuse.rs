@@ -5,7 +5,7 @@ use std::{
     io,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::SystemTime,
 };
 
@@ -155,7 +155,9 @@ impl Filesystem for Mount {
             .add_capabilities(locks)
             .map_err(|_| io::Error::other("this Linux has no locks in FUSE"))?;
         let _ = config.add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS);
-        let _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        // The dropping has no flag of its own. It came with this one, in Linux 6.6.
+        let drops = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
+        self.0.folder.drops_stale_pages.store(drops, Relaxed);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use fuser::Errno;
@@ -54,10 +54,13 @@ impl Handle {
     }
 }
 
-/// Whether a file that is opened with these flags is read and written past Linux's cache. Linux
-/// cannot know where an append will land, nor what another node has just synced.
-pub fn bypasses_cache(flags: i32, is_alone: bool) -> bool {
-    flags & (libc::O_APPEND | libc::O_DSYNC) != 0 && !is_alone
+/// Whether a file that is opened with these flags is read and written past Linux's cache.
+pub fn bypasses_cache(flags: i32, is_alone: bool, drops_stale_pages: bool) -> bool {
+    // Linux cannot know where an append will land, nor what another node has just synced.
+    let is_needed = flags & (libc::O_APPEND | libc::O_DSYNC) != 0;
+    // `fdopen` may add `O_APPEND` later, and the cache would split each row at a page's end.
+    let may_append = flags & libc::O_ACCMODE == libc::O_WRONLY && drops_stale_pages;
+    !is_alone && (is_needed || may_append)
 }
 
 /// The flags by which an open file is treated. One that no rank can change is never stale.
@@ -203,6 +206,10 @@ impl Folder {
                 Err(errno)
             }
         }
+    }
+
+    pub(super) fn bypasses_cache(&self, flags: i32) -> bool {
+        bypasses_cache(flags, self.is_alone, self.drops_stale_pages.load(Relaxed))
     }
 
     /// All sites know that the node which made a file may map it.

@@ -85,6 +85,8 @@ pub struct Folder {
     kept: Vec<PathBuf>,
     /// No other node can change the folder, so Linux may keep all that it learns.
     is_alone: bool,
+    /// Whether a write that bypasses Linux's cache drops the pages that it makes stale.
+    drops_stale_pages: AtomicBool,
     proxy: Proxy,
     base: Arc<Base>,
     pub pieces: Pieces,
@@ -150,6 +152,7 @@ impl Folder {
         let folder = Arc::new(Self {
             launcher: Arc::downgrade(launcher),
             is_alone: spec.ranks.len() == ranks as usize,
+            drops_stale_pages: AtomicBool::new(false),
             proxy: Proxy::new(launcher.mux.clone()),
             base: base::start(launcher),
             pieces: Pieces::new(launcher.scratch.pieces())?,

@@ -20,10 +20,7 @@ use gridspan_model::{base, folder::Modified, mpi::Rank};
 use rangemap::RangeMap;
 use tokio::sync::{Mutex, RwLock, watch};
 
-use super::{
-    Folder, Outcome,
-    handles::{Handle, bypasses_cache},
-};
+use super::{Folder, Outcome, handles::Handle};
 use crate::{
     folder_protocol::{
         Attributes, BLOCK_BYTES, PAGE, Recall, Reply, Request, Submission, blocks_of, nanoseconds,
@@ -219,6 +216,7 @@ impl OpenFile {
         pages: &[u8],
     ) -> Outcome<io::Result<()>> {
         let (mut state, range) = (self.state.lock().await, offset..offset + pages.len() as u64);
+        state.known_bytes = state.known_bytes.max(range.end);
         let mut changed = vec![range.clone()];
         let mut joined = Vec::new();
         if !folder.is_alone {
@@ -292,6 +290,7 @@ impl OpenFile {
             state.put(bytes..u64::MAX, None);
             state.note_written(Some(bytes..i64::MAX as u64));
             state.bytes = bytes;
+            state.known_bytes = bytes;
         }
         folder.record(rank, Change::Set { inode: self.id, bytes, mode, modified });
         state.refresh(folder, self.id).await?;
@@ -304,7 +303,10 @@ impl OpenFile {
         state.publish(folder, self.id, None);
         state.put(hole.clone(), None);
         state.note_written(Some(hole.clone()));
-        state.bytes = state.bytes.max(hole.end);
+        if hole.end > state.bytes {
+            state.bytes = hole.end;
+            state.known_bytes = hole.end;
+        }
         folder.record(rank, Change::Write { inode: self.id, stretches: vec![(hole, None)] });
         folder.proxy.all_recorded().await;
     }
@@ -403,8 +405,15 @@ impl OpenFile {
         let is_due = has_grown && !folder.is_alone && state.attributes()?.version > 0;
         drop(state);
         let Some(kernel) = self.kernel.get().cloned().filter(|_| is_due) else { return Ok(()) };
-        let (last, id) = (self.read(folder, bytes - 1..bytes, bytes, false).await?, self.id.0);
+        // That would undo a store to the byte since it was read. So it is fetched first, and read
+        // again once stores have been written back, which may itself show that Linux knows the length.
+        let read_last = || self.read(folder, bytes - 1..bytes, bytes, false);
+        read_last().await?;
         self.drop_pages().await;
+        if self.state.lock().await.known_bytes >= bytes {
+            return Ok(());
+        }
+        let (last, id) = (read_last().await?, self.id.0);
         let store = move || kernel.store(INodeNo(id), bytes - 1, &last);
         let _ = tokio::task::spawn_blocking(store).await;
         self.drop_pages().await;
@@ -613,7 +622,7 @@ impl State {
         self.note_written(offset.map(|start| start..start + bytes.len() as u64));
         let may_go_on = offset.is_none() && bytes.len() >= LEAST_PART_BYTES && !folder.is_alone;
         self.unended_turns = if may_go_on { PART_PATIENCE_TURNS } else { 0 };
-        let is_in_pages = !bypasses_cache(handle.flags, folder.is_alone);
+        let is_in_pages = !folder.bypasses_cache(handle.flags);
         self.write(folder, handle.file.id, handle.rank, offset, bytes, is_in_pages)
     }
 

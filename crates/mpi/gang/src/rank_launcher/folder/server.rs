@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::{
     Folder, Outcome,
     aliases::Aliases,
-    handles::{Handle, bypasses_cache, effective},
+    handles::{Handle, effective},
 };
 use crate::{
     folder_protocol::{Attributes, Reply},
@@ -124,7 +124,7 @@ impl Server {
             is_cached && (folder.is_alone || access != libc::O_RDWR),
         );
         let flags = effective(flags, &attributes);
-        let is_direct = bypasses_cache(flags, folder.is_alone);
+        let is_direct = folder.bypasses_cache(flags);
         how.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
         let shared = lock(&folder.handles).shared_file(id).filter(|_| !is_direct);
         if let Some(file) = shared {
@@ -257,14 +257,14 @@ pub fn file_attributes(it: &Attributes) -> FileAttr {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::super::handles::bypasses_cache;
 
     /// A job on one node never tells Linux to drop a page, so it would read the old bytes for ever.
     #[test]
     fn no_write_of_a_job_on_one_node_bypasses_a_cache_that_would_stay_stale() {
         for access in [libc::O_WRONLY, libc::O_RDWR] {
             for more in [0, libc::O_APPEND, libc::O_DSYNC] {
-                assert!(!bypasses_cache(access | more, true));
+                assert!(!bypasses_cache(access | more, true, true));
             }
         }
     }
