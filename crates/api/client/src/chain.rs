@@ -246,9 +246,7 @@ impl Client {
             }
         }
         // The copies no longer show which file each gather came from.
-        if matches!(job.split, Split::Gathers(..))
-            && inputs.iter().any(|input| input.keeping().is_some())
-        {
+        if matches!(job.split, Split::Gathers(..)) && !inputs.is_empty() {
             let selection = Selection::of_held(job.split.clone());
             let wanted = WantedInput { earlier: inputs.clone(), ..WantedInput::whole(selection) };
             let listed = self.list_held(&inputs, &job.split, false).await?;

@@ -365,6 +365,7 @@ impl Catalog {
             Command::Read(job, site, report) => self.enter_reads(job, site, report),
             Command::InputTouched(job) => {
                 self.change(job, |entry| entry.kept.is_input_touched = true);
+                self.widen_doubtful_repair(job);
             }
             Command::InputVerified(job, site, verdict) => {
                 self.change(job, |entry| _ = entry.kept.verified.entry(site).or_insert(verdict));

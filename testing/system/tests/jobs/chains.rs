@@ -1,5 +1,9 @@
 //! Jobs that read other jobs' results, kept outputs and named stages.
 
+mod admission;
+mod repairs;
+mod stages;
+
 use std::fs;
 
 use gridspan_lab::testing::wait_until;

@@ -98,7 +98,11 @@ impl Catalog {
                     entry.kept.reads.settled.clear();
                 });
             }
-            ChainStep::Repair { lost, site, reader } => self.repair(lost, site, reader),
+            ChainStep::Repair { lost, site, reader } => {
+                let job = self.next_job();
+                self.repair(lost, site, reader);
+                self.widen_doubtful_repair(job);
+            }
             ChainStep::StartAgain(job) => self.reopen(job, Reopening::WaitAgain),
         }
     }

@@ -26,7 +26,7 @@ pub(super) enum Reopening {
     Resume(Arc<JobSpec>, Arc<Inheritance>),
     /// The outputs that one site had are computed again, and the others stay.
     Repair(Repair),
-    /// Work has used the wrong versions of these. A partial does not say which sites have gone into it,
+    /// Work has used the wrong versions of these, or perhaps of its input. A partial does not say which sites have gone into it,
     /// so none is kept, and nor is any output.
     Overrule(Vec<(Use, (Digest, Source))>),
     /// An output that it reads has been computed again, and is not what it was.
@@ -130,6 +130,22 @@ impl Catalog {
         };
         if let Some(reader) = reader {
             self.fail_in_chain(reader, format!("job:{}: {why}", keeping.job));
+        }
+    }
+
+    /// If `job` computes lost outputs again, and stamps do not show that its input is still that of the
+    /// others, it computes them all.
+    pub(super) fn widen_doubtful_repair(&mut self, job: JobId) {
+        let is_doubtful = |entry: &Entry| {
+            let (Some(before), Some(work)) = (&entry.before_repair, entry.divisible()) else {
+                return false;
+            };
+            work.chain.whole.is_some()
+                && work.survey.is_exported()
+                && (entry.kept.verifies_input(work) || before.kept.is_input_touched)
+        };
+        if self.job(job).is_some_and(is_doubtful) {
+            self.reopen(job, Reopening::Overrule(Vec::new()));
         }
     }
 

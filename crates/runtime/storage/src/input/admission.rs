@@ -49,13 +49,14 @@ impl Asked<'_> {
     fn require_whole_gathers(&self, files: &[(PathBuf, GatherKeys)]) -> Result<(), String> {
         let Split::Gathers(_, key) = &self.selection.split else { return Ok(()) };
         require_set(key, files)?;
-        let are_outputs = self.earlier.iter().any(Earlier::is_intermediate);
-        // A recorder may give every file's one shot the same number, but a job may have cut it anywhere.
-        let mut neighbours =
-            files.windows(2).filter(|pair| are_outputs && pair[0].1.last == pair[1].1.first);
-        let between =
-            neighbours.next().map(|pair| in_both(key, &pair[0].1.last, [&pair[0].0, &pair[1].0]));
-        let Some(cut) = cut_gather(&self.selection.split, files).or(between) else { return Ok(()) };
+        // A recorder may count its shots anew in each file, but a job may have spread one anywhere.
+        let is_made = |job: &Earlier| job.keeping().is_none() || job.is_intermediate();
+        let are_outputs = self.earlier.iter().any(is_made);
+        let cut = match are_outputs {
+            true => shared_value(files).map(|(value, paths)| in_both(key, &value, paths)),
+            false => cut_gather(&self.selection.split, files),
+        };
+        let Some(cut) = cut else { return Ok(()) };
         let remedy = if are_outputs {
             "sort its traces with --regroup"
         } else {

@@ -56,7 +56,13 @@ fn hosts_for(context: &Context, output: Blob) -> Vec<Host> {
     hosts.sort_by_cached_key(|host| {
         *blake3::keyed_hash(&output.digest.0, format!("{host:?}").as_bytes()).as_bytes()
     });
+    // A stage's chunk is at a gateway, however many nodes there are.
+    gateways_first(hosts.get_mut(1..).unwrap_or_default());
     hosts
+}
+
+pub(super) fn gateways_first(hosts: &mut [Host]) {
+    hosts.sort_by_key(|host| matches!(host, Host::Node(_)));
 }
 
 async fn has(context: &Context, host: Host, key: Key, output: Blob) -> bool {
@@ -90,7 +96,17 @@ pub async fn put(
         "the cache at {site} has no room to keep {} more bytes: see `gridspan cache`",
         output.bytes
     ));
-    for host in hosts_for(context, output) {
+    let mut hosts = hosts_for(context, output);
+    if keeping.stage.is_some() {
+        // A node may leave for good at any time, and a stage cannot be computed again.
+        gateways_first(&mut hosts);
+    }
+    let gateways = hosts.iter().filter(|host| matches!(host, Host::Gateway(_))).count();
+    if gateways <= context.partners().len() {
+        fault = SourceFault::OutOfReach(format!("a gateway at {site} has a slow disk"));
+        hosts.retain(|host| keeping.stage.is_none() || matches!(host, Host::Gateway(_)));
+    }
+    for host in hosts {
         if output.bytes == 0 || has(context, host, key, output).await {
             return Ok(());
         }

@@ -1,6 +1,6 @@
 //! Answers `gridspan cache`: what each site holds, perhaps after clearing some of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use gridspan_model::{Peer, Priority, Role, Site};
@@ -51,7 +51,8 @@ pub async fn here(context: &Context, clear: Option<Filter>) -> SiteUsage {
     };
     let (hosts, me) = (hosts(context), context.fabric.peer());
     let gateways = context.fabric.config().site(me.site).map_or(0, |site| site.gateways.len());
-    let expected = hosts.len() + gateways.saturating_sub(context.partners().len() + 1);
+    let nodes = BTreeSet::from_iter(context.cache.nodes.lock().unwrap().values().copied());
+    let expected = hosts.len().max(gateways + nodes.len());
     let answers = ask_each(hosts, INTER_SITE_STALL, ask).await;
     SiteUsage {
         silent_hosts: (expected - answers.len()) as u64,
