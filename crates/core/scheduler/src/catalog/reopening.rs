@@ -39,6 +39,8 @@ pub struct BeforeRepair {
     spec: Arc<JobSpec>,
     ending: Ending,
     kept: Record,
+    /// The first number of the repair.
+    since: JobId,
 }
 
 impl BeforeRepair {
@@ -80,8 +82,9 @@ impl Catalog {
                 // The catalog's lists of software last only while a job's own record names them.
                 let kept =
                     Record { reads: evidence.reads.clone(), shared_reads: <_>::default(), ..kept };
-                before_repair =
-                    ending.map(|ending| BeforeRepair { spec: spec.clone(), ending, kept }.into());
+                before_repair = ending.map(|ending| {
+                    BeforeRepair { spec: spec.clone(), ending, kept, since: self.next_job() }.into()
+                });
                 let work = work_of(&mut spec);
                 work.chain.keeping.as_mut().expect("it is kept").repair = Some(repair);
                 work.chain.whole.get_or_insert_with(|| work.survey.clone().into());
@@ -115,7 +118,12 @@ impl Catalog {
         let keeping = keeping.expect("the step is needed");
         let mut receipts = keeping.repair.clone().map(|repair| repair.receipts).unwrap_or_default();
         receipts.extend(entry.ending.as_ref().and_then(|ending| ending.outcome.result()));
-        let began_as = reader.map(|reader| self.jobs[&reader].kept.began_as.unwrap_or(reader));
+        // A repair that reads these outputs is as new as its start, however old its job is.
+        let began_as = reader.map(|number| {
+            let reader = &self.jobs[&number];
+            let repair = reader.before_repair.as_ref().map(|before| before.since);
+            repair.or(reader.kept.began_as).unwrap_or(number)
+        });
         let why = match &entry.failed_repair {
             // For a later reader it is tried again, since the user may have mended the cause.
             Some((why, later)) if began_as.is_some_and(|reader| reader < *later) => {
