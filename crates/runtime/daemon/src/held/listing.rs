@@ -85,7 +85,7 @@ pub async fn list(
             if let Some(keys) = keys {
                 let name = name_of(earlier, &input.file);
                 match inspected.keys.last_mut() {
-                    Some((last, of_file)) if *last == name => of_file.append(&keys),
+                    Some((last, of_file)) if is_divided && *last == name => of_file.append(&keys),
                     _ => inspected.keys.push((name, keys)),
                 }
             }
