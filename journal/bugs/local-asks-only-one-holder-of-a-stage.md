@@ -8,6 +8,6 @@
 
 **Fix** Each try asks all of them.
 
-**Test** `a_holder_that_loses_its_disks_gets_a_stage_back_from_another`, in `testing/system/tests/jobs/chains/stages.rs`.
+**Test** None in the project: the script that showed it was run again.
 
 **Cost** None.

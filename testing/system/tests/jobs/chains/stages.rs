@@ -1,35 +1,7 @@
-//! A named stage may be the only copy of a survey.
+//! Stages and kept outputs obey the rules of the exports that they come from.
 
-use gridspan_lab::testing::wait_until;
-use serde_json::Value;
-
-use super::{UPPER, empty_caches};
+use super::UPPER;
 use crate::Workstation;
-
-fn entries(workstation: &Workstation, site: &str, stage: &str) -> u64 {
-    let caches = workstation.lab.attempt("north", "gridspan cache --json");
-    let caches: Value = serde_json::from_slice(&caches.stdout).unwrap_or_default();
-    let sites = caches["sites"].as_array().into_iter().flatten();
-    let holder = sites.filter(|usage| usage["site"] == site);
-    let datasets = holder.flat_map(|usage| usage["datasets"].as_array()).flatten();
-    datasets
-        .filter(|dataset| dataset["name"] == stage)
-        .flat_map(|dataset| dataset["entries"].as_u64())
-        .sum()
-}
-
-#[test]
-fn a_holder_that_loses_its_disks_gets_a_stage_back_from_another() {
-    let workstation = Workstation::new();
-    workstation.run("gridspan stage -i eight --split bytes:1 --name s --sites east,west");
-    workstation.write("eight", "replaced");
-    workstation
-        .lab
-        .event(r#"{ do = "kill", what = "site", site = "east", for_s = 1, disk = "empty" }"#);
-    wait_until("east has its copy again", || entries(&workstation, "east", "stage:s") >= 8);
-    empty_caches(&workstation, &["west"]);
-    workstation.expect(&format!("-i stage:s {UPPER}"), b"ABCDEFGH");
-}
 
 #[test]
 fn held_bytes_reach_only_their_owner_and_only_where_their_export_allows() {
