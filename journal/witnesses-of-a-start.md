@@ -19,12 +19,12 @@ A start has two steps. It first asks under the disk's own incarnation, with a no
 ## Wrong guesses
 
 - One step, with the incarnation written first, mends the two quick restarts. But a restored machine that starts twice, unheard, then outranks the start that the others know. In two steps it does not advance until a witness has answered.
-- To fall back on a full recovery when the named peer is silent gives up the mark, although that peer may only be starting too. The quorum needs no fallback. The exception is a refounded log, whose replica says that the asker has no vote.
+- To fall back on a full recovery when the named peer is silent gives up the mark, although that peer may only be starting too. So there was at first no fallback but for a refounded log, and a replica waited for ever for a tie-breaker that had been dismissed. It now falls back after three seconds if a later log has other voters.
 - Witnesses were first counted by name, so that one with an empty disk would not be waited for. But it has forgotten the start that it witnessed, and an independent test lost a job so, with five replicas. They are counted by identity, unless all have answered.
 
 ## What it costs
 
-Of three replicas, a follower that is down while its leader is lost waits for that leader, or for `--trust-disk`. Release 0.5 went on. This is the very case that lost the job:
+Of three replicas, a follower that is down or cut off while its leader is lost, and restarts before it has another, waits for that leader, or for `--trust-disk`. Release 0.5 went on. This is the very case that lost the job:
 the two that are left cannot tell whether the follower was merely down, or ran with the leader meanwhile and was put back. A wait is better than a loss.
 
 ## What is left

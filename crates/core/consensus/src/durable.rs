@@ -149,6 +149,11 @@ impl Durable {
         Self { identity, header: Header::default(), log: Log::default() }
     }
 
+    /// As of the last entry.
+    pub(crate) fn voters(&self) -> Vec<Identity> {
+        self.memberships().last().into_iter().flat_map(Members::voters).collect()
+    }
+
     /// The members as of the last entry known to be committed, and after each later change.
     pub(crate) fn memberships(&self) -> Vec<Members> {
         let mut members = self.log.snapshot.members.clone();

@@ -64,8 +64,9 @@ pub enum Body {
     /// The reply to that is the envelope's incarnations.
     Testimony {
         nonce: u64,
-        /// Where the sender's log ends, if the one who asks has no vote in it.
-        voteless_at: Option<Position>,
+        /// Where the sender's log ends, and who votes there.
+        end: Position,
+        voters: Vec<Identity>,
     },
 }
 

@@ -243,18 +243,11 @@ impl<M: Machine> Consensus<M> {
         let to_the_past = incarnations.of(me) < known.of(me);
         match (body, &mut self.stage) {
             (Body::Stale, _) => {}
-            (Body::Inquiry { nonce }, _) => self.testify(from, peer, nonce),
-            (Body::Testimony { nonce, voteless_at }, Stage::Recovering(recovery))
+            (Body::Inquiry { nonce }, _) => self.testify(peer, nonce),
+            (Body::Testimony { nonce, end, voters }, Stage::Recovering(recovery))
                 if recovery.is_inquiring() =>
             {
-                match voteless_at > Some(recovery.durable.log.end()) {
-                    // The log may have been founded anew, because the other witnesses are gone for good.
-                    true => {
-                        **recovery =
-                            Recovery::new(recovery.durable.clone(), self.context.random.random())
-                    }
-                    false => recovery.hear_testimony(from, peer, nonce),
-                }
+                recovery.hear_testimony((peer, from), nonce, end, &voters)
             }
             (_, Stage::Recovering(recovery)) if recovery.is_inquiring() => {}
             (Body::Query { with_log }, _) => self.answer(from, peer, with_log),
@@ -303,11 +296,10 @@ impl<M: Machine> Consensus<M> {
         self.context.outbox.persist(self.context.now, write);
     }
 
-    fn testify(&mut self, about: Identity, peer: Peer, nonce: u64) {
+    fn testify(&mut self, peer: Peer, nonce: u64) {
         let durable = self.stage.durable();
-        let has_vote = durable.memberships().last().is_some_and(|members| members.is_voter(about));
-        let voteless_at = (!has_vote).then(|| durable.log.end());
-        self.tell_incarnations(peer, Body::Testimony { nonce, voteless_at });
+        let testimony = Body::Testimony { nonce, end: durable.log.end(), voters: durable.voters() };
+        self.tell_incarnations(peer, testimony);
     }
 
     fn tell_incarnations(&mut self, peer: Peer, body: Body) {

@@ -65,6 +65,8 @@ struct Inquiry {
     nonce: u64,
     wall_clock: Duration,
     heard: Heard,
+    /// Then the witnesses that are silent may have been dismissed, or given up by a refounding.
+    have_voters_changed: bool,
 }
 
 impl Recovery {
@@ -74,8 +76,12 @@ impl Recovery {
     }
 
     pub fn of_current_disk(context: &mut Context, wall_clock: Duration, durable: Durable) -> Self {
-        let inquiry =
-            Inquiry { nonce: context.random.random(), wall_clock, heard: BTreeSet::new() };
+        let inquiry = Inquiry {
+            nonce: context.random.random(),
+            wall_clock,
+            heard: Heard::new(),
+            have_voters_changed: false,
+        };
         let witnesses = Witnesses::of(&durable, context.me);
         Self::begin(durable, Some(Marked { since: context.now, witnesses, inquiry: Some(inquiry) }))
     }
@@ -105,27 +111,39 @@ impl Recovery {
     }
 
     /// Takes the word of a replica that knows of no later start.
-    pub fn hear_testimony(&mut self, from: Identity, peer: Peer, nonce: u64) {
+    pub fn hear_testimony(
+        &mut self,
+        from: (Peer, Identity),
+        nonce: u64,
+        end: Position,
+        voters: &[Identity],
+    ) {
         let inquiry = self.marked.as_mut().and_then(|marked| marked.inquiry.as_mut());
         if let Some(inquiry) = inquiry.filter(|inquiry| inquiry.nonce == nonce) {
-            inquiry.heard.insert((peer, from));
+            inquiry.heard.insert(from);
+            inquiry.have_voters_changed |=
+                end > self.durable.log.end() && voters != self.durable.voters();
         }
     }
 
     fn inquire(&mut self, context: &mut Context) {
-        let Some(Marked { witnesses, inquiry, .. }) = &mut self.marked else { return };
+        let Some(Marked { since, witnesses, inquiry }) = &mut self.marked else { return };
         let is_over = |inquiry: &mut Inquiry| witnesses.are_enough(&inquiry.heard);
         if let Some(Inquiry { wall_clock, .. }) = inquiry.take_if(is_over) {
             self.durable.header.incarnations.resume(self.durable.identity, wall_clock);
             context.outbox.persist(context.now, Write::Replace(self.durable.clone()));
             self.next_query = context.now;
-        } else if let Some(Inquiry { nonce, heard, .. }) = inquiry
+        } else if inquiry.as_ref().is_some_and(|open| open.have_voters_changed)
+            && context.now - *since >= CURRENT_WAIT
+        {
+            // A full recovery takes up the later log, and asks its voters.
+            *self = Self::new(self.durable.clone(), context.random.random());
+        } else if let Some(Inquiry { nonce, .. }) = inquiry
             && context.now >= self.next_query
         {
             self.next_query = context.now + QUERY_EVERY;
-            let mut unheard = context.others(witnesses.peers());
-            unheard.retain(|&peer| heard.iter().all(|&(other, _)| other != peer));
-            for peer in unheard {
+            // Those that have replied are asked again, since the voters may change meanwhile.
+            for peer in context.others(witnesses.peers()) {
                 context.outbox.send(&self.durable, peer, Body::Inquiry { nonce: *nonce });
             }
         }

@@ -1,6 +1,6 @@
 //! Starts from the mark in a machine's memory, which a snapshot takes back with the disk and the clock.
 
-use super::{all_but, settled};
+use super::{all_but, settled, world::peer};
 
 #[test]
 fn a_machine_that_goes_back_with_its_mark_loses_nothing_whoever_has_missed_its_last_start() {
@@ -68,4 +68,25 @@ fn a_tie_breaker_that_has_lost_its_disk_is_no_witness() {
     world.cut.clear();
     world.commit(3);
     assert!(world.history.contains(&2));
+}
+
+#[test]
+fn a_tie_breaker_that_has_been_dismissed_is_not_waited_for() {
+    let mut world = settled(3, 0);
+    let dismissed = world.leader().unwrap();
+    let restarted = all_but(&world, dismissed)[0];
+    world.partition(&[restarted]);
+    world.start(3);
+    world.until(|world| world.process(dismissed).is_voting(peer(3)));
+    for _ in 0..10 {
+        if let Some(leader) = world.leader() {
+            world.act(leader, |leader| leader.retire(peer(dismissed)));
+        }
+        world.run(1000);
+    }
+    world.kill(dismissed);
+    world.restart_process(restarted);
+    world.cut.clear();
+    world.commit(2);
+    world.until(|world| world.list(restarted) == Some(&[1, 2]));
 }
