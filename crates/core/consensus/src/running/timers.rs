@@ -117,8 +117,15 @@ impl<M: Machine> Running<M> {
         let in_touch = alive.filter_map(|voter| self.members.peer_of(voter));
         let in_touch =
             Vec::from_iter(in_touch.filter(|peer| context.network.reachable.contains(peer)));
-        let is_kept =
-            self.durable().header.tie_breaker.is_some_and(|peer| in_touch.contains(&peer));
+        // A disk that names none means the first of the others.
+        let voters = self.members.voters().filter_map(|voter| self.members.peer_of(voter));
+        let first = voters.filter(|&peer| peer != context.me).min();
+        let is_kept = self
+            .durable()
+            .header
+            .tie_breaker
+            .or(first)
+            .is_some_and(|peer| in_touch.contains(&peer));
         if is_kept || in_touch.is_empty() || self.leader().is_none() {
             return;
         }
