@@ -60,7 +60,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     let _ = Log::check_format(&path);
     let mut index = Index::new(1 << 20, 8);
-    Log::read(&path).for_each(|change| index.apply(change));
+    Log::read(&path, |change| index.apply(change)).unwrap();
     drop((index.usage(), index.room(&[]), index.history().count()));
     index.shrink_to(0);
 });
