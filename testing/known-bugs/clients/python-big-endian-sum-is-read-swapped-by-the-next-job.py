@@ -10,9 +10,9 @@ run('''
     with lab():
         try:
             first = gridspan.submit(lambda chunk: numpy.ones(2, dtype), tasks=2, dtype=dtype, shape=2)
+            got = gridspan.submit(lambda chunk: chunk.array(dtype), input=first, split="file", dtype=dtype, shape=2).result(120).tolist()
         except gridspan.InvalidJob as error:
             sys.exit(need("endian" in str(error), error))
-        got = gridspan.submit(lambda chunk: chunk.array(dtype), input=first, split="file", dtype=dtype, shape=2).result(120).tolist()
     if got != [2, 2]:
         defect(f"the second job read {got} where the first made [2, 2]")
 ''')

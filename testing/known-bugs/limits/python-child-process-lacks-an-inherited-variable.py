@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The shell has exported TZ, and the function starts `date`. CONTROL=1: the command names the variable, and is rightly refused."""
+"""The shell has exported TIME_STYLE, and the function starts `ls`. CONTROL=1: the command names the variable, and is rightly refused."""
 from lib import *
 def case():
     python_job(f'''
-        def shot(chunk): return [float(subprocess.check_output("{'TZ=$TZ ' * CONTROL}date -d @0 +%H", shell=True))]
-    ''', env={"TZ": "JST-9"}, refusal="TZ")
+        def shot(chunk): return [float(subprocess.check_output("{'TIME_STYLE=$TIME_STYLE ' * CONTROL}ls -ld / | wc -w", shell=True))]
+    ''', env={"TIME_STYLE": "long-iso"}, refusal="TIME_STYLE")
 main(case)
