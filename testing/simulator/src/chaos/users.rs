@@ -73,7 +73,7 @@ impl Users {
             let mut job = scenario::job(world, seconds);
             if world.upgrade != Upgrade::Needless && world.chance(0.3) {
                 // It needs the newest version, and changes nothing that is simulated.
-                Arc::make_mut(&mut job.work).acceptance.allowed.missing_programs = Since(true);
+                Arc::make_mut(&mut job.work).acceptance.allowed.untraced = Since(true);
             }
             if world.has_bad_shots {
                 repairs::spoil(world, &mut job);

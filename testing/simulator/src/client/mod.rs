@@ -138,13 +138,11 @@ impl World {
                 let hear = move |world: &mut Self, response: Response| {
                     match &response {
                         // The checkers know of no refusal but for want of a majority.
-                        Response::Rejected(why)
-                            if *job.work.acceptance.allowed.missing_programs =>
-                        {
+                        Response::Rejected(why) if *job.work.acceptance.allowed.untraced => {
                             world.note_early_feature(asked_at, why);
                             return world.after(REJECTED_PAUSE, |it| record(it, Response::Unknown));
                         }
-                        Response::Job(_) if *job.work.acceptance.allowed.missing_programs => {
+                        Response::Job(_) if *job.work.acceptance.allowed.untraced => {
                             world.note_new_feature()
                         }
                         _ => {}

@@ -45,7 +45,7 @@ impl AllowanceOptions {
             empty: self.allow_empty,
             missing_programs: Since(self.allow_missing_programs),
             site_builds: self.site_builds,
-            untraced: self.allow_untraced,
+            untraced: Since(self.allow_untraced),
         }
     }
 
@@ -55,7 +55,7 @@ impl AllowanceOptions {
             allow_empty: both.empty,
             allow_missing_programs: *both.missing_programs,
             site_builds: both.site_builds,
-            allow_untraced: both.untraced,
+            allow_untraced: *both.untraced,
         }
     }
 }

@@ -25,7 +25,7 @@ pub struct Allowances {
     pub site_builds: bool,
     /// The kernel may run although nodes cannot see what it reads.
     #[serde(default)]
-    pub untraced: bool,
+    pub untraced: Since<6, bool>,
 }
 
 impl Allowances {
@@ -35,7 +35,7 @@ impl Allowances {
             empty: self.empty || other.empty,
             missing_programs: self.missing_programs.max(other.missing_programs),
             site_builds: self.site_builds || other.site_builds,
-            untraced: self.untraced || other.untraced,
+            untraced: self.untraced.max(other.untraced),
         }
     }
 }

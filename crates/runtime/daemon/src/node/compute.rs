@@ -227,7 +227,7 @@ async fn ready(
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
     if !runner.is_traced() {
-        if !job.work.acceptance.allowed.untraced {
+        if !*job.work.acceptance.allowed.untraced {
             let why = format!(
                 "the kernel cannot be traced, since its host is `uncontained`. {UNTRACED_REMEDY}"
             );
@@ -255,7 +255,7 @@ async fn judge(
         runner.stop_idle_kernels();
         return Err(damaged_files(context));
     }
-    if (seen.is_disturbed || seen.is_unreadable) && !job.work.acceptance.allowed.untraced {
+    if (seen.is_disturbed || seen.is_unreadable) && !*job.work.acceptance.allowed.untraced {
         runner.stop_idle_kernels();
         return Err(job.reads.disturb());
     }
