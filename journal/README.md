@@ -112,6 +112,12 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Schedules that fail a test](schedules-that-fail-a-test.md)
 - [A third attempt to break the contracts](a-third-break.md)
 - [A break for the fixes](a-break-for-the-fixes.md)
+- [A host stops counting before it leaves](a-host-stops-counting-before-it-leaves.md)
+- [Witnesses of a start](witnesses-of-a-start.md)
+- [A stage that loses copies](a-stage-that-loses-copies.md)
+- [Reopening a job](reopening-a-job.md)
+- [The closing check](the-closing-check.md)
+- [State outside the user's modules is neither sent nor refused](state-outside-the-users-modules.md)
 
 ## Files and kernels
 

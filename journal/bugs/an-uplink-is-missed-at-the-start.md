@@ -26,7 +26,7 @@ Labs that knew of an uplink as they started, on 32 cores at loads of 80 to 125. 
 The last but one looked finished until labs without an uplink were counted: growing windows on a busy machine passed for one, and a false uplink bars detours.
 Turns between sites were not built. A cap on the way out is assumed of the way in too, and turns would lengthen the start of 40 sites. So probes still collide, and an uplink that binds only on the way in is still left to the first traffic.
 
-**Test.** `links_that_fall_short_stay_together…` and `a_burst_after_a_stall…` in the transport's `measure/tests`. The lab test is unchanged.
+**Test.** `links_that_fall_short_stay_together…` and `a_burst_after_a_stall…` in the transport's `measure/tests`. The lab test is unchanged, and passed 300 of 300 runs, four at once, at loads of 80 to 290.
 `links_that_fall_short_together…` now allows the finder 0.55 s in place of 0.25, and its opposite demands that 0.4 s are not enough.
 
 **Cost.** Up to 3 s more of padding at a start, where links fall short together and no cap is found.

@@ -8,6 +8,6 @@
 
 **Fix** One function writes the record, and it first makes the operator's file durable.
 
-**Test** Only the script of this name, which cuts the power of an ext4 disk. No unit test can see a missing sync.
+**Test** None yet. The script that showed it, by cutting the power of an ext4 disk, now holds. No unit test can see a missing sync.
 
 **Cost** Two more syncs for each edit or eviction; not measured.

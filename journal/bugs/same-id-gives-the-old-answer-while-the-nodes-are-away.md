@@ -1,0 +1,13 @@
+# `mpirun --id` gave the old answer while the nodes were away
+
+**Found by** an independent test of earlier leads.
+
+**Seen.** An installed table had changed, and the command exited with 0 and the old output.
+
+**Cause.** What no node could compare passed for unchanged.
+
+**Fix.** The command attaches only on evidence, and otherwise exits with 3, as `run` does.
+
+**Test.** Its script now gets that refusal.
+
+**Cost.** A repeated command needs a node. `gridspan wait` does not.
