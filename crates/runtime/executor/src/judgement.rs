@@ -149,7 +149,7 @@ mod tests {
                 empty,
                 missing_programs: Since(may_miss),
                 site_builds,
-                untraced: true,
+                untraced: Since(may_miss),
             };
             let expected = [
                 (crashed, "SIGSEGV"),
