@@ -149,7 +149,7 @@ mod tests {
                 empty,
                 missing_programs: Since(may_miss),
                 site_builds,
-                untraced: Since(may_miss),
+                untraced: Since(true),
             };
             let expected = [
                 (crashed, "SIGSEGV"),
