@@ -71,7 +71,9 @@ fn node_config(folder: &Folder, options: &Options, host: &Host) -> Result<NodeCo
     config.hidden.extend([folder.disk(host), folder.users(host.site)]);
     config.readable.extend(options.readable.iter().cloned());
     config.per_site.extend(options.per_site.iter().cloned());
-    config.writable.push(folder.shared());
+    config.writable.extend(config.wrapper.is_empty().then(|| folder.shared()));
+    // Whoever starts a lab has all its keys.
+    config.users_log_in.get_or_insert(false);
     Ok(config)
 }
 

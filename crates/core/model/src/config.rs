@@ -90,6 +90,11 @@ pub struct NodeConfig {
     /// Files and folders that rightly differ from other sites', such as licences.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub per_site: Vec<PathBuf>,
+    /// Folders that are too large to be searched for keys and for rules, and that hold none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unsearched: Vec<PathBuf>,
+    /// False vouches that no user can run anything on the host outside a sandbox.
+    pub users_log_in: Option<bool>,
 }
 
 impl NodeConfig {
@@ -172,9 +177,12 @@ impl Config {
 
     /// The folders and files that it names.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let NodeConfig { readable, hidden, writable, .. } = &mut self.node;
+        let NodeConfig { readable, hidden, writable, unsearched, .. } = &mut self.node;
         let caches = self.cache.iter_mut().flatten().filter_map(|disk| disk.folder.as_mut());
-        [&mut self.exports, readable, hidden, writable].into_iter().flatten().chain(caches)
+        [&mut self.exports, readable, hidden, writable, unsearched]
+            .into_iter()
+            .flatten()
+            .chain(caches)
     }
 
     pub fn memory(&self) -> Memory {

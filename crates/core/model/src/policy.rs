@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use crate::{
-    Capacity, JobId, Name, Needs, PARTS_OF_A_GPU, Resources, Site, User, UserName,
+    Capacity, Digest, JobId, Name, Needs, PARTS_OF_A_GPU, Resources, Site, User, UserName,
     caps::{Day, Hours, LocalTime},
     software::Platform,
 };
@@ -83,6 +83,18 @@ pub struct Terms {
     pub evicted: BTreeSet<JobId>,
     /// The kinds of node that the site can ask for, and the most of each.
     pub on_demand: Vec<(Arc<Resources>, u32)>,
+    /// Of the policy that they come from, if there is one.
+    pub edition: Option<Edition>,
+    /// The site has a later policy, of which the gateway has no copy. So there are no permits.
+    pub are_outdated: bool,
+}
+
+/// Tells one of a site's policies from the others. The log has each site's last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition {
+    /// Each edit raises it.
+    pub number: u64,
+    pub text: Digest,
 }
 
 /// A rule whose hours have come.
@@ -104,7 +116,13 @@ impl Default for Policy {
 
 impl Default for Terms {
     fn default() -> Self {
-        Self { permits: vec![Permit::default()], evicted: BTreeSet::new(), on_demand: Vec::new() }
+        Self {
+            permits: vec![Permit::default()],
+            evicted: BTreeSet::new(),
+            on_demand: Vec::new(),
+            edition: None,
+            are_outdated: false,
+        }
     }
 }
 
@@ -196,7 +214,28 @@ impl Allocation {
     }
 }
 
+impl Edition {
+    pub fn new(number: u64, text: &str) -> Self {
+        Self { number, text: Digest(blake3::hash(text.as_bytes()).into()) }
+    }
+}
+
 impl Terms {
+    /// Whether they come from an earlier policy than that, with another text.
+    pub fn lag_behind(&self, other: Option<Edition>) -> bool {
+        let text = |edition: Option<Edition>| edition.map(|edition| edition.text);
+        self.edition < other && text(self.edition) != text(other)
+    }
+
+    /// What they come to at a site whose policy is known to have reached the `last` edition. An
+    /// earlier one may admit somebody whom that bars, so it admits nobody.
+    pub fn given_edition(self: Arc<Self>, last: Option<Edition>) -> Arc<Self> {
+        if !self.lag_behind(last) {
+            return self;
+        }
+        Arc::new(Self { permits: Vec::new(), are_outdated: true, ..Self::clone(&self) })
+    }
+
     fn permit_of(&self, user: User) -> Option<usize> {
         self.permits.iter().position(|permit| {
             let mut only = permit.only.iter();
@@ -237,6 +276,9 @@ impl Terms {
             }
             Some(place) => {
                 format!("the policy of {here} gives {user} {} now", self.permits[place].amounts())
+            }
+            None if self.are_outdated => {
+                format!("the policy of {here} has not reached the gateway that leads there")
             }
             None => format!("the policy of {here} does not let {user} run there now"),
         }

@@ -25,6 +25,7 @@ use gridspan_model::{
     cost::Measurements,
     job::{Blob, Divisible, Glob, JobSpec, Work},
     mpi::{Incarnation, IncarnationRecord},
+    policy::Edition,
     status::{JobRecord, Note, NoteKind, Outcome, Progress},
     version::{Ignorable, InForce, ProtocolVersion, Requires, Since},
 };
@@ -147,6 +148,8 @@ pub enum Command {
     },
     /// As `PassTime`, but dates only these jobs' results.
     PassTimeAfter(Duration, Vec<JobId>),
+    /// These sites' policies have reached these editions.
+    NotePolicies(BTreeMap<Site, Edition>),
 }
 
 impl Command {
@@ -281,6 +284,9 @@ pub struct Catalog {
     carried: Carried,
     #[serde(default)]
     readers: readers::Readers,
+    /// A gateway that is new, or was away, may have no partner to ask whether it has missed an edit.
+    #[serde(default)]
+    policy_editions: BTreeMap<Site, Edition>,
 }
 
 impl Default for Catalog {
@@ -319,10 +325,15 @@ impl Catalog {
             globs: Since::default(),
             shared_reads: BTreeMap::new(),
             readers: BTreeMap::new(),
+            policy_editions: BTreeMap::new(),
             last_break: Some(ProtocolVersion::OLDEST_PEER),
             clock: Duration::ZERO,
             carried: Carried::default(),
         }
+    }
+
+    pub(crate) fn policy_edition(&self, site: Site) -> Option<Edition> {
+        self.policy_editions.get(&site).copied()
     }
 
     pub(crate) fn apply(&mut self, command: Command) {
@@ -399,6 +410,12 @@ impl Catalog {
                 for (site, nodes) in sites {
                     let most = nodes.max(self.most_nodes(site));
                     self.most_nodes.insert(site, most);
+                }
+            }
+            Command::NotePolicies(sites) => {
+                for (site, edition) in sites {
+                    let last = self.policy_editions.entry(site).or_insert(edition);
+                    *last = edition.max(*last);
                 }
             }
             Command::PassTime(clock) => self.pass_time(clock, |_| true),

@@ -18,7 +18,7 @@ mod packing;
 mod partial_files;
 pub mod private;
 mod reading;
-mod records;
+pub mod records;
 pub mod replica;
 #[cfg(test)]
 mod schemas;

@@ -16,7 +16,7 @@ use gridspan_model::{
     job::SiteFile,
 };
 
-use crate::{base::is_secret, hidden::Hidden};
+use crate::{base::is_secret, hidden::Hidden, rules_file::rules_in};
 
 /// Room for tens of thousands of users' names.
 const MAX_SETTINGS_BYTES: u64 = 1 << 20;
@@ -137,7 +137,7 @@ pub fn rules_of(export: &Path) -> io::Result<Option<Rules>> {
 }
 
 /// The rules in a folder that this host does not list, if they limit anything.
-pub(crate) fn limits_in(folder: &Path) -> io::Result<Option<Rules>> {
+pub fn limits_in(folder: &Path) -> io::Result<Option<Rules>> {
     // Anybody can put a file in one such as `/tmp`.
     let open_to_all = libc::S_ISVTX | libc::S_IWOTH;
     if let Some(about) = folder.metadata().ok().filter(|it| it.mode() & open_to_all == open_to_all)
@@ -152,21 +152,6 @@ pub(crate) fn limits_in(folder: &Path) -> io::Result<Option<Rules>> {
 
 pub(crate) fn limited_by(own: Rules, limits: Rules) -> Rules {
     Rules { immutable: own.immutable, ..own.and(limits) }
-}
-
-/// Rules that cannot be read are an error, and so allow nothing.
-fn rules_in(folder: &Path) -> io::Result<Option<Rules>> {
-    let path = folder.join(export::FILE_NAME);
-    let refusal =
-        |why| io::Error::new(ErrorKind::PermissionDenied, format!("{}: {why}", path.display()));
-    match read_settings(&path) {
-        Ok(text) => {
-            toml::from_str(&text).map_err(|error| refusal(error.message().to_owned())).map(Some)
-        }
-        // A link that leads nowhere may be to rules on a disk that is not mounted.
-        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(None),
-        Err(error) => Err(refusal(error.to_string())),
-    }
 }
 
 /// Whether a write to a file on this file system changes its times at once, if its pages are clean.
@@ -326,6 +311,42 @@ mod tests {
         assert_eq!(rules().unwrap_err().kind(), ErrorKind::PermissionDenied);
         fs::remove_file(&inner_rules).and_then(|()| symlink("missing", &inner_rules)).unwrap();
         assert_eq!(rules().unwrap_err().kind(), ErrorKind::PermissionDenied);
+    }
+
+    #[test]
+    fn a_save_that_fails_at_any_byte_lets_no_stranger_in() {
+        let text = "\n# A\tb";
+        let top = tempfile::tempdir().unwrap();
+        let after_saving = |text: &str| {
+            fs::write(top.path().join(export::FILE_NAME), text).unwrap();
+            rules_of(top.path())
+        };
+        let rule = "users = []";
+        assert!(after_saving(rule).unwrap().unwrap().users.is_some());
+        for whole in [text, rule] {
+            for length in 0..whole.len() {
+                assert!(after_saving(&whole[..length]).is_err(), "{:?}", &whole[..length]);
+            }
+        }
+        assert_eq!(after_saving("# users = []\n").unwrap(), Some(Rules::default()));
+    }
+
+    #[test]
+    fn a_reader_sees_no_gap_while_rules_are_saved() {
+        let top = tempfile::tempdir().unwrap();
+        let path = top.path().join(export::FILE_NAME);
+        fs::write(&path, "users = []").unwrap();
+        let rules = rules_of(top.path()).unwrap();
+        let editor = std::thread::spawn(move || {
+            for _ in 0..500 {
+                fs::rename(&path, path.with_extension("old")).unwrap();
+                fs::write(&path, "users = []").unwrap();
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        while !editor.is_finished() {
+            assert_eq!(rules_of(top.path()).unwrap(), rules);
+        }
     }
 
     #[test]

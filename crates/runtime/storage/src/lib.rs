@@ -7,6 +7,7 @@ pub mod hidden;
 pub mod input;
 pub mod partial;
 pub mod room;
+mod rules_file;
 pub mod volumes;
 
 use std::{fs::File, io, path::Path};

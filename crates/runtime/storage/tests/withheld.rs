@@ -8,7 +8,7 @@ use std::{
 
 use gridspan_model::export::FILE_NAME;
 use gridspan_storage::{
-    base::{Secrets, secrets_in_export},
+    base::{Search, Secrets, find_secret},
     exports,
     hidden::{mark_private, memory_folder_name},
     input::FileSource,
@@ -65,7 +65,7 @@ fn a_daemons_files_under_an_export_reach_no_job() {
         assert!(Secrets::default().covers(&export, &at(name), None), "{name}");
         assert!(is_served(&FileSource::unrestricted(source.site), &at(name)), "{name}");
     }
-    assert!(secrets_in_export(&export).any(|it| it == at("data")));
+    assert!(Search::default().run(&export, &[], 0).secrets.contains(&at("data")));
     assert!(is_served(&source, &at("node.log")) && is_served(&source, &at("data/surveys/shot")));
 }
 
@@ -89,4 +89,20 @@ fn the_rules_of_an_inner_export_hold_on_a_host_that_lists_only_the_outer_one() {
     assert!(!of_folder.admits(eve, here));
     fs::write(at("private").join(FILE_NAME), "user = ['ada']").unwrap();
     assert!(source.list(&export, "lat*".as_ref()).is_err());
+}
+
+#[test]
+fn a_key_is_found_behind_any_number_of_files_and_a_crowd_of_keys_hides_only_its_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let top = folder.path().canonicalize().unwrap();
+    let key = top.join("old/ada/.ssh");
+    fs::create_dir_all(&key).unwrap();
+    (0..21_000).for_each(|shot| fs::write(top.join(format!("shot{shot}")), "").unwrap());
+    assert_eq!(find_secret(&top), Some(key.clone()));
+
+    let crowd = top.join("old/eve");
+    fs::create_dir(&crowd).unwrap();
+    (0..10_001)
+        .for_each(|copy| fs::write(crowd.join(format!(".root-key.pem.{copy}")), "").unwrap());
+    assert_eq!(Search::default().run(&top, &[], 0).secrets, [key, crowd].into());
 }

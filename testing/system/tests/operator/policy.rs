@@ -138,3 +138,32 @@ fn evicted_chunks_and_ranks_go_on_elsewhere_and_ranks_wait_for_a_cap() {
     assert!(mpirun.wait().unwrap().success());
     assert_eq!(world.run(USER, "cat printed"), "c\n".repeat(3));
 }
+
+#[test]
+fn a_gateway_that_has_missed_the_last_policy_lets_nobody_run() {
+    let mut world = World::whole("");
+    let job = "--sites b --tasks 1 --reduce concat -- sh -c \"touch $PWD/open/ran; echo\"";
+    write_policy(&world, "[[allow]]\n");
+    world.run(OPERATOR, "gridspan site policy; mkdir earlier; cp $GRIDSPAN_HOME/policy* earlier");
+    write_policy(&world, "[[allow]]\nsites = ['a']\n");
+    world.run(OPERATOR, "gridspan site policy");
+    // The report that ends this job tells the scheduler of the edit, if no earlier one has.
+    world.run(USER, &format!("timeout 120 gridspan run -o out {job}; rm open/ran"));
+
+    for (id, loss) in
+        [("old", "cp earlier/* $GRIDSPAN_HOME"), ("none", "rm $GRIDSPAN_HOME/policy*")]
+    {
+        world.kill(OPERATOR);
+        world.run(OPERATOR, loss);
+        world.run(USER, &format!("gridspan submit --id {id} {job}"));
+        world.start(OPERATOR);
+        wait_until("the job is told why it waits", || {
+            assert!(!world.path("open/ran").exists(), "a kernel has run");
+            world.status(id).to_string().contains("the policy of b has not reached")
+        });
+        world.fails(OPERATOR, "gridspan site policy", "no copy of the site's policy");
+        world.run(USER, &format!("gridspan cancel {id}"));
+    }
+    write_policy(&world, "[[allow]]\n");
+    world.run(USER, &format!("timeout 120 gridspan run -o out {job}"));
+}

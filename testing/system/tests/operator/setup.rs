@@ -299,6 +299,10 @@ fn a_line_that_is_deleted_from_the_file_goes_back_to_its_default() {
     assert_eq!(hosts.0.run("", &exports).trim(), "1");
     let init = "gridspan init --folder offline consortium.toml; mv offline/secrets/* secrets";
     hosts.0.run("", &format!("sed -i /^exports/d consortium.toml; {init}"));
+    let names = format!("{host}/gateway/settings-of-the-secret");
+    hosts.0.run("", &format!("mv {names} names; touch {names}"));
+    hosts.0.fails("", &hosts.command("a", host), "settings-of-the-secret is damaged");
+    hosts.0.run("", &format!("mv names {names}"));
     hosts.0.run("", &hosts.command("a", host));
     assert_eq!(hosts.0.run("", &exports).trim(), "0");
 }

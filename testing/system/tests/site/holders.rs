@@ -172,7 +172,7 @@ fn an_export_that_is_emptied_in_place_is_missed_until_it_is_marked() {
     world.lab.wait_until_whole().unwrap();
     let (code, said) = world.offer("north:part-*");
     assert!(code == 3 && said.contains("north-host1 has held files"), "{code}: {said}");
-    world.put_on("host1", "gridspan-export.toml", "");
+    world.put_on("host1", "gridspan-export.toml", "keep = true");
     assert_eq!(world.copy("north:[gp]*"), (0, "a".into()));
 }
 

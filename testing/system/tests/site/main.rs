@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod cache;
+mod covers;
 mod damage;
 mod exports;
 mod gateways;

@@ -35,7 +35,7 @@ impl World {
     }
 
     fn set_rules(&self, rules: &str) {
-        fs::write(self.exported("gridspan-export.toml"), rules).unwrap();
+        fs::write(self.exported("gridspan-export.toml"), format!("# Rules:\n{rules}")).unwrap();
     }
 
     fn as_bob(&self, at: &str, script: &str) -> Output {

@@ -151,7 +151,10 @@ impl Diagnosis {
             member.dial_failures.iter().for_each(|obstacle| self.obstacle(member, obstacle));
             member.disk.iter().for_each(|disk| self.disk(member, disk));
             self.certificate(member);
-            member.gateway.iter().for_each(|gateway| self.policy(member, &gateway.standing));
+            member
+                .gateway
+                .iter()
+                .for_each(|gateway| self.policy(member, &gateway.standing, members));
             let own = env!("CARGO_PKG_VERSION");
             if member.version != own {
                 let trouble = format!(
@@ -263,15 +266,20 @@ impl Diagnosis {
         self.about(member, severity, trouble, remedy.into());
     }
 
-    fn policy(&mut self, member: &Health, standing: &Standing) {
+    fn policy(&mut self, member: &Health, standing: &Standing, members: &[Health]) {
+        let partners = members.iter().filter(|other| other.peer.site == member.peer.site);
+        let editions = partners.filter_map(|other| other.gateway.as_ref()?.standing.terms.edition);
         if let Some(mistake) = &standing.mistake {
-            let trouble = format!("{{who}} keeps its site's earlier policy: {mistake}");
-            self.about(
-                member,
-                Severity::Problem,
-                trouble,
-                "mend the file; no restart is needed".into(),
-            );
+            let trouble = match standing.terms.are_outdated {
+                true => format!("{{who}}: {mistake}"),
+                false => format!("{{who}} keeps its site's earlier policy: {mistake}"),
+            };
+            let remedy = "mend the file; no restart is needed";
+            self.about(member, Severity::Problem, trouble, remedy.into());
+        } else if standing.terms.lag_behind(editions.max()) {
+            let trouble = "{who} has an earlier policy than another of its site's gateways";
+            let remedy = "see that they reach each other, and run `gridspan site policy` there";
+            self.about(member, Severity::Problem, trouble.into(), remedy.into());
         }
         for (name, state) in &standing.allocations {
             let Some((why, pause)) = &state.last_failure else { continue };

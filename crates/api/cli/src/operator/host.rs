@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use gridspan_daemon::replica;
+use gridspan_daemon::{records, replica};
 use gridspan_identity::{self as membership, Invitation, ListedMember, SiteSecret};
 use gridspan_model::{Role, config::Config};
 use gridspan_transport::{Credentials, Home, SignedMembership};
@@ -287,7 +287,9 @@ impl Up {
         }
         let home = Home::load(&daemon.home)?;
         let applied = daemon.home.join(SETTINGS_OF_THE_SECRET);
-        let earlier = fs::read_to_string(&applied).unwrap_or_default();
+        let earlier = secret.map(|_| read_names(&applied)).transpose()?.unwrap_or_default();
+        let names = secret.map(|secret| secret.names_of_settings(daemon.role));
+        let names = names.filter(|names| *names != earlier);
         let mut config = match secret {
             Some(secret) => secret.reconfigure(daemon.role, &home.config, &earlier)?,
             None => home.config.clone(),
@@ -298,15 +300,20 @@ impl Up {
         if daemon.role == Role::Node {
             self.hide_secrets(daemon, &home.config, &mut config)?;
         }
+        if let Some(names) = &names {
+            // Whichever settings a crash leaves, the file names them.
+            records::replace(&applied, format!("{earlier}{names}").as_bytes())?;
+        }
         if config != home.config {
             Home { config, ..home }.save_settings(&daemon.home)?;
             if daemon.process()?.is_some() {
                 println!("The {}'s new settings take effect after `down` and `up`.", daemon.role);
             }
         }
-        let names = secret.map(|secret| secret.names_of_settings(daemon.role));
-        if let Some(names) = names.filter(|names| *names != earlier) {
-            fs::write(applied, names)?;
+        match names.as_deref() {
+            Some("") => fs::remove_file(applied)?,
+            Some(names) => records::replace(&applied, names.as_bytes())?,
+            None => {}
         }
         Ok(())
     }
@@ -453,6 +460,20 @@ fn claim_marker(marker: &Path, me: &str) -> io::Result<String> {
     }
     file.write_all(me.as_bytes())?;
     file.sync_all().map(|()| me.to_owned())
+}
+
+/// Without the names, a setting that has been deleted from the consortium's file would stay in force.
+fn read_names(path: &Path) -> Result<String> {
+    let names = match fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(String::new()),
+        read => read.with_context(|| path.display().to_string())?,
+    };
+    ensure!(
+        names.ends_with('\n'),
+        "{} is damaged. Delete from gridspan.toml beside it the settings that the consortium's file no longer has, and then remove it",
+        path.display()
+    );
+    Ok(names)
 }
 
 fn read_secret(path: &Path) -> Result<SiteSecret> {

@@ -147,7 +147,8 @@ async fn evict(home: &Home, user: UserName, id: Option<String>) -> Result<()> {
 
 async fn show_policy(home: &Home) -> Result<()> {
     let standings = ask_each::<Standing>(home, SiteRequest::Refresh).await?;
-    let (_, latest) = standings.last().expect("one has answered");
+    let latest = standings.iter().max_by_key(|(_, standing)| standing.terms.edition);
+    let (_, latest) = latest.expect("one has answered");
     let row = |permit: &Permit| [permit.holders(), permit.amounts()];
     match &latest.terms.permits[..] {
         [] => println!("Nobody may run now."),
@@ -162,11 +163,17 @@ async fn show_policy(home: &Home) -> Result<()> {
         ["allocation", "queued or running", "nodes", "failure"],
         rows,
     ));
-    let mut mistakes = standings.iter().filter_map(|(at, now)| Some((at, now.mistake.as_ref()?)));
-    match mistakes.next() {
-        Some((gateway, why)) => bail!("{gateway} keeps the earlier policy: {why}"),
-        None => Ok(()),
+    for (gateway, Standing { terms, mistake, .. }) in &standings {
+        match mistake {
+            Some(why) if terms.are_outdated => bail!("{gateway}: {why}"),
+            Some(why) => bail!("{gateway} keeps the earlier policy: {why}"),
+            None => ensure!(
+                !terms.lag_behind(latest.terms.edition),
+                "{gateway} has not got this policy: see that it can reach the site's other gateways"
+            ),
+        }
     }
+    Ok(())
 }
 
 /// Asks each of the site's gateways. One that does not answer catches up from the others.

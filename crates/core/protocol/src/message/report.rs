@@ -22,6 +22,8 @@ pub struct Report {
     /// The site's kinds of node, leaving out any that another kind can stand in for. `None` until
     /// the gateway leads, and has heard from its nodes.
     pub node_kinds: Option<Vec<Arc<Resources>>>,
+    /// Of the gateway's copy of its site's policy.
+    pub policy_edition: Option<gridspan_model::policy::Edition>,
     /// Empty unless the gateway leads, and has heard what its nodes hold.
     pub jobs: BTreeMap<JobId, JobReport>,
     pub gangs: gang::Report,

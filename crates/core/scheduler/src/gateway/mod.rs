@@ -29,7 +29,9 @@ use std::{
 
 use context::SiteContext;
 use gridspan_model::{
-    Chunk, ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, job::JobSpec,
+    Chunk, ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time,
+    job::JobSpec,
+    policy::{Edition, Terms},
     version::ProtocolVersion,
 };
 pub use interface::*;
@@ -65,6 +67,9 @@ pub struct Gateway {
     site_agent: SiteAgent,
     /// The gangs whose ranks run behind this gateway, the oldest first.
     ranks: Vec<(gang::GangId, gridspan_protocol::site::Tenant)>,
+    /// By this gateway's own copy of the policy. Those in force are in `site`.
+    own_terms: Arc<Terms>,
+    policy_edition: Option<Edition>,
     warmer: Warmer,
     compression: BTreeMap<JobId, f64>,
 }
@@ -85,6 +90,8 @@ impl Gateway {
             leader: None,
             site_agent: SiteAgent::default(),
             ranks: Vec::new(),
+            own_terms: Arc::default(),
+            policy_edition: None,
             warmer: Warmer::default(),
             compression: BTreeMap::new(),
         }
@@ -178,6 +185,7 @@ impl Gateway {
                 if from.role != Role::Replica {
                     return;
                 }
+                self.expect_policy(directive.policy_edition);
                 if directive.serial <= self.applied {
                     let jobs = directive.jobs.iter_mut();
                     return self
@@ -281,6 +289,7 @@ impl Gateway {
         (self.next_report, self.site.has_news) = (self.site.now + ROUND, false);
         let mut report =
             Report { serial: self.applied, disk_bytes: self.site.disk_bytes, ..Report::default() };
+        report.policy_edition = self.own_terms.edition;
         report.gangs.gangs = self.site_agent.report();
         if let Some(leader) = &mut self.leader {
             leader.report(&self.site, &mut report);

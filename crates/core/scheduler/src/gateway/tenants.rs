@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use gridspan_model::{
     Capacity, JobId, Name, NodeId, User,
     job::{JobSpec, Kernel, Program},
-    policy::Terms,
+    policy::{Edition, Terms},
 };
 use gridspan_protocol::{
     gang::{GangId, Launch},
@@ -61,11 +61,25 @@ fn tenant<'a>(
 impl Gateway {
     /// The site's terms from now on. They need no scheduler to take effect. Says whether they are new.
     pub fn set_terms(&mut self, terms: &Arc<Terms>) -> bool {
-        let are_new = !Arc::ptr_eq(&self.site.tenancy.terms, terms);
+        let are_new = !Arc::ptr_eq(&self.own_terms, terms);
         if are_new {
-            self.bind_ranks(terms.clone());
+            self.own_terms = terms.clone();
+            self.bind_ranks();
         }
         are_new
+    }
+
+    /// The last edition of the site's policy, by the log's word.
+    pub fn policy_edition(&self) -> Option<Edition> {
+        self.policy_edition
+    }
+
+    /// It must come before the rest of the directive, which may start work.
+    pub(super) fn expect_policy(&mut self, edition: Option<Edition>) {
+        if edition > self.policy_edition {
+            self.policy_edition = edition;
+            self.bind_ranks();
+        }
     }
 
     pub fn occupancy(&self) -> Occupancy {
@@ -87,7 +101,7 @@ impl Gateway {
             }
             self.site.emit(Effect::Gang(gang, effect));
         }
-        self.bind_ranks(self.site.tenancy.terms.clone());
+        self.bind_ranks();
     }
 
     fn note_ranks(&mut self, gang: GangId, launch: &Launch, slots: &[NodeId]) {
@@ -99,7 +113,8 @@ impl Gateway {
     }
 
     /// Halts the gangs that the terms leave no room for. The oldest keep theirs.
-    fn bind_ranks(&mut self, terms: Arc<Terms>) {
+    fn bind_ranks(&mut self) {
+        let terms = self.own_terms.clone().given_edition(self.policy_edition);
         let mut tenancy = Tenancy { terms, ranks: BTreeMap::new() };
         self.ranks.retain(|&(gang, Tenant { job, user, holds, .. })| {
             let fits = tenancy.limit(job, user, None).is_none_or(|limit| limit.holds(holds));

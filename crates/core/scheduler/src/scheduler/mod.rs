@@ -214,6 +214,7 @@ impl Scheduler {
         let elections = self.sites.elect(now, view, &self.gangs.full_gateways());
         self.effects.extend(elections.into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.count_nodes(now, view.catalog).map(Effect::Propose));
+        self.effects.extend(self.sites.note_policies(now, view.catalog).map(Effect::Propose));
         if now >= self.next_credits {
             self.next_credits = now + credits::INTERVAL;
             self.effects.extend(credits::unlogged(view, &self.jobs).map(Effect::Propose));
@@ -390,6 +391,7 @@ impl Scheduler {
         }
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {
+            policy_edition: view.catalog.policy_edition(gateway.site),
             serial: self.serial,
             version: view.catalog.version(),
             leadership,

@@ -109,6 +109,7 @@ impl Driver {
     }
 
     fn follow_terms(&mut self) {
+        self.context.governor.expect_policy(self.gateway.policy_edition());
         let terms = self.context.governor.terms();
         if self.gateway.set_terms(&terms) {
             for node in Vec::from_iter(self.sessions.keys().copied()) {

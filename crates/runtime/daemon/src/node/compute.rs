@@ -8,7 +8,9 @@ use std::{
 };
 
 use gridspan_executor::{
-    Error, Printed, Runner, Setup, Task, is_disk_full, sandbox::Sightings, with_stderr,
+    Error, Printed, Runner, Setup, Task, is_disk_full,
+    sandbox::{Policy, Sightings},
+    with_stderr,
 };
 use gridspan_model::{Chunk, Digest, Extent, PartialId};
 use gridspan_protocol::{
@@ -20,8 +22,14 @@ use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
 
 use super::{
-    Context, chunk_log, input::Input, job::NodeJob, meter::Run, node_set, tiles,
-    unpacked::Unpacked, warm,
+    Context, chunk_log,
+    covers::Covered,
+    input::Input,
+    job::{LatestRunner, NodeJob},
+    meter::Run,
+    node_set, tiles,
+    unpacked::Unpacked,
+    warm,
 };
 use crate::tasks::{SMALL_BYTES, blocking};
 
@@ -317,28 +325,39 @@ async fn runner(
     job: &Arc<NodeJob>,
     files: &Arc<Unpacked>,
 ) -> io::Result<Arc<Runner>> {
+    let in_use = |slot: &Option<LatestRunner>| {
+        let (_, _, runner) = slot.as_ref().filter(|(used, ..)| Arc::ptr_eq(used, files))?;
+        Some(runner.clone())
+    };
+    if let Some(runner) = in_use(&job.runner.lock().unwrap()) {
+        return Ok(runner);
+    }
+    let (covered, policy) = {
+        let (context, job) = (context.clone(), job.clone());
+        blocking(move || confinement(&context, &job)).await
+    };
     let find_key = || {
-        let (context, job, files) = (context.clone(), job.clone(), files.clone());
-        blocking(move || {
-            warm::key(job.owner, &job.work.crops, &setup(&context, &job, &files), &files)
-        })
+        let setup = setup(context, job, files, policy.clone());
+        let (job, files) = (job.clone(), files.clone());
+        blocking(move || warm::key(job.owner, &job.work.crops, &setup, &files))
     };
     let key = match stays_warm(context, job) {
         true => Some(*files.warm_key.get_or_try_init(find_key).await?),
         false => None,
     };
     let mut slot = job.runner.lock().unwrap();
-    if let Some((_, _, runner)) = slot.as_ref().filter(|(used, ..)| Arc::ptr_eq(used, files)) {
-        return Ok(runner.clone());
+    if let Some(runner) = in_use(&slot) {
+        return Ok(runner);
     }
-    let covered = context.covered_for(job.owner);
+    context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
     let (idle, classes) = key
         .map(|key| context.warm.share(context, key, (job.owner, &covered), files))
         .transpose()?
         .unzip();
     classes.map(|classes| job.reads.classes.set(classes));
     let compiled = context.compiled_code_of(job.owner);
-    let runner = Runner::sharing(setup(context, job, files), idle.unwrap_or_default(), compiled);
+    let runner =
+        Runner::sharing(setup(context, job, files, policy), idle.unwrap_or_default(), compiled);
     let runner = Arc::new(runner.with_own_files(files.digest));
     *slot = Some((files.clone(), covered, runner.clone()));
     Ok(runner)
@@ -350,13 +369,20 @@ fn stays_warm(context: &Context, job: &NodeJob) -> bool {
     *job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
 }
 
-fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
+/// It blocks.
+fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
+    context.search_for_a_sandbox();
+    let covered = context.covered_for(job.owner);
     let demand = job.work.needs.on(context.slots.capacity());
     let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };
-    let mut policy = match job.work.needs.nodes.get() {
+    let policy = match job.work.needs.nodes.get() {
         1 => context.policy(job.owner, scratch.to_owned(), demand),
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
+    (covered, policy)
+}
+
+fn setup(context: &Context, job: &NodeJob, files: &Unpacked, mut policy: Policy) -> Setup {
     // Not the node's folder for a warm kernel, since that has other users' jobs too.
     policy.streams = Some(job.folder.path().to_owned());
     policy.output_memory_bytes = job.output_memory_bytes;
@@ -381,7 +407,7 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked) -> Setup {
         site: context.fabric.peer().site,
         policy,
         slots: context.slots.clone(),
-        demand,
+        demand: job.work.needs.on(context.slots.capacity()),
         environment_file: context.options.kernel_environment.clone(),
     }
 }

@@ -3,25 +3,16 @@
 use std::{
     env, fs,
     io::{self, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
-    time::{Duration, SystemTime},
 };
 
 use gridspan_executor::sandbox::{Limits, Policy};
 use gridspan_model::{Capacity, User, destination::Destination, export};
-use gridspan_storage::{
-    base::{CREDENTIALS, secrets_in_export},
-    exports,
-};
-use tokio::time::sleep;
+use gridspan_storage::{base::CREDENTIALS, exports};
 
 use super::Context;
-use crate::{health, tasks::blocking};
-
-/// How soon kernels that start obey a change of an export's rules.
-const RULES_INTERVAL: Duration = Duration::from_secs(1);
+use crate::health;
 
 /// Enough for a compiler, or for libraries that each start a thread for every core that they see.
 const TASKS: u64 = 2048;
@@ -43,15 +34,6 @@ const BESIDE_PROGRAMS: [&str; 8] =
 const NO_RULES: &str = "# Rules in this file hold for the exports below this folder.\n\
     # Gridspan has made it so that no job can. You may edit or replace it.\n";
 
-/// What a user's sandboxes cover up, of all that can change while a node runs.
-///
-/// A cover stays on the file or folder that was there when the sandbox was made. So each path comes
-/// with the device, inode and time of birth of what it names, if anything.
-#[derive(Clone, PartialEq)]
-pub struct Covered(Vec<(PathBuf, Option<Inode>)>);
-
-type Inode = (u64, u64, Option<SystemTime>);
-
 impl Context {
     /// The same as [`Self::policy`], for MPI ranks.
     pub fn policy_for_ranks(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
@@ -61,10 +43,13 @@ impl Context {
     }
 
     /// For a user's programs that take `demand` of the node, and have their sandbox's folder in
-    /// `scratch`.
+    /// `scratch`. It blocks.
     pub fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
         let (config, mut readable) = (&self.home.config.node, self.installed_software());
-        let closed = self.exports_closed_to(user);
+        self.make_missing_exports();
+        // Other hosts may keep keys or a cache on a shared disk, and not know that this node shows it.
+        let finds = self.search_for_a_sandbox();
+        let closed = self.closed_to(user, &finds);
         let open = self.home.config.exports.iter().filter(|export| !closed.contains(export));
         let exports = Vec::from_iter(open.cloned());
         readable.extend(exports.iter().chain(&config.readable).cloned());
@@ -81,14 +66,12 @@ impl Context {
         if !destinations.is_empty() {
             destinations.extend(name_servers());
         }
-        // Other hosts may keep keys or a cache on a shared disk, and not know that this node shows it.
-        let listed = exports.iter().chain(&config.readable).chain(&config.writable);
-        let keys = listed.flat_map(|folder| secrets_in_export(folder)).collect();
         Policy {
             isolation: self.isolation,
             scratch,
             hidden: self.secrets().into_iter().chain(closed).collect(),
-            keys,
+            keys: Vec::from_iter(finds.secrets),
+            has_listed_folders: !config.readable.is_empty(),
             anchored: readable.iter().chain(&config.writable).cloned().collect(),
             readable,
             exports,
@@ -124,30 +107,6 @@ impl Context {
             let _ = write_no_rules(file);
         }
         files
-    }
-
-    /// As it is just now. It blocks.
-    pub fn covered_for(&self, user: User) -> Covered {
-        let config = &self.home.config;
-        let shown = [&config.exports[..], &config.node.readable, &config.node.writable].concat();
-        let own = env::home_dir().filter(|home| exports::names(&shown, home));
-        let own = own.iter().flat_map(|home| CREDENTIALS.map(|name| home.join(name)));
-        let paths = self.exports_closed_to(user).into_iter().chain(config.node.hidden.clone());
-        let identify = |path: PathBuf| {
-            let inode = path.metadata().ok().map(|it| (it.dev(), it.ino(), it.created().ok()));
-            (path, inode)
-        };
-        Covered(paths.chain(own).map(identify).collect())
-    }
-
-    /// The exports that the user may not read, by their own rules or those of any above. It blocks.
-    fn exports_closed_to(&self, user: User) -> Vec<PathBuf> {
-        let (all, here) = (&self.home.config.exports, self.home.credentials.peer().site);
-        let admits = |export: &PathBuf| {
-            let real = export.canonicalize().unwrap_or_else(|_| export.clone());
-            exports::rules_at(all, &real).is_ok_and(|it| it.is_none_or(|it| it.admits(user, here)))
-        };
-        all.iter().filter(|export| !admits(export)).cloned().collect()
     }
 
     /// What stays hidden even within a folder that is shown: the node's key, and all jobs' files.
@@ -226,28 +185,6 @@ impl Context {
     }
 }
 
-/// Gives up the sandboxes that were made under earlier rules of the exports, or before something that
-/// they hide was replaced, so that kernels which start from now on see only what is now allowed.
-/// Chunks do not wait for it, since a disk may hang.
-pub async fn follow_export_rules(context: Arc<Context>) {
-    loop {
-        sleep(RULES_INTERVAL).await;
-        let mut users = context.warm.owners();
-        users.extend(context.jobs.lock().unwrap().values().map(|job| job.owner));
-        for user in users {
-            let own = context.clone();
-            let covered = blocking(move || own.covered_for(user)).await;
-            let mut jobs = Vec::from_iter(context.jobs.lock().unwrap().values().cloned());
-            jobs.retain(|job| job.owner == user);
-            for job in jobs {
-                let outdated = job.runner.lock().unwrap().take_if(|(_, then, _)| *then != covered);
-                outdated.inspect(|(_, _, runner)| runner.stop_idle_kernels());
-            }
-            context.warm.stop_outdated(user, &covered);
-        }
-    }
-}
-
 /// A folder of programs, and what they need from around it.
 fn installation(programs: &Path) -> Vec<PathBuf> {
     let mut found = vec![programs.to_owned()];
@@ -270,6 +207,7 @@ fn write_no_rules(path: &Path) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
     file.write_all(NO_RULES.as_bytes())?;
     file.as_file().set_permissions(fs::Permissions::from_mode(0o644))?;
+    file.as_file().sync_all()?;
     file.persist_noclobber(path)?;
     Ok(())
 }

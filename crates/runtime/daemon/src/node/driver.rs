@@ -8,7 +8,7 @@ use std::{collections::HashMap, io, sync::Arc};
 use futures::FutureExt;
 use gridspan_gang::rank_launcher;
 use gridspan_model::{Chunk, JobId, PartialId, Peer, User, job::Divisible};
-use gridspan_protocol::message::{FromNode, ToNode};
+use gridspan_protocol::message::{ChunkFault, FromNode, ToNode};
 use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
 use tokio::sync::{mpsc, oneshot};
 
@@ -126,8 +126,11 @@ impl Driver {
                 self.tasks.start((job, Task::Chunk(chunk)), task);
             }
             Effect::Run { job, chunk, node_set } => {
-                let task =
-                    self.job(job).then(move |job| compute::compute(context, job, chunk, node_set));
+                let task = self.job(job).then(async move |job| {
+                    let alarm = job.as_ref().map(|job| job.alarm.clone()).unwrap_or_default();
+                    let computing = compute::compute(context, job, chunk, node_set);
+                    alarm.guard(computing).await.unwrap_or(Err(ChunkFault::Input))
+                });
                 let task = task.map(move |outcome| Event::Ran { job, chunk, outcome });
                 self.tasks.start((job, Task::Chunk(chunk)), task);
             }
@@ -154,15 +157,17 @@ impl Driver {
                 let (sender, drained) = oneshot::channel();
                 self.drained = Some(sender);
                 self.tasks.stop_all(|&(_, task)| task == Task::LaunchRanks);
+                let alarm = context.exposures.alarm_for_new_ranks();
                 let task = rank_launcher::take(
                     super::rank_services::describe(context),
                     gang,
                     gateway,
                     drained,
                 );
+                let task = async move { alarm.guard(task).await };
                 self.tasks.start(
                     (gang.job, Task::LaunchRanks),
-                    task.map(move |()| Event::RanksEnded(gang)),
+                    task.map(move |_| Event::RanksEnded(gang)),
                 );
             }
             Effect::Drained => drop(self.drained.take().map(|drained| drained.send(()))),

@@ -13,8 +13,8 @@ use tokio::sync::watch;
 
 use super::{
     Context,
-    containment::Covered,
     copy::JobFiles,
+    covers::{Alarm, Covered},
     input::Inputs,
     reads,
     tiles::Tiles,
@@ -27,7 +27,7 @@ use crate::tasks::{BackgroundDrop, blocking};
 const PARTS_OF_MEMORY: u64 = 6;
 
 /// A runner, with the files that its kernels are given and what is hidden from them.
-type LatestRunner = (Arc<Unpacked>, Covered, Arc<Runner>);
+pub type LatestRunner = (Arc<Unpacked>, Covered, Arc<Runner>);
 
 /// A node's state for one open job.
 pub struct NodeJob {
@@ -47,6 +47,7 @@ pub struct NodeJob {
     pub tiles: Tiles,
     pub unpacked: unpacked::Latest,
     pub runner: Mutex<Option<LatestRunner>>,
+    pub alarm: Arc<Alarm>,
     pub folder: BackgroundDrop<ScratchFolder>,
     pub files: JobFiles,
 }
@@ -100,6 +101,7 @@ impl NodeJob {
             chunks,
             unpacked: unpacked::Latest::default(),
             runner: Mutex::default(),
+            alarm: Arc::default(),
             folder: BackgroundDrop::new(folder),
         })
     }

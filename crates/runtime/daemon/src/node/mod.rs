@@ -7,6 +7,7 @@ mod combine;
 mod compute;
 mod containment;
 mod copy;
+mod covers;
 mod driver;
 pub(crate) mod full_disk;
 mod host;
@@ -23,7 +24,9 @@ mod prepare;
 mod rank_reads;
 mod rank_services;
 mod reads;
+mod safety;
 mod scope;
+mod search;
 mod serve;
 mod session;
 mod site_files;
@@ -124,6 +127,8 @@ pub struct Context {
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
+    searches: search::Searches,
+    exposures: covers::Exposures,
     open_software: Arc<software::OpenSoftware>,
     digests: states::Digests,
     disturbed: rank_reads::DisturbedJobs,
@@ -155,13 +160,7 @@ pub async fn run(
     scratch::allow_many_files()?;
     let config = &home.config.node;
     let isolation = Isolation::best(&scratch, config.namespaces != Some(false));
-    anyhow::ensure!(
-        isolation.contains_programs() || config.uncontained == Some(true),
-        "this host cannot contain users' programs, which could {}. It needs Linux 5.9 or later with \
-         seccomp, and user namespaces or Landlock. To take work all the same, set \
-         `uncontained = true` under [node]",
-        isolation.gaps().join("; ")
-    );
+    safety::require(config, isolation)?;
     // Landlock can let programs write to /dev/shm only if no job's files are there.
     let memory = Some(&*options.host_memory).filter(|_| isolation != Isolation::Landlock);
     let host = Host::open(&options.host_data, memory)
@@ -220,6 +219,8 @@ pub async fn run(
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
+        searches: search::Searches::default(),
+        exposures: covers::Exposures::default(),
         open_software: Arc::default(),
         digests: states::Digests::default(),
         disturbed: rank_reads::DisturbedJobs::default(),
@@ -235,8 +236,9 @@ pub async fn run(
     control.runtime.spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     tokio::spawn(full_disk::return_when_fit(context.clone()));
     tokio::spawn(warm::expire(context.clone()));
-    tokio::spawn(containment::follow_export_rules(context.clone()));
+    tokio::spawn(covers::follow(context.clone()));
     tokio::spawn(memory::give_back(context.clone()));
+    search::begin(&context).await;
     let drive = async move {
         let events = session::keep_all(&context);
         Driver::new(context).run(events, end).await

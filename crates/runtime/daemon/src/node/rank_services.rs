@@ -39,6 +39,8 @@ impl Services for Context {
     }
 
     fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
+        self.search_for_a_sandbox();
+        self.exposures.watch_ranks(user, &self.covered_for(user));
         self.policy_for_ranks(user, scratch, demand)
     }
 

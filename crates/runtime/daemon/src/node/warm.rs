@@ -25,7 +25,7 @@ use gridspan_software::shared_folder::is_in_memory;
 use tokio::time::sleep;
 
 use super::{
-    Context, classes::Classes, containment::Covered, host::SharedFolder, job::NodeJob, scope::ELF,
+    Context, classes::Classes, covers::Covered, host::SharedFolder, job::NodeJob, scope::ELF,
     session::host_usage, unpacked::Unpacked,
 };
 use crate::tasks::BackgroundDrop;

@@ -37,6 +37,11 @@ impl Isolation {
         self != Self::None && seccomp::is_available(self)
     }
 
+    /// Whether it keeps programs within their sandbox even if they are handed a descriptor.
+    pub fn withstands_descriptors(self) -> bool {
+        self == Self::Landlock || self == Self::Namespaces && landlock::can_seal()
+    }
+
     /// What a user's program can do in spite of it.
     pub fn gaps(self) -> Vec<&'static str> {
         let mut gaps = match self {

@@ -101,6 +101,8 @@ pub struct Policy {
     pub readable: Vec<PathBuf>,
     /// Those of them in which users keep their own files, and so can reach programs through sockets.
     pub exports: Vec<PathBuf>,
+    /// Whether the site lists any others, in which a user may be able to make a socket too.
+    pub has_listed_folders: bool,
     /// Folders, and devices.
     pub writable: Vec<PathBuf>,
     /// Those of them that the site lists, and that all its users' sandboxes therefore have.
@@ -179,8 +181,9 @@ impl Policy {
     /// Whether the owner answers some of the programs' calls: those that change who may use a
     /// file or that reach a socket by its path, and those that the firewall judges.
     fn has_guard(&self) -> bool {
+        let shows_users_folders = self.has_listed_folders || !self.exports.is_empty();
         self.isolation != Isolation::None
-            && (self.writes_to_host() || !self.exports.is_empty() || !self.has_own_network())
+            && (self.writes_to_host() || shows_users_folders || !self.has_own_network())
             && seccomp::is_available(self.isolation)
     }
 

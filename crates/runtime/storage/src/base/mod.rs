@@ -2,6 +2,7 @@
 //! the client and any host that sees the files answer alike.
 
 mod followed;
+mod search;
 mod secrets;
 
 use std::{
@@ -25,7 +26,8 @@ use gridspan_model::{
 pub(crate) use self::secrets::is_home;
 pub use self::{
     followed::Followed,
-    secrets::{CREDENTIALS, Secrets, find_secret, is_secret, secrets_in_export},
+    search::{Finds, Search, find_secret},
+    secrets::{CREDENTIALS, Secrets, is_secret},
 };
 use crate::exports::{self, by_handle};
 

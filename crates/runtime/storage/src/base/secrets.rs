@@ -1,10 +1,11 @@
 //! Keys that no job may read or write. This one list guards inputs, uploads, archives and the shared
-//! folder. Folders that a sandbox is shown, as exports or with `--in-place`, are only searched in part.
+//! folder. Folders that a sandbox is shown, as exports or with `--in-place`, are searched for them.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::HashSet,
     env,
-    fs::{self, File, Metadata},
+    ffi::OsStr,
+    fs::{File, Metadata},
     io::Read,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
@@ -27,58 +28,36 @@ const ROOT_KEYS: [&str; 2] = ["root-key.pem", "authority-key.pem"];
 /// How a site's secret begins, which `init` writes to `SITE.secret`.
 const SITE_SECRET_START: &[u8] = b"# Keep this secret.";
 
-/// Bounds the search for keys in a folder, which each of a job's nodes makes on a shared disk.
-const MOST_SEARCHED: usize = 20_000;
-
-/// Lower, since every job's start waits for the search of each export, which is usually large.
-const MOST_SEARCHED_IN_AN_EXPORT: usize = 2_000;
-
 /// Keys lie near the top of their folders, and caches further down.
 const DEPTH: usize = 2;
 
 /// Whether the file or folder at this path, which has no link on its way, is a secret by its name.
 pub fn is_secret(real: &Path) -> bool {
-    let name = real.file_name().unwrap_or_default().to_string_lossy();
-    // A key is written as `.NAME.NUMBER` first, which a crash can leave behind.
-    let is_named = |key: &str| name == key || name.starts_with(&format!(".{key}."));
     real.iter().any(|part| CREDENTIALS.iter().any(|name| part == *name))
-        || ROOT_KEYS.into_iter().any(is_named)
-        || is_named(MEMBER_KEY) && real.with_file_name(ROOT_CERTIFICATE).exists()
-        || name.ends_with(".secret") && is_site_secret(real)
+        || test_for(real.file_name().unwrap_or_default()).is_some_and(|holds| holds(real))
+}
+
+/// What decides whether something of this name is a secret, if it may be one.
+pub(super) fn test_for(name: &OsStr) -> Option<fn(&Path) -> bool> {
+    let name = name.to_string_lossy();
+    // A key is written as `.NAME.NUMBER` first, which a crash can leave behind.
+    let is_named = |key: &str| {
+        let after_key = name.strip_prefix('.').and_then(|rest| rest.strip_prefix(key));
+        name == key || after_key.is_some_and(|rest| rest.starts_with('.'))
+    };
+    if CREDENTIALS.contains(&&*name) || ROOT_KEYS.into_iter().any(is_named) {
+        Some(|_| true)
+    } else if is_named(MEMBER_KEY) {
+        Some(|real| real.with_file_name(ROOT_CERTIFICATE).exists())
+    } else {
+        name.ends_with(".secret").then_some(is_site_secret)
+    }
 }
 
 fn is_site_secret(real: &Path) -> bool {
     let (mut start, flags) = ([0; SITE_SECRET_START.len()], libc::O_NONBLOCK | libc::O_NOFOLLOW);
     let file = File::options().read(true).custom_flags(flags).open(real);
     file.and_then(|mut it| it.read_exact(&mut start)).is_ok() && start == SITE_SECRET_START
-}
-
-/// A secret that this folder holds or lies in. Of a large folder only the upper levels are searched.
-pub fn find_secret(folder: &Path) -> Option<PathBuf> {
-    search(folder, MOST_SEARCHED).next()
-}
-
-/// The secrets in an export's upper levels, which a sandbox that is shown the export must hide.
-pub fn secrets_in_export(export: &Path) -> impl Iterator<Item = PathBuf> {
-    search(export, MOST_SEARCHED_IN_AN_EXPORT)
-}
-
-/// Looks at `room` entries at most, from the top down, and not into a folder that is a secret.
-fn search(folder: &Path, mut room: usize) -> impl Iterator<Item = PathBuf> + use<> {
-    let mut paths = VecDeque::from_iter(folder.canonicalize().map(|top| (top, true)));
-    std::iter::from_fn(move || {
-        while let Some((path, is_folder)) = paths.pop_front() {
-            if is_secret(&path) || is_folder && is_private(&path) {
-                return Some(path);
-            }
-            let entries = (is_folder && room > 0).then(|| fs::read_dir(path).ok()).flatten();
-            for entry in entries.into_iter().flatten().flatten().take(room) {
-                paths.push_back((entry.path(), entry.file_type().is_ok_and(|it| it.is_dir())));
-                room -= 1;
-            }
-        }
-        None
-    })
 }
 
 /// Whether it is some member's Gridspan home, or the root's folder.

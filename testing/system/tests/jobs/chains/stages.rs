@@ -34,7 +34,7 @@ fn a_resumed_job_keeps_outputs_only_by_its_exports_present_rules() {
     ));
     workstation.write("gridspan-export.toml", "keep = false");
     workstation.fails("gridspan resume a", 3, &["lets nothing be kept"]);
-    workstation.write("gridspan-export.toml", "");
+    workstation.write("gridspan-export.toml", "# No rules.\n");
     workstation.open_gate();
     workstation.run("gridspan resume a && gridspan wait a");
 }

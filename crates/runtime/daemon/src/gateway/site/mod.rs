@@ -16,7 +16,8 @@ use futures::future::join_all;
 use gridspan_model::{
     Peer, Role, Site,
     caps::LocalTime,
-    policy::Terms,
+    membership::MemberPattern,
+    policy::{Edition, Terms},
     software::{Feature, Platform},
 };
 use gridspan_protocol::{
@@ -45,6 +46,9 @@ const SETTLING_TIME: Duration = Duration::from_millis(200);
 /// A gateway tells its partners of each edit. In case that was lost, they also ask this often.
 const COPYING_INTERVAL: Duration = Duration::from_secs(30);
 
+const NO_COPY: &str = "it has no copy of the site's policy as that was last edited, so nobody runs \
+    while it leads. Start another of the site's gateways, or edit policy.toml in this one's home";
+
 /// What a gateway knows of its site's policy.
 pub struct Governor {
     fabric: Fabric,
@@ -54,6 +58,8 @@ pub struct Governor {
     file: Mutex<PolicyFile>,
     standing: Mutex<Standing>,
     allocations: Mutex<Vec<gridspan_model::policy::Allocation>>,
+    /// The policy's last edition, by the log's word.
+    expected: Mutex<Option<Edition>>,
 }
 
 impl Governor {
@@ -71,6 +77,7 @@ impl Governor {
             file: Mutex::new(PolicyFile::open(&std::path::absolute(home)?)),
             standing: Mutex::default(),
             allocations: Mutex::default(),
+            expected: Mutex::default(),
         };
         governor.look_at_file();
         Ok(Arc::new(governor))
@@ -78,6 +85,27 @@ impl Governor {
 
     pub fn terms(&self) -> Arc<Terms> {
         self.standing.lock().unwrap().terms.clone()
+    }
+
+    pub fn expect_policy(&self, edition: Option<Edition>) {
+        *self.expected.lock().unwrap() = edition;
+    }
+
+    fn expected(&self) -> Option<Edition> {
+        *self.expected.lock().unwrap()
+    }
+
+    /// A site that has the name of a dismissed one is not held to that one's policy.
+    fn edition_without_a_policy(&self) -> Option<Edition> {
+        let membership = self.fabric.credentials().membership()?;
+        let whole_site = MemberPattern { site: self.fabric.peer().site, role: None, name: None };
+        // Its gateways were retired, and the name was given again only after a revocation.
+        let revocations = membership.revocations.iter().filter(|record| record.whom == whole_site);
+        let revoked = revocations.map(|record| record.before).max()?;
+        let retirements = (membership.retirements.iter())
+            .filter(|record| record.whom.site == whole_site.site && record.before <= revoked);
+        let number = retirements.map(|record| record.before.0).max()?;
+        Some(Edition::new(number, ""))
     }
 
     pub fn standing(&self) -> Standing {
@@ -97,7 +125,7 @@ impl Governor {
             self.fabric.config().site(site).is_some()
                 || membership.as_ref().is_some_and(|known| known.has_dismissed(site))
         };
-        let is_new = file.edited() == edited && file.adopt(edited, is_member);
+        let is_new = file.edited() == edited && file.adopt(edited, self.expected(), is_member);
         file.save_what_is_unsaved();
         self.publish(&file);
         is_new
@@ -121,16 +149,20 @@ impl Governor {
             let most = kind.max.saturating_mul(kind.nodes.get());
             (Arc::new(kind.resources(self.platform.clone())), most)
         });
+        let edition = (decisions.policy.as_ref()).map(|(number, text)| Edition::new(*number, text));
         let terms = Terms {
             permits: policy.permits(self.fabric.peer().site, time),
             evicted: decisions.evicted.clone(),
             on_demand: on_demand.collect(),
+            edition: edition.or_else(|| self.edition_without_a_policy()),
+            are_outdated: false,
         };
+        let terms = Arc::new(terms).given_edition(self.expected());
         self.allocations.lock().unwrap().clone_from(&policy.allocations);
         let mut standing = self.standing.lock().unwrap();
-        standing.mistake.clone_from(mistake);
-        if *standing.terms != terms {
-            standing.terms = Arc::new(terms);
+        standing.mistake = mistake.clone().or_else(|| terms.are_outdated.then(|| NO_COPY.into()));
+        if standing.terms != terms {
+            standing.terms = terms;
         }
     }
 }
@@ -149,7 +181,9 @@ pub async fn govern(context: Arc<Context>) {
         loop {
             ticks.tick().await;
             let partners = context.partners();
-            let is_due = partners != copied.0 || copied.1.elapsed() > COPYING_INTERVAL;
+            let is_due = context.governor.terms().are_outdated
+                || partners != copied.0
+                || copied.1.elapsed() > COPYING_INTERVAL;
             if is_due && copy_from_partners(&context).await {
                 copied = (partners, Instant::now());
             }

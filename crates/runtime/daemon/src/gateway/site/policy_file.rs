@@ -9,7 +9,7 @@ use std::{
 
 use gridspan_model::{
     Site,
-    policy::{FILE_NAME, MOST_BYTES, Policy},
+    policy::{Edition, FILE_NAME, MOST_BYTES, Policy},
 };
 use gridspan_protocol::site::Decisions;
 
@@ -78,9 +78,11 @@ impl PolicyFile {
     }
 
     /// Puts what was [`edited`](Self::edited) in force, unless it has a mistake. Says whether it has.
+    /// It supersedes the `expected` edition too, whatever the clocks say.
     pub fn adopt(
         &mut self,
         edited: Result<Option<String>, String>,
+        expected: Option<Edition>,
         is_member: impl Fn(Site) -> bool,
     ) -> bool {
         let parse = |text: String| Policy::parse(&text, is_member).map(|policy| (policy, text));
@@ -92,7 +94,9 @@ impl PolicyFile {
         }
         self.mistake = mistake;
         let Ok(Some((policy, text))) = parsed else { return false };
-        let after_last = self.decisions.policy.as_ref().map_or(0, |last| last.0.saturating_add(1));
+        let own = self.decisions.policy.as_ref().map(|(number, _)| *number);
+        let last = own.max(expected.map(|edition| edition.number));
+        let after_last = last.map_or(0, |last| last.saturating_add(1));
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         self.decisions.policy = Some((now.max(after_last), text));
         self.policy = policy;
@@ -180,7 +184,7 @@ mod tests {
     /// A gateway that starts in this home, and looks at its file once.
     fn started(home: &Path) -> PolicyFile {
         let mut file = PolicyFile::open(home);
-        file.adopt(file.edited(), |_| true);
+        file.adopt(file.edited(), None, |_| true);
         file
     }
 
