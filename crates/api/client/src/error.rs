@@ -72,7 +72,7 @@ impl Error {
 
     /// Whether a job was refused because a gateway, or the replicas, have forgotten one of its files.
     pub(crate) fn wants_files_again(&self) -> bool {
-        matches!(self, Self::Unavailable(why) if why == NOT_SENT)
+        matches!(self, Self::Unavailable(why) | Self::Unknown(why) if why.contains(NOT_SENT))
             || matches!(self, Self::Invalid(why) if why == FILE_IS_GONE)
     }
 

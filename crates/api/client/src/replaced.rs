@@ -4,13 +4,13 @@ use std::{
     collections::BTreeSet,
     fs::Metadata,
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
 use gridspan_model::{
     Site,
-    job::{Acceptance, Divisible, Kernel, Origin, Output, SiteFile, Split, Work},
+    job::{Acceptance, Divisible, Kernel, Manifest, Origin, Output, SiteFile, Split, Work},
 };
 use gridspan_protocol::{
     client_api::Inspection,
@@ -39,6 +39,16 @@ impl Replaced {
             Some((source.site_file(path, &metadata), metadata))
         });
         Self(files.collect())
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// As the user gave them, and as they really are.
+    pub(crate) fn paths(&self) -> BTreeSet<PathBuf> {
+        let given = self.0.iter().map(|(file, _)| file.path.clone());
+        given.clone().flat_map(std::fs::canonicalize).chain(given).collect()
     }
 
     /// Refuses if a file that a site has just listed is one of them. The lower half of its stamp
@@ -79,7 +89,10 @@ impl Replaced {
         self.spare_kernels_paths(words.chain(&acceptance.check).flat_map(|word| parts(word)))
     }
 
-    fn spare_kernels_paths<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> Result<(), Error> {
+    pub(crate) fn spare_kernels_paths<'a>(
+        &self,
+        paths: impl Iterator<Item = &'a Path>,
+    ) -> Result<(), Error> {
         // To the kernel, such a path means something else.
         let is_own = |path: &Path| {
             path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm")
@@ -160,13 +173,20 @@ impl Client {
     }
 
     /// Spares what the job's kernels are known to have read, such as a file in a folder that they were given.
-    async fn spare_reads(&self, status: &JobStatus, replaced: &Replaced) -> Result<(), Error> {
-        // Only its owner may see the record.
-        let is_colleagues = status.spec.name.contains('/');
-        if replaced.0.is_empty() || !status.has_reads || is_colleagues {
+    pub(crate) async fn spare_reads(
+        &self,
+        status: &JobStatus,
+        replaced: &Replaced,
+    ) -> Result<(), Error> {
+        if replaced.0.is_empty() || !status.has_reads {
             return Ok(());
         }
-        match self.read(Request::Reads(status.spec.name.clone())).await? {
+        // Only its owner may see the whole record.
+        let request = match status.spec.name.clone() {
+            shared if shared.contains('/') => Request::ReadsAmong(shared, replaced.paths()),
+            own => Request::Reads(own),
+        };
+        match self.read(request).await? {
             Response::Reads(_, reads) => {
                 let used = reads.sites.values().flat_map(|table| table.keys());
                 replaced.spare_kernels_paths(used.map(|used| &*used.path))
@@ -176,7 +196,7 @@ impl Client {
         }
     }
 
-    /// Spares the files of these jobs, and of all that they were made from. A removed job has none.
+    /// Spares the files of these jobs, and of all that they were made from.
     async fn spare_chain(
         &self,
         mut jobs: Vec<JobStatus>,
@@ -186,13 +206,43 @@ impl Client {
         while let Some(status) = jobs.pop() {
             self.spare_job(&status, replaced).await?;
             let Some(work) = status.spec.work.divisible() else { continue };
-            for earlier in work.survey.earlier.iter().chain(work.chain.files.values()) {
-                if seen.insert(earlier.job.clone()) {
-                    jobs.extend(self.find(&earlier.job).await?);
+            self.spare_removed(&status, replaced).await?;
+            // A colleague sees those of them that are shared too.
+            let owner = status.spec.name.rfind('/').map_or("", |end| &status.spec.name[..=end]);
+            for id in work.earlier().map(|earlier| &earlier.job).chain(&status.removed_sources.jobs)
+            {
+                if seen.insert(id.clone()) {
+                    jobs.extend(self.find(&format!("{owner}{id}")).await?);
                 }
             }
         }
         Ok(())
+    }
+
+    async fn spare_removed(&self, reader: &JobStatus, replaced: &Replaced) -> Result<(), Error> {
+        let id = &reader.spec.name;
+        let sources = &reader.removed_sources;
+        sources.exported.iter().try_for_each(|file| replaced.spare_exported(file))?;
+        sources.uploaded_from.iter().try_for_each(|path| replaced.spare_file(path))?;
+        for manifest in &sources.inputs {
+            self.spare_manifest(id, manifest, replaced).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the patterns that the files were found by.
+    async fn spare_manifest(
+        &self,
+        id: &str,
+        manifest: &Manifest,
+        replaced: &Replaced,
+    ) -> Result<Vec<(Site, PathBuf)>, Error> {
+        let (listing, selection) = match self.manifest(id, manifest).await {
+            Ok(listed) => listed,
+            Err(why) => return replaced.spare_unlisted(id, &why).map(|()| Vec::new()),
+        };
+        listing.segments().try_for_each(|segment| replaced.spare_exported(&segment?.input.file))?;
+        Ok(selection.patterns)
     }
 
     async fn spare_job(&self, status: &JobStatus, replaced: &Replaced) -> Result<(), Error> {
@@ -232,16 +282,12 @@ impl Client {
         if !work.survey.is_exported() {
             return Ok(());
         }
-        let (listing, selection) = match self.manifest(id, work).await {
-            Ok(listed) => listed,
-            Err(why) => return replaced.spare_unlisted(id, &why),
-        };
-        listing.segments().try_for_each(|it| replaced.spare_exported(&it?.input.file))?;
-        if work.survey.subset.is_none() {
+        let patterns = self.spare_manifest(id, &work.whole_survey().manifest, replaced).await?;
+        if work.whole_survey().subset.is_none() {
             return Ok(());
         }
         // The list lacks the files that `--chunks` has left out.
-        for (site, pattern) in selection.patterns.into_iter().filter(|it| it.0 == self.site) {
+        for (site, pattern) in patterns.into_iter().filter(|it| it.0 == self.site) {
             let replaced = if input::is_glob(&pattern) { older } else { replaced };
             if !replaced.0.is_empty() {
                 let files = self.matches(site, &pattern).await;

@@ -10,11 +10,11 @@ use std::{
 };
 
 use gridspan_model::{
-    Digest, InputDigest, Site,
+    Digest, FileId, InputDigest, Site,
     export::Rules,
     job::{
-        Divisible, Earlier, JobSpec, Listing, Made, NamedFile, Origin, Selection, SiteFile, Split,
-        Survey, Work,
+        Divisible, Earlier, JobSpec, Listing, Made, Manifest, NamedFile, Origin, Selection,
+        SiteFile, Split, Survey, Work,
     },
     status::Outcome,
 };
@@ -90,7 +90,7 @@ impl Client {
         for kept in earlier.survey.earlier.iter_mut().filter(|job| job.keeping().is_some()) {
             kept.made = self.made_now(kept).await?;
         }
-        let (files, rules) = self.same_files(&status, earlier).await?;
+        let (files, rules, file_digests) = self.same_files(&status, earlier).await?;
         let wait_again = || {
             self.wait_again(
                 &status,
@@ -125,7 +125,8 @@ impl Client {
                 Comparison::Changed(what) => return Err(changed(what.as_ref(), &status)),
             }
         }
-        let (listing, selection) = self.retry_from_start(|| self.manifest(id, earlier)).await?;
+        let (listing, selection) =
+            self.retry_from_start(|| self.manifest(id, &earlier.survey.manifest)).await?;
         self.require_ranks_view_again(&status, &selection.patterns).await?;
         let wanted = WantedInput::of(earlier, selection);
         let mut now =
@@ -169,7 +170,7 @@ impl Client {
             ..JobSpec::clone(&status.spec)
         };
         self.confirm().await?;
-        let resumption = Resumption { spec: Arc::new(spec), inheritance };
+        let resumption = Resumption { spec: Arc::new(spec), inheritance, file_digests };
         let status = job_in(self.change(Request::Resume(resumption)).await?, id)?;
         if status.spec.submitted_at == submitted_at {
             return Ok(Submitted {
@@ -197,7 +198,7 @@ impl Client {
         let spec = Arc::new(JobSpec { submitted_at, work, ..JobSpec::clone(&status.spec) });
         let inheritance = Arc::new(Inheritance { from: status.job, partials: Vec::new() });
         self.confirm().await?;
-        let resumed = self.change(Request::Resume(Resumption { spec, inheritance })).await?;
+        let resumed = self.change(Request::Resume(Resumption::new(spec, inheritance))).await?;
         Ok(Submitted::new(job_in(resumed, &status.spec.name)?, false))
     }
 
@@ -249,9 +250,10 @@ impl Client {
         if work.chain.whole.is_some() {
             return Err(stale(&"whether its input has changed cannot be told"));
         }
-        let (earlier, selection) = self.manifest(id, work).await.map_err(|error| {
-            stale(&format_args!("whether its input has changed cannot be told: {error}"))
-        })?;
+        let (earlier, selection) =
+            self.manifest(id, &work.survey.manifest).await.map_err(|error| {
+                stale(&format_args!("whether its input has changed cannot be told: {error}"))
+            })?;
         self.require_ranks_view_again(status, &selection.patterns).await?;
         let now = self.list(&WantedInput::of(work, selection), can_be_hashed(work)).await??;
         let chosen = work.survey.subset.as_ref().map(|subset| now.listing.only(&subset.chosen));
@@ -272,12 +274,12 @@ impl Client {
     pub(crate) async fn manifest(
         &self,
         id: &str,
-        work: &Divisible,
+        manifest: &Manifest,
     ) -> Result<(Listing, Selection), Error> {
-        let manifest = &work.survey.manifest;
+        let request = ApiRequest::Manifest { job: id.into(), blob: manifest.blob };
         let bytes = match manifest.inline.clone() {
             Some(bytes) => bytes,
-            None => self.gateways.call_in_bulk(&ApiRequest::Manifest { job: id.into() }).await?,
+            None => self.gateways.call_in_bulk(&request).await?,
         };
         Ok(manifest.parse(&bytes)?)
     }
@@ -294,13 +296,15 @@ impl Client {
         }
     }
 
-    /// The job's files as they are now, unless their bytes have changed, and what their exports allow.
+    /// The job's files as they are now, unless their bytes have changed, what their exports allow,
+    /// and the digests of the exported ones.
     /// An upload is kept on the replicas, so its original need not be on this machine any more.
     async fn same_files(
         &self,
         status: &JobStatus,
         work: &Divisible,
-    ) -> Result<(Vec<NamedFile>, Rules), Error> {
+    ) -> Result<(Vec<NamedFile>, Rules, BTreeSet<(FileId, Digest)>), Error> {
+        let mut digests = BTreeSet::new();
         let (mut files, mut rules) = (work.files.clone(), Rules::default());
         for (id, NamedFile { name, origin, .. }) in work.file_ids().zip(&mut files) {
             let original = status.spec.uploaded_from.iter().find(|(known, _)| known == name);
@@ -316,6 +320,7 @@ impl Client {
                     };
                     is_same.then_some(()).ok_or_else(|| changed(&file.path, status))?;
                     (*file, rules) = (now, rules.and(allowed));
+                    digests.insert((id, digest));
                 }
                 (Origin::Uploaded(blob), Some((_, path))) if path.exists() => {
                     if !is_as_sent(work, name, path, blob.digest, self.essence_of(blob)).await? {
@@ -325,7 +330,7 @@ impl Client {
                 (Origin::Uploaded(_), _) => {}
             }
         }
-        Ok((files, rules))
+        Ok((files, rules, digests))
     }
 
     pub(crate) async fn inspect_again(

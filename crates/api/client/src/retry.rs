@@ -65,10 +65,8 @@ impl Client {
             if matches!(&error, Error::Unavailable(why) if why == STILL_COPYING) {
                 deadline = deadline.max(copying_deadline.min(Instant::now() + RETRY_TIMEOUT));
             }
-            if !may_have_committed && error.wants_files_again() {
-                return Err(error);
-            }
-            let is_given_up = !may_have_committed && self.is_stopping.load(Relaxed);
+            let is_given_up =
+                error.wants_files_again() || !may_have_committed && self.is_stopping.load(Relaxed);
             if !error.is_transient() || is_given_up || Instant::now() >= deadline {
                 return Err(match error {
                     _ if may_have_committed => {

@@ -15,11 +15,26 @@ impl Client {
         users: &[UserName],
         may_read: bool,
     ) -> Result<BTreeSet<User>, Error> {
-        let status = self.status(id).await?;
-        let users = users.iter().map(|user| user.written_at(status.spec.owner.site)).collect();
-        match self.change(Request::Share { job: status.job, users, may_read }).await? {
-            Response::Readers(readers) => Ok(readers),
-            other => Err(unexpected(other)),
+        loop {
+            let status = self.status(id).await?;
+            let site = status.spec.owner.site;
+            let users = BTreeSet::from_iter(users.iter().map(|user| user.written_at(site)));
+            let order = Request::Share {
+                job: status.job,
+                users: users.clone(),
+                may_read,
+                after: status.sharings,
+            };
+            match self.change(order).await? {
+                Response::Readers(readers)
+                    if users.iter().all(|user| readers.contains(user) == may_read) =>
+                {
+                    return Ok(readers);
+                }
+                // Another order has come between, or the job has started again.
+                Response::Readers(_) | Response::NoSuchJob => {}
+                other => return Err(unexpected(other)),
+            }
         }
     }
 }

@@ -59,7 +59,12 @@ pub(crate) async fn again_if_files_are_wanted<T, F: Future<Output = Result<T, Er
 ) -> Result<T, Error> {
     // A submission is a large future, which would be copied on the stack at each level.
     match Box::pin(submit()).await {
-        Err(error) if error.wants_files_again() => Box::pin(submit()).await,
+        Err(first) if first.wants_files_again() => {
+            let may_have_committed = matches!(first, Error::Unknown(_));
+            Box::pin(submit())
+                .await
+                .map_err(|second| if may_have_committed { first } else { second })
+        }
         outcome => outcome,
     }
 }

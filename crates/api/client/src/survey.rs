@@ -72,18 +72,6 @@ impl WantedInput {
         Ok((survey, manifest))
     }
 
-    pub fn summarise(&self, listing: &Listing) -> Result<(Survey, Vec<u8>), Error> {
-        self.admit(listing, &[])
-    }
-
-    pub fn require_whole_gathers(
-        &self,
-        listing: &Listing,
-        keys: &[(PathBuf, GatherKeys)],
-    ) -> Result<(), Error> {
-        self.admit(listing, keys).map(drop)
-    }
-
     /// The digests of the job's chunks, given those of the whole input.
     pub fn digests(&self, mut all: Vec<Digest>) -> Vec<Digest> {
         all.resize(

@@ -156,6 +156,8 @@ pub enum Call {
     GreatestBudget,
     /// Asks another gateway of the site which of these files the user has sent to it.
     SentBy(gridspan_model::User, Vec<gridspan_model::Digest>),
+    /// Tells another gateway of the site that the user has sent the caller this file. Answered with `()`.
+    Sent(gridspan_model::User, gridspan_model::Digest),
     /// Asks a node for what is [`Present`](crate::reads::Present) for this user's kernel, or a
     /// gateway for the set of its nodes' answers.
     Present(Peer, gridspan_model::job::Kernel, Vec<crate::reads::Use>),
@@ -333,7 +335,9 @@ impl Call {
             | (Self::Present(..) | Self::Compare(_), Gateway, Node) => is_same_site,
             (Self::Present(..), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
-            (Self::ForgetHost(_) | Self::SentBy(..), Gateway, Gateway) => is_same_site,
+            (Self::ForgetHost(_) | Self::SentBy(..) | Self::Sent(..), Gateway, Gateway) => {
+                is_same_site
+            }
             (Self::Site(_) | Self::Usage(_), Gateway, Gateway) => is_same_site,
             (Self::Usage(_), User, Gateway) => true,
             (Self::SiteUsage(_) | Self::Attempts(_), Gateway, Gateway) => true,

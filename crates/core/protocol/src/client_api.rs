@@ -60,8 +60,9 @@ pub enum ApiRequest {
     Chunk { job: String, chunk: u64 },
     /// The same for a range of one of the job's files.
     File { job: String, name: String, range: std::ops::Range<u64> },
-    /// Answered in bulk with the bytes of a manifest that is not in its job's description.
-    Manifest { job: String },
+    /// Answered in bulk with the bytes of a manifest that is not in its job's description, or of one
+    /// of the removed jobs behind it.
+    Manifest { job: String, blob: Blob },
     /// Answered with a [`Preview`] of a job that has no result, and then its bytes.
     Preview { job: String },
     /// Answered with the `Folder` that an MPI job left. Its files' bytes follow in order, but for

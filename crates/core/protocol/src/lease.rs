@@ -5,11 +5,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
     ChunkSet, FileId, JobId, PartialId, Site, codec,
+    folder::RawPath,
     job::{Chain, Divisible, JobSpec},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::reads::{Modules, Reads};
+use crate::reads::{Depth, Modules, Reads, Use};
 
 /// A lease ends once it has not been renewed for this long, which outlasts a change of every leader.
 /// A site takes no step for one that the scheduler has not named in this time.
@@ -84,6 +85,12 @@ impl Compared {
         Self { uses: uses.filter_map(entry).collect(), modules: Modules::of(reads) }
     }
 
+    /// Whether a kernel has read the file at this path.
+    pub fn has_opened(&self, path: &std::path::Path) -> bool {
+        let used = Use { path: RawPath::new(path), depth: Depth::Opened };
+        self.uses.contains_key(&short_hash(&used))
+    }
+
     /// Adds another site's. Returns whether the two agree.
     pub fn merge(&mut self, other: Self) -> bool {
         other.uses.into_iter().all(|(used, found)| *self.uses.entry(used).or_insert(found) == found)
@@ -97,10 +104,10 @@ fn short_hash(value: &impl Serialize) -> u128 {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::{Digest, folder::RawPath};
+    use gridspan_model::Digest;
 
     use super::*;
-    use crate::reads::{Depth, Listing, Report, Rule, Use};
+    use crate::reads::{Listing, Report, Rule};
 
     /// For a site whose kernels have read every module in `/apps`.
     fn having(names: &[&str]) -> Compared {

@@ -18,6 +18,7 @@ pub mod lease;
 pub mod message;
 pub mod reads;
 pub mod recovery;
+pub mod removed_sources;
 pub mod request;
 pub mod series;
 pub mod site;

@@ -138,6 +138,17 @@ pub struct Resumption {
     /// It has the stopped job's kernel, files and kind of result.
     pub spec: Arc<JobSpec>,
     pub inheritance: Arc<Inheritance>,
+    /// What its exported files hold, which are as they were for those partials. The stopped job may have
+    /// read only a part of one, and so have no digest of it.
+    #[serde(default)]
+    pub file_digests: BTreeSet<(FileId, Digest)>,
+}
+
+impl Resumption {
+    /// For a job that has no exported files, or keeps no work.
+    pub fn new(spec: Arc<JobSpec>, inheritance: Arc<Inheritance>) -> Self {
+        Self { spec, inheritance, file_digests: BTreeSet::new() }
+    }
 }
 
 impl Inheritance {

@@ -75,6 +75,8 @@ pub enum Request {
         job: JobId,
         users: BTreeSet<User>,
         may_read: bool,
+        /// The [`JobStatus::sharings`] that the owner saw. After any other, this changes nothing.
+        after: u64,
     },
     /// Only a gateway may ask, on behalf of its operator.
     Operate(Operation),
@@ -98,7 +100,7 @@ pub enum Request {
     /// Renews the leases of files that were uploaded for a job which is still being prepared.
     KeepUploads(Vec<Blob>),
     /// Whether the user may name these files in a job without having sent them. Answered with
-    /// `Confirmed`, unless one belongs to another user's job and to none of this user's.
+    /// `Confirmed` if each belongs to one of this user's jobs.
     MayName(Vec<Digest>),
     /// What the job's kernels have used outside it. Only for one that [`JobStatus::has_reads`].
     Reads(String),
@@ -113,6 +115,8 @@ pub enum Request {
     Expected(JobId),
     /// It answers the question of this number. Answered with `Confirmed`.
     Compared(JobId, u64, crate::reads::Finding),
+    /// As `Reads`, for these paths alone. A colleague may ask this.
+    ReadsAmong(String, BTreeSet<std::path::PathBuf>),
 }
 
 /// What an operator asks about all users' jobs.
@@ -130,8 +134,8 @@ pub enum Operation {
         #[serde(default)]
         before: Option<JobId>,
     },
-    /// Changes a user's allowance, or the default.
-    Allow { user: Option<User>, change: AllowanceChange },
+    /// Changes a user's allowance, or the default, unless [`Queue::allowance_changes`] has passed `after`.
+    Allow { user: Option<User>, change: AllowanceChange, after: u64 },
     /// Raises the consortium's version, unless it is as high. Answered with `Confirmed`.
     RaiseVersion(ProtocolVersion),
     /// As `List`, for the jobs that have ended.
@@ -194,6 +198,8 @@ pub struct Queue {
     /// The number that the next job will get.
     #[serde(default)]
     pub next_job: Option<JobId>,
+    /// How often an allowance has been set.
+    pub allowance_changes: u64,
 }
 
 /// One line of a [`Queue`].
@@ -238,6 +244,9 @@ pub struct JobStatus {
     pub forerunners: Vec<JobId>,
     /// Its result, if that is small and has only just been saved.
     pub carried: Carried,
+    pub removed_sources: Arc<crate::removed_sources::RemovedSources>,
+    /// How often it has been shared or taken back, under this number.
+    pub sharings: u64,
 }
 
 /// The scheduler's view of the replicas, the sites, the links and the jobs.

@@ -39,6 +39,7 @@ use gridspan_protocol::{
     gang::{self, GangId},
     reads::Report,
     recovery::{self, Resumption},
+    removed_sources::RemovedSources,
     series::Reuse,
 };
 use reopening::Reopening;
@@ -58,8 +59,8 @@ const REUSABLE_JOBS: u32 = 4;
 const REUSABLE_BYTES: u64 = 4 << 30;
 
 /// So many of the latest removed jobs are remembered, so that a late copy of a submission cannot
-/// bring one back. They take 40 kB in a snapshot.
-pub(crate) const REMEMBERED_SUBMISSIONS: usize = 4096;
+/// bring one back, and as many submissions that have attached. Each kind takes 40 kB in a snapshot.
+const REMEMBERED_SUBMISSIONS: usize = 4096;
 
 /// A refounded log passes over at least so many job numbers, which is more than the lost replicas can
 /// have given out. It passes over up to nine times as many, at random, so that two refoundings of one
@@ -116,7 +117,7 @@ pub enum Command {
     TakeOver(Requires<4>, Vec<User>),
     /// Only release 0.4 wrote this.
     Installed(JobId, Site, recovery::Installation, Option<BTreeSet<Digest>>),
-    /// Changes a user's allowance, or the default.
+    /// As `AllowAfter`, whatever has come between. Only releases 0.4 and 0.5 wrote this.
     AllowUser(Option<User>, AllowanceChange),
     /// From now on the job verifies its input.
     InputTouched(JobId),
@@ -145,11 +146,18 @@ pub enum Command {
         job: JobId,
         users: BTreeSet<User>,
         may_read: bool,
+        /// Unless the job's `sharings` have passed this.
+        #[serde(default)]
+        after: Option<u64>,
     },
     /// As `PassTime`, but dates only these jobs' results.
     PassTimeAfter(Duration, Vec<JobId>),
     /// These sites' policies have reached these editions.
     NotePolicies(BTreeMap<Site, Edition>),
+    /// This submission is answered with that job, if the job is still there.
+    Attach(JobId, SubmissionId),
+    /// Changes a user's allowance, or the default, if there have been just so many changes.
+    AllowAfter(u64, Option<User>, AllowanceChange),
 }
 
 impl Command {
@@ -192,6 +200,11 @@ pub struct Entry {
     /// Why they could not be the last time, and the number of the first job to come after that.
     #[serde(default)]
     pub failed_repair: Option<(String, JobId)>,
+    #[serde(default)]
+    pub removed_sources: Arc<RemovedSources>,
+    /// How often it has been shared or taken back.
+    #[serde(default)]
+    pub sharings: u64,
 }
 
 impl Entry {
@@ -287,6 +300,11 @@ pub struct Catalog {
     /// A gateway that is new, or was away, may have no partner to ask whether it has missed an edit.
     #[serde(default)]
     policy_editions: BTreeMap<Site, Edition>,
+    /// The latest submissions that were answered with a job that was there already, oldest first.
+    #[serde(default)]
+    attached: VecDeque<SubmissionId>,
+    #[serde(default)]
+    allowance_changes: u64,
 }
 
 impl Default for Catalog {
@@ -326,6 +344,8 @@ impl Catalog {
             shared_reads: BTreeMap::new(),
             readers: BTreeMap::new(),
             policy_editions: BTreeMap::new(),
+            attached: VecDeque::new(),
+            allowance_changes: 0,
             last_break: Some(ProtocolVersion::OLDEST_PEER),
             clock: Duration::ZERO,
             carried: Carried::default(),
@@ -427,7 +447,20 @@ impl Catalog {
                 self.carried.retain(|blob| self.jobs.has_blob(blob) && !stored.contains(blob))
             }
             Command::Remove(job) => self.remove(job),
-            Command::Share { job, users, may_read } => self.share(job, &users, may_read),
+            Command::Share { job, users, may_read, after } => {
+                self.share(job, &users, may_read, after)
+            }
+            Command::Attach(job, submission) => {
+                if self.job(job).is_some() && !self.attached.contains(&submission) {
+                    remember(&mut self.attached, Some(submission));
+                }
+            }
+            Command::AllowAfter(changes, user, change) => {
+                if changes == self.allowance_changes {
+                    self.allowance_changes += 1;
+                    self.allowances.change(user, change);
+                }
+            }
             Command::SkipNumbers(count) => self.submitted += count,
             Command::Chain(step) => self.take_step(step),
         }
@@ -451,11 +484,15 @@ impl Catalog {
 
     fn remove(&mut self, job: JobId) {
         let Some(entry) = self.jobs.get(&job).filter(|it| it.ending.is_some()) else { return };
-        self.removed.extend(*entry.spec.submission);
-        if self.removed.len() > REMEMBERED_SUBMISSIONS {
-            self.removed.pop_front();
+        remember(&mut self.removed, *entry.spec.submission);
+        let Entry { spec, removed_sources, .. } =
+            self.jobs.remove(&job).expect("it was just found");
+        self.jobs.reindex();
+        for reader in self.jobs.made_from(spec.owner, &spec.name) {
+            self.change(reader, |entry| {
+                Arc::make_mut(&mut entry.removed_sources).inherit(&spec, &removed_sources)
+            });
         }
-        self.jobs.remove(&job);
     }
 
     /// What each replica keeps of each user's results, checkpoints and uploads. A file that several of
@@ -474,6 +511,14 @@ impl Catalog {
 
     pub(crate) fn has_removed(&self, submission: SubmissionId) -> bool {
         self.removed.contains(&submission)
+    }
+
+    pub(crate) fn has_attached(&self, submission: SubmissionId) -> bool {
+        self.attached.contains(&submission)
+    }
+
+    pub(crate) fn allowance_changes(&self) -> u64 {
+        self.allowance_changes
     }
 
     /// What the replicas keep for the user's jobs that are done.
@@ -506,16 +551,18 @@ impl Catalog {
             expiry: None,
             before_repair: None,
             failed_repair: None,
+            removed_sources: Arc::default(),
+            sharings: 0,
         };
         self.jobs.insert(self.next_job(), entry);
         self.submitted += 1;
     }
 
-    fn resume(&mut self, Resumption { spec, inheritance }: Resumption) {
-        if self.job(inheritance.from).and_then(Entry::resumable).is_none() {
-            return;
+    fn resume(&mut self, resumption: Resumption) {
+        let job = resumption.inheritance.from;
+        if self.job(job).and_then(Entry::resumable).is_some() {
+            self.reopen(job, Reopening::Resume(resumption));
         }
-        self.reopen(inheritance.from, Reopening::Resume(spec, inheritance));
     }
 
     fn skip(&mut self, job: JobId, chunks: &ChunkSet) {
@@ -605,8 +652,11 @@ impl Catalog {
                 }
             }
         }
-        let works = self.jobs.values().rev().filter_map(Entry::divisible);
-        for blob in works.filter_map(|work| work.survey.manifest.stored()) {
+        let manifests = self.jobs.values().rev().flat_map(|entry| {
+            let own = entry.divisible().map(|work| &work.survey.manifest);
+            own.into_iter().chain(&entry.removed_sources.inputs)
+        });
+        for blob in manifests.filter_map(|manifest| manifest.stored()) {
             if blob.bytes <= room && blobs.insert(blob) {
                 room -= blob.bytes;
             }
@@ -755,6 +805,13 @@ impl Catalog {
 
     pub(crate) fn leadership(&self, site: Site) -> Option<Leadership> {
         self.leaderships.get(&site).copied()
+    }
+}
+
+fn remember(latest: &mut VecDeque<SubmissionId>, submission: Option<SubmissionId>) {
+    latest.extend(submission);
+    if latest.len() > REMEMBERED_SUBMISSIONS {
+        latest.pop_front();
     }
 }
 

@@ -34,7 +34,7 @@ impl World {
                 let inheritance =
                     Arc::new(Inheritance::new(status.job, kept, job.tree(), &digests));
                 let spec = Arc::new(JobSpec { work, ..JobSpec::clone(&status.spec) });
-                world.ask(site, Request::Resume(Resumption { spec, inheritance }), record);
+                world.ask(site, Request::Resume(Resumption::new(spec, inheritance)), record);
             }
             response => record(world, response),
         });

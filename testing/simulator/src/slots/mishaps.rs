@@ -58,7 +58,7 @@ impl World {
                     Vec::from_iter((0..earlier.work.chunks()).map(|it| earlier.input(it)));
                 let inheritance =
                     Arc::new(Inheritance::new(status.job, partials, earlier.tree(), &digests));
-                self.answer(Request::Resume(Resumption { spec: status.spec, inheritance }));
+                self.answer(Request::Resume(Resumption::new(status.spec, inheritance)));
             }
         }
     }

@@ -58,6 +58,26 @@ fn an_output_spares_the_files_behind_a_chain_and_those_of_its_options() {
 }
 
 #[test]
+fn an_output_spares_the_files_behind_the_removed_jobs_of_a_chain() {
+    let workstation = Workstation::new();
+    let each = "--split file --reduce concat -- cat";
+    // So many that the list is a file on the replicas.
+    workstation.run(&format!(
+        "for shot in $(seq 150); do echo $shot >shot$shot; done; echo fast >model; echo old >image
+         gridspan run --id a -i 'shot*' -b m=model {each} && gridspan run --id b -i job:a {each} &&
+         gridspan run --id c -i job:b {each} && gridspan run --id d -i job:c {each}"
+    ));
+    for removed in ["b", "c", "a"] {
+        workstation.run(&format!("gridspan remove {removed} && gridspan fetch d -o image"));
+        for command in
+            ["fetch d -o shot7", "fetch d -o model", &format!("run -o shot7 -i job:d {each}")]
+        {
+            workstation.fails(&format!("gridspan {command}"), 2, &["would replace it"]);
+        }
+    }
+}
+
+#[test]
 fn an_output_spares_what_the_check_names_and_what_kernels_have_read() {
     let workstation = Workstation::new();
     workstation.run("mkdir models; echo fast >models/vp; echo old >models/image");
@@ -66,6 +86,15 @@ fn an_output_spares_what_the_check_names_and_what_kernels_have_read() {
     let run = |output| format!("gridspan run {output} {ONE} -- sh -c 'wc -l <$0/vp' $PWD/models");
     workstation.fails(&run("--id read -o models/vp"), 1, &["is done", "would replace it"]);
     workstation.fails("gridspan fetch read -o models/vp", 2, &["would replace it"]);
+    workstation.fails(&run("--local -o models/vp"), 2, &["would replace it"]);
+    workstation.run("gridspan share read bob");
+    for (name, code) in [("models/vp", 2), ("models/image", 0)] {
+        let mut colleague =
+            workstation.lab.gridspan_as(gridspan_lab::testing::site("north"), "bob");
+        colleague.args(["fetch", "user@north/read", "-o"]).arg(workstation.path(name));
+        crate::failure("a colleague's fetch", &colleague.output().unwrap(), code, &[]);
+    }
+    workstation.run(&run("--local -o models/image"));
     workstation.run(&run("-o models/image"));
     assert_eq!(workstation.run("cat models/*"), "1\nfast\n");
 }

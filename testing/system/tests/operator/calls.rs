@@ -104,6 +104,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
             "g>g",
         ),
         (Call::SentBy(user.user(), Vec::new()), "g>g"),
+        (Call::Sent(user.user(), blob.digest), "g>g"),
         (Call::Echo, "g>n g>g"),
         (Call::Hash(read, Version { digest: blob.digest, stamp: None }), "*g>g g>n"),
         (Call::FileDigest { job, file: FileId(0) }, "*g>g"),
@@ -201,7 +202,7 @@ fn a_call_that_a_role_may_not_make_gets_nothing() {
     // A gateway may speak for users, but not for the authority.
     let (gateway, user) = (world.credentials("b/gateway/g0"), world.credentials(AUTHORITY).peer());
     let change = AllowanceChange::Reset;
-    let request = Request::Operate(Operation::Allow { user: None, change });
+    let request = Request::Operate(Operation::Allow { user: None, change, after: 0 });
     for site in SITES {
         let address = world.address(&format!("{site}/replica/r0"));
         for user in [user, gateway.peer()] {

@@ -114,8 +114,7 @@ impl Queue {
                 let set = AllowanceChange::Set(Settings { weight, max_priority });
                 let change = if reset { AllowanceChange::Reset } else { set };
                 let user = user.map(|name| resolve(&home, name));
-                let queue = operate(&home, Operation::Allow { user, change }).await?;
-                terminal::print(&allowance_table(&queue.allowances));
+                terminal::print(&allowance_table(&allow(&home, user, change).await?));
             }
         }
         Ok(())
@@ -270,4 +269,18 @@ fn as_json(queue: &request::Queue) -> String {
         "users": allowances.users().map(user).collect::<serde_json::Map<_, _>>(),
     });
     format!("{report}\n")
+}
+
+/// The order names the state that it changes, so a copy that arrives late cannot undo a later one.
+async fn allow(home: &Home, user: Option<User>, change: AllowanceChange) -> Result<Allowances> {
+    let mut after = operate(home, Operation::List(user)).await?.allowance_changes;
+    loop {
+        let queue = operate(home, Operation::Allow { user, change, after }).await?;
+        let mut wanted = queue.allowances.clone();
+        wanted.change(user, change);
+        if wanted == queue.allowances {
+            return Ok(wanted);
+        }
+        after = queue.allowance_changes;
+    }
 }

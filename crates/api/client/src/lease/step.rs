@@ -33,6 +33,7 @@ use crate::{
     client::job_in,
     describe::Described,
     gateways::{Connection, STEP_BYTES},
+    replaced::Replaced,
     upload::carrying_small_files,
 };
 
@@ -54,6 +55,7 @@ pub struct Step {
     pub warnings: Vec<String>,
     progress: Mutex<Progress>,
     may_be_a_job: Mutex<bool>,
+    replaced: Replaced,
 }
 
 /// What the sites have sent so far.
@@ -130,7 +132,15 @@ impl Client {
         let spec = self.plain_spec(&job.id, Work::Divisible(work.clone()));
         let spec = Arc::new(JobSpec { programs, priority: job.priority, keep: Some(KEEP), ..spec });
         let progress = Progress { chunks: work.chunks(), ..Progress::default() }.into();
-        Ok(Step { spec, work, carried: all, warnings, progress, may_be_a_job: false.into() })
+        Ok(Step {
+            spec,
+            work,
+            carried: all,
+            warnings,
+            progress,
+            may_be_a_job: false.into(),
+            replaced: wanted.replaced,
+        })
     }
 
     /// Writes the step's result to `sink`. Unless this succeeds or is
@@ -188,6 +198,9 @@ impl Client {
         while let Some((compared, connection)) =
             timeout(patience, parts.try_next()).await.map_err(late)??
         {
+            if step.replaced.paths().iter().any(|path| compared.has_opened(path)) {
+                return Err(Error::Invalid("its output would replace a file that it reads".into()));
+            }
             if !register.merge(compared) {
                 return Err(Error::Unavailable(
                     "the sites have different versions of a file".into(),
@@ -245,7 +258,9 @@ impl Client {
         };
         let status = self.watch(step.id(), |update| update.into_iter().for_each(note)).await?;
         note(&status);
-        self.collect(step.id(), Self::output_of(&status)?, sink).await?;
+        let result = Self::output_of(&status)?;
+        self.spare_reads(&status, &step.replaced).await?;
+        self.collect(step.id(), result, sink).await?;
         let _ = self.change(Request::remove(&status)).await;
         Self::result_of(&status).map(drop)
     }

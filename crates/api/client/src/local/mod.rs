@@ -26,7 +26,7 @@ use futures::future::try_join_all;
 use gridspan_executor::{
     Setup, Slots, Task,
     host::Hardware,
-    sandbox::{Limits, Policy},
+    sandbox::{Limits, Policy, Sight},
 };
 use gridspan_launcher::node_set::Member;
 use gridspan_model::{
@@ -48,7 +48,7 @@ use tempfile::TempDir;
 
 use self::protection::Protection;
 use self::runners::Runners;
-use crate::{Client, Error, ValidJob};
+use crate::{Client, Error, ValidJob, replaced::Replaced};
 
 /// As many as the nodes on which a cluster tries a chunk.
 const ATTEMPTS: usize = 3;
@@ -76,6 +76,7 @@ pub struct LocalJob {
     unwatched: Vec<(SiteFile, Digest)>,
     contents: Contents,
     policy: Policy,
+    replaced: Replaced,
     /// For each crop: the array's file, and each chunk's box of it.
     crops: Vec<(SiteFile, Boxes)>,
     table: PageTable,
@@ -147,8 +148,7 @@ impl LocalJob {
         let tasks = job.tasks.map(|count| Listing::of_tasks(file_source.site, count));
         let listing = tasks.unwrap_or(listing.finish());
         let wanted = job.wanted_input(file_source.site);
-        wanted.require_whole_gathers(&listing, &keys)?;
-        let (survey, manifest) = wanted.summarise(&listing)?;
+        let (survey, manifest) = wanted.admit(&listing, &keys)?;
         let table = PageTable::decode(&survey.manifest, part(&manifest, &survey.manifest.table))?;
         let mut files = Vec::new();
         for (name, location) in &job.files {
@@ -209,6 +209,7 @@ impl LocalJob {
             unwatched,
             contents,
             policy,
+            replaced: wanted.replaced,
             crops,
             scratch,
         }))
@@ -260,7 +261,8 @@ impl LocalJob {
         sink: &mut impl Write,
     ) -> Result<Blob, Error> {
         let (slots, demand, at_once) = self.slots(at_once)?;
-        let runners = Runners::new(|| self.setup(slots.clone(), demand));
+        // One machine has one version of each file, so only the output makes it matter which are read.
+        let runners = Runners::new(!self.replaced.is_empty(), || self.setup(slots.clone(), demand));
         let workers = 0..self.chunks().min(at_once.into());
         try_join_all(workers.map(|_| self.run_worker(&runners))).await?;
         // Opening fails for a file that has changed since the job began.
@@ -402,6 +404,7 @@ impl LocalJob {
                 is_whole &= self.outputs.measure(output).map_err(scratch_failed)?.is_some();
             }
             drop(others);
+            self.spare_reads(&task)?;
             if runners.was_disturbed(&task) {
                 continue;
             }
@@ -433,6 +436,12 @@ impl LocalJob {
             failures += 1;
         }
         Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", label.mark(fault.trim_end()))))
+    }
+
+    fn spare_reads(&self, task: &Task) -> Result<(), Error> {
+        let seen = task.sightings.lock().expect("no holder panics");
+        let opened = seen.paths.iter().filter(|(sighted, _)| sighted.sight == Sight::Opened);
+        self.replaced.spare_kernels_paths(opened.map(|(sighted, _)| &*sighted.path))
     }
 
     /// False for the first output of a chunk that `--verify` chooses. With one machine, computing

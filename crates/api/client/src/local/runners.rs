@@ -12,10 +12,10 @@ pub struct Runners {
 }
 
 impl Runners {
-    pub fn new(setup: impl Fn() -> Setup) -> Self {
+    pub fn new(notes_files: bool, setup: impl Fn() -> Setup) -> Self {
         let mut traced = setup();
-        // One machine has one version of each file, so none is noted.
-        traced.policy.traced_outside = Some(vec!["/".into()]);
+        traced.policy.traced_outside =
+            Some(if notes_files { Vec::new() } else { vec!["/".into()] });
         let (traced, untraced) = (Runner::new(traced), Runner::new(setup()));
         Self { traced, untraced, is_disturbed: AtomicBool::default() }
     }

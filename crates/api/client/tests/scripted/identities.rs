@@ -123,6 +123,8 @@ impl Scheduler {
                     has_reads: false,
                     exclusions: Vec::new(),
                     began_as: JobId(1),
+                    removed_sources: <_>::default(),
+                    sharings: 0,
                     forerunners: Vec::new(),
                     job_record: Default::default(),
                 });

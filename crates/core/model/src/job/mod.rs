@@ -359,7 +359,7 @@ impl Divisible {
         self.exported_files().max_by_key(|file| file.bytes).map(|file| file.site)
     }
 
-    fn exported_files(&self) -> impl Iterator<Item = &SiteFile> {
+    pub fn exported_files(&self) -> impl Iterator<Item = &SiteFile> {
         self.files.iter().filter_map(|file| match &file.origin {
             Origin::Exported(file) => Some(file),
             Origin::Uploaded(_) => None,

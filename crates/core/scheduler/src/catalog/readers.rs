@@ -27,7 +27,20 @@ impl Catalog {
     }
 
     /// Also forgets the readers of jobs that have been removed.
-    pub(super) fn share(&mut self, job: JobId, users: &BTreeSet<User>, may_read: bool) {
+    pub(super) fn share(
+        &mut self,
+        job: JobId,
+        users: &BTreeSet<User>,
+        may_read: bool,
+        after: Option<u64>,
+    ) {
+        if let Some(after) = after {
+            match self.jobs.get_mut(&job).filter(|entry| entry.sharings == after) {
+                Some(entry) => entry.sharings += 1,
+                None => return,
+            }
+            self.jobs.reindex();
+        }
         let mut all = std::mem::take(&mut self.readers);
         if let Some(entry) = self.job(job) {
             let readers = all.entry(key(&entry.spec)).or_default();

@@ -11,7 +11,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     reads::{Reads, Source, Use},
-    recovery::{Inheritance, Record},
+    recovery::{Record, Resumption},
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +22,8 @@ const MOST_REPAIRS: usize = 32;
 
 /// Why a job is opened again.
 pub(super) enum Reopening {
-    /// Its user carries it on, with this description and these partials.
-    Resume(Arc<JobSpec>, Arc<Inheritance>),
+    /// Its user carries it on.
+    Resume(Resumption),
     /// The outputs that one site had are computed again, and the others stay.
     Repair(Repair),
     /// Work has used the wrong versions of these, or perhaps of its input. A partial does not say which sites have gone into it,
@@ -64,17 +64,22 @@ impl Catalog {
         let evidence = self.record_after(&entry.kept);
         let began_as = entry.kept.began_as.or(Some(job));
         let mut before_repair = entry.before_repair.clone();
+        let removed_sources = entry.removed_sources.clone();
         let mut from_nothing = before_repair
             .as_ref()
             .map_or_else(|| entry.spec.clone(), |before| before.whole_spec(None));
         let (spec, record) = match why {
-            Reopening::Resume(spec, mut inheritance) => {
+            Reopening::Resume(Resumption { spec, mut inheritance, file_digests }) => {
                 if entry.kept.is_discredited {
                     Arc::make_mut(&mut inheritance).partials.clear();
                 }
                 let keys = entry.keys_for_resumption(&spec);
-                let kept =
-                    if inheritance.partials.is_empty() { Record::default() } else { evidence };
+                let kept = match inheritance.partials.is_empty() {
+                    true => Record::default(),
+                    false => {
+                        Record { file_digests: &evidence.file_digests | &file_digests, ..evidence }
+                    }
+                };
                 (spec, Record { inheritance: Some(inheritance), keys, ..kept })
             }
             Reopening::Repair(repair) => {
@@ -108,7 +113,10 @@ impl Catalog {
         };
         let job = self.next_job();
         self.admit(spec, record);
-        self.change(job, |entry| entry.before_repair = before_repair);
+        self.change(job, |entry| {
+            entry.before_repair = before_repair;
+            entry.removed_sources = removed_sources;
+        });
     }
 
     /// Has the outputs that `lost` kept at `site` computed again, or fails the reader if that is in vain.

@@ -22,6 +22,7 @@ pub(super) struct JobTable {
     keys: BTreeMap<JobId, Keys>,
     classes: Index<Class>,
     names: Index<(Peer, String)>,
+    sources: Index<(Peer, String)>,
     lines: Index<Line>,
     blobs: Index<Blob>,
     expiries: Index<Duration>,
@@ -75,6 +76,7 @@ struct Line {
 struct Keys {
     classes: Vec<Class>,
     name: (Peer, String),
+    sources: Vec<(Peer, String)>,
     line: Option<Box<Line>>,
     blobs: Vec<Blob>,
     expiry: Option<Duration>,
@@ -135,6 +137,11 @@ impl JobTable {
         self.indexed().names.0.get(&(owner, name.into()))?.first().copied()
     }
 
+    /// The jobs that were made from this one, directly or by way of removed ones.
+    pub fn made_from(&self, owner: Peer, name: &str) -> BTreeSet<JobId> {
+        self.indexed().sources.0.get(&(owner, name.into())).cloned().unwrap_or_default()
+    }
+
     pub fn lines(&self) -> impl Iterator<Item = &BTreeSet<JobId>> {
         self.indexed().lines.0.values()
     }
@@ -165,6 +172,7 @@ impl JobTable {
     fn list(&mut self, job: JobId, keys: &Keys, is_listed: bool) {
         self.classes.list(job, &keys.classes, is_listed);
         self.names.list(job, [&keys.name], is_listed);
+        self.sources.list(job, &keys.sources, is_listed);
         self.lines.list(job, keys.line.as_deref(), is_listed);
         self.blobs.list(job, &keys.blobs, is_listed);
         self.expiries.list(job, &keys.expiry, is_listed);
@@ -216,6 +224,8 @@ impl Keys {
         let holders = stage
             .into_iter()
             .flat_map(|stage| stage.holders.iter().copied().map(Some).chain([None]));
+        let earlier = work.into_iter().flat_map(|work| work.earlier()).map(|earlier| &earlier.job);
+        let sources = earlier.chain(&entry.removed_sources.jobs);
         let saved = entry.blobs().filter(|_| has_result);
         Self {
             classes: classes
@@ -224,6 +234,7 @@ impl Keys {
                 .chain(holders.map(Class::Stage))
                 .collect(),
             name: (spec.owner, spec.name.clone()),
+            sources: sources.map(|id| (spec.owner, id.clone())).collect(),
             line: line.map(Box::new),
             blobs: entry.blobs().collect(),
             expiry: entry.expiry,

@@ -97,15 +97,13 @@ pub fn advance(
         Operation::Allow { .. } if !is_authority => {
             refuse("only the authority's operator may set weights and cap priorities")
         }
-        &Operation::Allow { user, change } => {
+        &Operation::Allow { user, change, after } => {
             if let Err(why) = change.validate() {
                 return refuse(&why);
             }
-            let mut changed = catalog.allowances().clone();
-            changed.change(user, change);
-            match changed == *catalog.allowances() {
+            match catalog.allowance_changes() != after {
                 true => Next::Respond(list(known, catalog, |_, _| false)),
-                false => Next::Propose(Command::AllowUser(user, change)),
+                false => Next::Propose(Command::AllowAfter(after, user, change)),
             }
         }
     }
@@ -182,6 +180,7 @@ fn list(
         }
     });
     Response::Queue(Box::new(Queue {
+        allowance_changes: catalog.allowance_changes(),
         jobs: lines.collect(),
         open_jobs: jobs().count() as u64,
         allowances: catalog.allowances().clone(),

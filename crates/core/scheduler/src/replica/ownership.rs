@@ -5,20 +5,18 @@ use std::collections::BTreeSet;
 use gridspan_model::{Digest, Peer};
 use gridspan_protocol::request::{NOT_SENT, Response};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Class};
 
-/// A file that no job names is let through. It has just been uploaded, perhaps through a gateway that
-/// has since restarted and cannot vouch for it.
+/// For files that no gateway remembers the user to have sent. If they are refused, the client sends them again.
 pub fn may_name(catalog: &Catalog, user: Peer, files: &[Digest]) -> Response {
-    let asked = BTreeSet::from_iter(files);
-    let (mut own, mut others) = (BTreeSet::new(), BTreeSet::new());
-    for (_, entry) in catalog.jobs() {
+    let mut unproven = BTreeSet::from_iter(files);
+    for (_, entry) in catalog.of_class(Class::Of(user)) {
         let result = entry.ending.as_ref().and_then(|ending| ending.outcome.result());
-        let blobs = entry.spec.work.uploads().into_iter().chain(entry.gang.saved()).chain(result);
-        let named = blobs.map(|blob| blob.digest).filter(|digest| asked.contains(digest));
-        if entry.spec.owner == user { own.extend(named) } else { others.extend(named) }
+        for blob in entry.spec.work.uploads().into_iter().chain(entry.blobs()).chain(result) {
+            unproven.remove(&blob.digest);
+        }
     }
-    match others.is_subset(&own) {
+    match unproven.is_empty() {
         true => Response::Confirmed,
         false => Response::Rejected(NOT_SENT.into()),
     }

@@ -1,11 +1,11 @@
 //! A user's request on the leader: confirm the majority, propose if need be, and answer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_consensus::{Confirmation, Consensus, Index};
 use gridspan_model::{
-    Digest, FileId, JobId, Peer, Role, Site, SubmissionId, Time,
+    Digest, FileId, JobId, Peer, Role, Site, Time,
     job::{Blob, JobSpec, NamedFile, Origin, Work},
     status::{JobRecord, Outcome},
     version::Requires,
@@ -23,7 +23,7 @@ use super::{
     validate::{validate, validate_reuse},
 };
 use crate::{
-    catalog::{Catalog, Class, Command, Ending, Entry, REMEMBERED_SUBMISSIONS},
+    catalog::{Catalog, Class, Command, Ending, Entry},
     copies::roll_call::{PAGE_BLOBS, Question, RollCalls, Standing, Subject},
     scheduler::fit::Refusal,
 };
@@ -31,7 +31,7 @@ use gridspan_protocol::{
     carried::{Carried, MOST_CARRIED_BYTES},
     exports::{Changes, MOST_FOLDERS_A_SITE},
     gang::{self, GangId},
-    reads::Report,
+    reads::{Reads, Report},
     recovery::{Resumption, Verified},
     request::{
         FILE_IS_GONE, MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING,
@@ -71,9 +71,6 @@ pub struct Requests {
     open: BTreeMap<Ticket, Open>,
     /// When the latest confirmation that succeeded was asked for.
     confirmed_at: Option<Time>,
-    /// The latest submissions that were answered with a job that was there already. The log knows
-    /// nothing of them.
-    attached: VecDeque<SubmissionId>,
 }
 
 struct Open {
@@ -135,7 +132,7 @@ impl Requests {
 impl Replica {
     pub(super) fn serve_requests(&mut self, now: Time) {
         let Some(lead) = &mut self.lead else { return };
-        let Requests { open, confirmed_at, attached } = &mut lead.requests;
+        let Requests { open, confirmed_at } = &mut lead.requests;
         let (me, scheduler, network) = (self.me, &lead.scheduler, &self.environment.network);
         let authority = self.environment.membership.as_ref().map(|membership| membership.authority);
         let membership = self.environment.membership.as_deref();
@@ -164,7 +161,6 @@ impl Replica {
             renewals: Vec::new(),
             renewed_leases: Vec::new(),
             confirmed_at,
-            attached,
             confirmation: None,
         };
         open.retain(|&ticket, open| {
@@ -205,7 +201,7 @@ struct Pass<'a> {
     renewals: Vec<Blob>,
     renewed_leases: Vec<JobId>,
     confirmed_at: &'a mut Option<Time>,
-    attached: &'a mut VecDeque<SubmissionId>,
+
     /// The one confirmation that serves all that are new in this pass.
     confirmation: Option<Confirmation>,
 }
@@ -229,8 +225,7 @@ impl Pass<'_> {
                 Request::AmendExports(_) => Step::End(Response::Confirmed),
                 _ => self.act(open),
             },
-            // It may have started again, under another number.
-            Stage::Watching { job, .. } if self.has_started_again(open, job) => self.act(open),
+            Stage::Watching { job, .. } if self.must_look_again(open, job) => self.act(open),
             Stage::Watching { job, next_update } => self.watch(job, next_update),
             Stage::Confirming { .. } | Stage::Proposed(_) => Step::Stay,
         }
@@ -357,12 +352,12 @@ impl Pass<'_> {
                 let glob = self.catalog().last_glob(open.user.user(), name);
                 return Step::End(Response::LastGlob(glob.cloned()));
             }
-            Request::Share { job, users, may_read } => {
+            Request::Share { job, users, may_read, after } => {
                 let order = (users, *may_read);
                 return match super::sharing::share(
                     &self.known,
                     self.catalog(),
-                    (open.user, *job),
+                    (open.user, *job, *after),
                     order,
                 ) {
                     Next::Propose(command) => self.propose(command),
@@ -379,6 +374,7 @@ impl Pass<'_> {
             | Request::Printed(name)
             | Request::Changes(name)
             | Request::Reads(name)
+            | Request::ReadsAmong(name, _)
             | Request::Remove(name) => (name, false),
         };
         let shared = || super::sharing::look_up(self.catalog(), open.user, name, &open.request);
@@ -406,6 +402,14 @@ impl Pass<'_> {
             (Request::Reads(_), _) => {
                 let entry = self.catalog().job(job).expect("it has a name");
                 Step::End(Response::Reads(job, self.catalog().reads_of(&entry.kept)))
+            }
+            (Request::ReadsAmong(_, paths), _) => {
+                let entry = self.catalog().job(job).expect("it has a name");
+                let mut sites = self.catalog().reads_of(&entry.kept).sites;
+                for table in sites.values_mut() {
+                    Arc::make_mut(table).retain(|used, _| paths.contains(used.path()));
+                }
+                Step::End(Response::Reads(job, Reads { sites, ..Reads::default() }))
             }
             (Request::Printed(_), _) => {
                 let printed = self.catalog().job(job).map(|entry| entry.gang.printed.clone());
@@ -560,9 +564,7 @@ impl Pass<'_> {
     fn submit(&mut self, open: &Open, spec: &Arc<JobSpec>, command: Command) -> Step {
         let catalog = self.catalog();
         let Some(job) = catalog.named(spec.owner, &spec.name) else {
-            if spec
-                .submission
-                .is_some_and(|it| catalog.has_removed(it) || self.attached.contains(&it))
+            if spec.submission.is_some_and(|it| catalog.has_removed(it) || catalog.has_attached(it))
             {
                 let why = format!("job {} was accepted, and has been removed since", spec.name);
                 return Step::End(Response::Rejected(why));
@@ -585,25 +587,20 @@ impl Pass<'_> {
             [("priority", earlier.priority != spec.priority), ("keep", earlier.keep != spec.keep)];
         let other_option = options.into_iter().find(|&(_, differs)| differs);
         let other_option = other_option.map(|(name, _)| format!("its --{name} differs"));
-        let response = match difference(&earlier.work, &spec.work).or(other_option) {
+        let attaching = spec.submission.filter(|_| earlier.submission != spec.submission);
+        match difference(&earlier.work, &spec.work).or(other_option) {
             // The job is open, so no removal can come first in the log.
-            None if catalog.adoptee(spec).is_some() => {
-                return self.propose(Command::Submit(spec.clone()));
-            }
-            None => self.known.job(catalog, job, false),
-            Some(what) => return Step::End(Response::Rejected(different_job(&spec.name, &what))),
-        };
-        if earlier.submission != spec.submission {
-            self.attached.extend(*spec.submission);
-            if self.attached.len() > REMEMBERED_SUBMISSIONS {
-                self.attached.pop_front();
-            }
+            None if catalog.adoptee(spec).is_some() => self.propose(Command::Submit(spec.clone())),
+            None => match attaching.filter(|&submission| !catalog.has_attached(submission)) {
+                Some(submission) => self.propose(Command::Attach(job, submission)),
+                None => Step::End(self.known.job(catalog, job, false)),
+            },
+            Some(what) => Step::End(Response::Rejected(different_job(&spec.name, &what))),
         }
-        Step::End(response)
     }
 
     fn resume(&mut self, open: &Open, resumption: &Resumption) -> Step {
-        let (catalog, Resumption { spec, inheritance }) = (self.catalog(), resumption);
+        let (catalog, Resumption { spec, inheritance, .. }) = (self.catalog(), resumption);
         let Some(job) = catalog.named(open.user, &spec.name) else {
             return Step::End(Response::NoSuchJob);
         };
@@ -697,13 +694,15 @@ impl Pass<'_> {
         self.log.propose(&command).map_or(Step::Stay, |index| Step::Enter(Stage::Proposed(index)))
     }
 
-    fn has_started_again(&self, open: &Open, job: JobId) -> bool {
-        let (Request::Wait(name), None) = (&open.request, self.catalog().job(job)) else {
-            return false;
-        };
-        self.catalog()
-            .named(open.user, name)
-            .is_some_and(|now| self.catalog().is_start_of(now, job))
+    /// Whether a watched job has started again under another number, or is no longer shared with its watcher.
+    fn must_look_again(&self, open: &Open, job: JobId) -> bool {
+        let (Request::Wait(name), catalog) = (&open.request, self.catalog()) else { return false };
+        let now =
+            || catalog.named(open.user, name).or_else(|| catalog.shared_with(open.user, name));
+        match catalog.job(job) {
+            Some(entry) => !entry.belongs_to(open.user) && now().is_none(),
+            None => now().is_some_and(|now| catalog.is_start_of(now, job)),
+        }
     }
 
     fn has_ended(&self, job: JobId) -> bool {

@@ -63,6 +63,8 @@ impl LeaderView<'_> {
             exclusions: entry.kept.reads.exclusions.clone(),
             began_as: entry.kept.began_as.unwrap_or(job),
             forerunners: entry.kept.forerunners.clone(),
+            removed_sources: entry.removed_sources.clone(),
+            sharings: entry.sharings,
             carried,
         }))
     }

@@ -15,15 +15,17 @@ const MOST_READERS: usize = 256;
 pub fn share(
     known: &LeaderView,
     catalog: &Catalog,
-    (owner, job): (Peer, JobId),
+    (owner, job, after): (Peer, JobId, u64),
     (users, may_read): (&BTreeSet<User>, bool),
 ) -> Next {
     let refuse = |why: String| Next::Respond(Response::Rejected(why));
-    if !catalog.job(job).is_some_and(|entry| entry.belongs_to(owner)) {
-        return refuse("only a job's owner may share it, and only while it exists".into());
+    let Some(entry) = catalog.job(job) else { return Next::Respond(Response::NoSuchJob) };
+    if !entry.belongs_to(owner) {
+        return refuse("only a job's owner may share it".into());
     }
     let readers = catalog.readers(job);
-    if users.iter().all(|user| readers.contains(user) == may_read) {
+    // An order that changes nothing is entered too, so that it stops an earlier one that is late.
+    if users.is_empty() || entry.sharings != after {
         return Next::Respond(Response::Readers(readers));
     }
     // A name that nobody has yet could be given to anybody. Labs list no users at all.
@@ -36,7 +38,12 @@ pub fn share(
         _ if may_read && readers.union(users).count() > MOST_READERS => {
             refuse(format!("a job can be shared with {MOST_READERS} users at most"))
         }
-        _ => Next::Propose(Command::Share { job, users: users.clone(), may_read }),
+        _ => Next::Propose(Command::Share {
+            job,
+            users: users.clone(),
+            may_read,
+            after: Some(after),
+        }),
     }
 }
 
@@ -49,7 +56,7 @@ pub fn look_up(
 ) -> Result<JobId, Box<Response>> {
     let job = catalog.shared_with(user, name).ok_or(Response::NoSuchJob)?;
     match request {
-        Request::Status(_) | Request::JobRecord(_) => Ok(job),
+        Request::Status(_) | Request::JobRecord(_) | Request::ReadsAmong(..) => Ok(job),
         Request::Outputs(_) | Request::Printed(_) | Request::Changes(_) => Ok(job),
         // Whoever waits for ranks serves their folder, and takes their files into it.
         Request::Wait(_) if catalog.job(job).is_some_and(|entry| entry.divisible().is_some()) => {

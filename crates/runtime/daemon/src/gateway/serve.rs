@@ -67,6 +67,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::SentBy(user, files) => {
             calls::reply(stream, &context.uploads.sent_by(user, &files)).await
         }
+        Call::Sent(user, file) => {
+            context.uploads.record(user, file);
+            calls::reply(stream, &()).await
+        }
         Call::Operate(operation) => {
             let response = relay::ask(&context, me, Request::Operate(operation)).await;
             calls::reply(stream, &response).await

@@ -188,10 +188,11 @@ impl Policy {
     }
 
     /// Whether the owner will learn which files its programs use. Without isolation it could not tell
-    /// their inputs from their own files, unless all count as their own.
+    /// their inputs from their own files, unless all count as their own, or none does.
     pub fn is_traced(&self) -> bool {
-        let can_tell =
-            |own: &Vec<PathBuf>| self.isolation != Isolation::None || own == &[Path::new("/")];
+        let can_tell = |own: &Vec<PathBuf>| {
+            self.isolation != Isolation::None || own.iter().all(|folder| folder == Path::new("/"))
+        };
         self.traced_outside.as_ref().is_some_and(can_tell) && seccomp::is_available(self.isolation)
     }
 

@@ -4,7 +4,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     chain::ChainStep,
-    recovery::Resumption,
+    recovery::{Inheritance, Resumption},
     series::{Key, Keys, Reuse},
 };
 
@@ -22,7 +22,7 @@ fn end(catalog: &mut Catalog, job: u64, outcome: Outcome) {
 
 fn resume(catalog: &mut Catalog, job: u64, spec: Arc<JobSpec>) {
     let inheritance = Arc::new(Inheritance { from: JobId(job), partials: Vec::new() });
-    catalog.apply(Command::Resume(Resumption { spec, inheritance }));
+    catalog.apply(Command::Resume(Resumption::new(spec, inheritance)));
 }
 
 fn outcome(catalog: &Catalog, job: u64) -> Option<Outcome> {
@@ -116,4 +116,18 @@ fn a_waiting_job_fails_before_it_outgrows_a_message() {
         end(&mut catalog, 1, SAVED);
         assert_eq!(outcome(&catalog, 2).is_some(), fails);
     }
+}
+
+#[test]
+fn work_is_resumed_with_the_digest_of_a_model_that_was_read_only_in_part() {
+    let mut catalog = with_a_reader();
+    end(&mut catalog, 2, Outcome::Cancelled);
+    let partials = vec![(gridspan_model::PartialId::leaf(0), InputDigest::default())];
+    let resumption = Resumption {
+        spec: spec("reader", |_| {}),
+        inheritance: Arc::new(Inheritance { from: JobId(2), partials }),
+        file_digests: [(gridspan_model::FileId(0), Digest([1; 32]))].into(),
+    };
+    catalog.apply(Command::Resume(resumption.clone()));
+    assert_eq!(catalog.jobs[&JobId(3)].kept.file_digests, resumption.file_digests);
 }

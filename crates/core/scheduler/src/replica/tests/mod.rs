@@ -144,6 +144,16 @@ impl Cluster {
         cluster
     }
 
+    fn change_leader(&mut self) {
+        self.leader_cut_off = true;
+        self.run(Duration::from_secs(10));
+        self.leader_cut_off = false;
+        self.run(Duration::from_secs(1));
+        let old = self.leader;
+        self.leader = self.replicas.iter().position(|replica| replica.lead.is_some()).unwrap();
+        assert_ne!(self.leader, old);
+    }
+
     fn run(&mut self, time: Duration) {
         let (end, wall_clock) = (self.now + time, Duration::ZERO);
         let reachable = self.peers.into_iter().chain([peer("a", Role::Gateway, "g")]).collect();
@@ -256,7 +266,7 @@ fn nor_is_the_work_of_the_job_from_which_it_was_taken_over() {
         assert_eq!(catalog.series(user("ada"), "night").len(), offered);
 
         let job = catalog.next_job();
-        catalog.apply(Command::Resume(Resumption { spec: spec("monday"), inheritance }));
+        catalog.apply(Command::Resume(Resumption::new(spec("monday"), inheritance)));
         let inherited = catalog.job(job).and_then(|it| it.kept.inheritance.as_ref());
         assert_eq!(inherited.map(|it| it.partials.len()), Some(resumed));
     }

@@ -93,10 +93,53 @@ fn a_late_copy_of_a_submission_does_not_bring_back_a_removed_job() {
     assert_eq!(job(cluster.call("ada", attaching.clone())), (1, None));
     cluster.call("ada", Request::Cancel("night".into()));
     cluster.call("ada", Request::Remove("night".into()));
+    cluster.change_leader();
     for late in [first, attaching] {
         assert!(matches!(cluster.call("ada", late), Response::Rejected(_)));
     }
     assert_eq!(job(cluster.call("ada", next)), (2, None));
+}
+
+fn share_with_bob(may_read: bool, after: u64) -> Request {
+    Request::Share { job: JobId(1), users: [user("bob").user()].into(), may_read, after }
+}
+
+#[test]
+fn taking_a_share_back_ends_a_wait_and_outlasts_a_late_copy() {
+    let mut cluster = Cluster::new();
+    cluster.call("ada", Request::Submit(spec("night", |_| {})));
+    cluster.call("ada", share_with_bob(true, 0));
+    let waiting = cluster.send("bob", Request::Wait("ada@a/night".into()));
+    cluster.run(Duration::from_secs(1));
+    assert_eq!(job(cluster.latest(waiting)), (1, None));
+    cluster.call("ada", share_with_bob(false, 1));
+    cluster.run(Duration::from_secs(1));
+    assert!(matches!(cluster.latest(waiting), Response::NoSuchJob));
+    // The second late order has been overtaken by one that had nothing to take back.
+    for order in [share_with_bob(true, 0), share_with_bob(false, 2), share_with_bob(true, 2)] {
+        cluster.call("ada", order);
+        let seen = cluster.call("bob", Request::Status("ada@a/night".into()));
+        assert!(matches!(seen, Response::NoSuchJob));
+    }
+}
+
+#[test]
+fn a_late_copy_of_an_allowance_does_not_undo_a_later_one() {
+    use gridspan_protocol::allowance::{AllowanceChange, Settings};
+
+    let cap = |after, most| {
+        let settings = Settings { weight: None, max_priority: Some(most) };
+        Command::AllowAfter(after, None, AllowanceChange::Set(settings))
+    };
+    let mut catalog = Catalog::default();
+    [cap(0, 2), cap(1, 1), cap(0, 2)].into_iter().for_each(|order| catalog.apply(order));
+    assert_eq!(catalog.allowance(user("ada")).max_priority, 1);
+}
+
+#[test]
+fn a_digest_is_not_enough_to_name_a_file_that_no_job_has() {
+    let unknown = Request::MayName(vec![gridspan_model::Digest([7; 32])]);
+    assert!(matches!(Cluster::new().call("bob", unknown), Response::Rejected(_)));
 }
 
 #[test]
@@ -114,7 +157,7 @@ fn an_operators_late_cancellation_spares_a_job_that_was_resumed_since() {
     let cancel = Operation::Cancel { user: user("ada").user(), job: None, before };
     operate(&mut cluster, cancel.clone());
     let inheritance = Arc::new(Inheritance { from: JobId(1), partials: Vec::new() });
-    let resume = Request::Resume(Resumption { spec, inheritance });
+    let resume = Request::Resume(Resumption::new(spec, inheritance));
     assert_eq!(job(cluster.call("ada", resume)), (2, None));
     assert_eq!(operate(&mut cluster, cancel).open_jobs, 0);
     assert_eq!(job(cluster.call("ada", Request::Status("night".into()))), (2, None));
@@ -221,7 +264,7 @@ fn a_resumed_job_fails_if_it_reads_another_model_than_its_kept_work_was_computed
         cluster.call("ada", Request::Cancel("night".into()));
         let partials = vec![(PartialId::leaf(0), Default::default())];
         let inheritance = Arc::new(Inheritance { from, partials });
-        cluster.call("ada", Request::Resume(Resumption { spec: spec.clone(), inheritance }));
+        cluster.call("ada", Request::Resume(Resumption::new(spec.clone(), inheritance)));
     }
     let (job, outcome) = read(&mut cluster, 3, 2);
     assert!(
@@ -245,7 +288,7 @@ fn a_resumed_job_must_fit_as_a_new_one_must() {
         });
         let partials = vec![(PartialId::leaf(0), Default::default())];
         let inheritance = Arc::new(Inheritance { from: JobId(1), partials });
-        let ticket = cluster.send("ada", Request::Resume(Resumption { spec, inheritance }));
+        let ticket = cluster.send("ada", Request::Resume(Resumption::new(spec, inheritance)));
         cluster.run(Duration::from_secs(2));
         cluster.latest(ticket)
     };

@@ -37,7 +37,9 @@ pub async fn upload(
     let spool = BackgroundDrop::new(in_place(|| NamedTempFile::new_in(&context.data))?);
     transfer::receive_bytes(client, &mut spool.as_file(), blob.bytes, INTER_SITE_STALL).await?;
     let saving = async {
-        save(context, blob, &spool).await.map(|()| context.uploads.record(user.user(), blob.digest))
+        save(context, blob, &spool).await?;
+        super::ownership::vouch(context, user.user(), blob.digest).await;
+        Ok::<_, ApiError>(())
     };
     heartbeat::answer(client, saving).await
 }

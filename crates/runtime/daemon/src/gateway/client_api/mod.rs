@@ -80,8 +80,8 @@ pub async fn serve(
         ApiRequest::File { job, name, range } => {
             one_chunk::send(one_chunk::file(context, user, job, name, range), stream).await
         }
-        ApiRequest::Manifest { job } => {
-            heartbeat::answer_in_bulk(stream, unfinished::manifest(context, user, job)).await
+        ApiRequest::Manifest { job, blob } => {
+            heartbeat::answer_in_bulk(stream, unfinished::manifest(context, user, job, blob)).await
         }
         ApiRequest::Present(kernel, uses) => {
             let call = Call::Present(user, kernel, uses);

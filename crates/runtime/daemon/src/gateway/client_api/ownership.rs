@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Mutex,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use futures::future::join_all;
@@ -16,6 +16,7 @@ use gridspan_protocol::{
 };
 use gridspan_scheduler::replica::scrubber::UPLOAD_LEASE;
 use gridspan_transport::{heartbeat, wire};
+use serde::de::DeserializeOwned;
 
 use super::{Context, relay};
 use crate::transfer::within;
@@ -23,7 +24,10 @@ use crate::transfer::within;
 /// Several times the files that one job may have.
 const REMEMBERED_UPLOADS: usize = 4096;
 
-/// The latest files of which each user has sent this gateway every byte.
+/// A gateway that has just frozen holds up an upload for no longer.
+const VOUCHING_TIME: Duration = Duration::from_millis(250);
+
+/// The latest files of which each user has sent a gateway of this site every byte.
 #[derive(Default)]
 pub struct Uploads(Mutex<BTreeMap<User, VecDeque<Sent>>>);
 
@@ -65,6 +69,26 @@ impl Uploads {
     }
 }
 
+/// Has all the site's gateways remember an upload, since this one may be lost before the file's job comes.
+pub async fn vouch(context: &Context, user: User, file: Digest) {
+    context.uploads.record(user, file);
+    ask_partners::<()>(context, &Call::Sent(user, file), VOUCHING_TIME).await;
+}
+
+async fn ask_partners<T: DeserializeOwned>(
+    context: &Context,
+    call: &Call,
+    patience: Duration,
+) -> Vec<T> {
+    let ask = async |gateway| {
+        let mut stream =
+            context.call(Machine::Gateway(gateway), Priority::Interactive, call).await?;
+        wire::read(&mut stream).await
+    };
+    let asking = context.partners().into_iter().map(|gateway| within(patience, ask(gateway)));
+    join_all(asking).await.into_iter().flatten().collect()
+}
+
 /// The answer to a submission that may not go on. Most jobs name only what has just been sent
 /// through this gateway, and then nobody is asked.
 pub async fn refusal(
@@ -82,14 +106,7 @@ pub async fn refusal(
         return Some(first);
     }
     let call = &Call::SentBy(user.user(), unproven.clone());
-    let ask_partner = async |gateway| {
-        let mut stream =
-            context.call(Machine::Gateway(gateway), Priority::Interactive, call).await?;
-        wire::read::<Vec<Digest>>(&mut stream).await
-    };
-    let asking =
-        context.partners().into_iter().map(|it| within(heartbeat::SILENCE, ask_partner(it)));
-    let sent = Vec::from_iter(join_all(asking).await.into_iter().flatten().flatten());
+    let sent = ask_partners::<Vec<Digest>>(context, call, heartbeat::SILENCE).await.concat();
     unproven.retain(|file| !sent.contains(file));
     match ask_scheduler(context, user, &unproven).await? {
         // The gateway that took the file may only be out of reach.
@@ -103,20 +120,7 @@ async fn ask_scheduler(context: &Context, user: Peer, files: &[Digest]) -> Optio
     if files.is_empty() {
         return None;
     }
-    let ask = |request| relay::ask(context, user, request);
-    let mut answer = ask(Request::MayName(files.into())).await;
-    if matches!(answer, Response::Unknown)
-        && matches!(ask(Request::Confirm).await, Response::Confirmed)
-    {
-        answer = ask(Request::MayName(files.into())).await;
-        // A scheduler that answers all else, and hangs up on this, is of a build that lacks it.
-        if matches!(answer, Response::Unknown)
-            && matches!(ask(Request::Confirm).await, Response::Confirmed)
-        {
-            return None;
-        }
-    }
-    match answer {
+    match relay::ask(context, user, Request::MayName(files.into())).await {
         Response::Confirmed => None,
         Response::Unknown => {
             Some(Response::Unavailable { leader: None, why: "the scheduler did not answer".into() })

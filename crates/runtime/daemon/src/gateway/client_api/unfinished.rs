@@ -5,7 +5,7 @@ use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_model::{
     ChunkSet, Peer, Priority,
-    job::{Divisible, Work},
+    job::{Blob, Divisible, Work},
 };
 use gridspan_protocol::{
     call::{Call, UnfinishedJob},
@@ -53,9 +53,19 @@ fn chunks_in(list: &PartialList, work: &Divisible) -> ChunkSet {
     sound.map(|&(id, _)| tree.span(id)).collect()
 }
 
-pub async fn manifest(context: &Context, user: Peer, name: String) -> Result<Vec<u8>, ApiError> {
-    let (_, work, _) = look_up(context, user, &name).await?;
-    let (blob, mut manifest) = (work.survey.manifest.blob, Vec::new());
+pub async fn manifest(
+    context: &Context,
+    user: Peer,
+    name: String,
+    blob: Blob,
+) -> Result<Vec<u8>, ApiError> {
+    let status = status_of(context, user, &name).await?;
+    let (_, work, _) = describe(&status)?;
+    let own = [&work.survey.manifest, &work.whole_survey().manifest];
+    if !status.removed_sources.inputs.iter().chain(own).any(|manifest| manifest.blob == blob) {
+        return Err(ApiError::Invalid(format!("job {name} has another input now")));
+    }
+    let mut manifest = Vec::new();
     let replicas: Vec<_> = context.fabric.config().replicas().collect();
     let mut source = blob_store::load(&context.fabric, &replicas, blob, 0, Priority::Urgent);
     let loaded = source.read_to_end(&mut manifest).await;
@@ -161,6 +171,10 @@ async fn find(
     name: String,
 ) -> Result<(UnfinishedJob, Arc<Divisible>), ApiError> {
     match look_up(context, user, &name).await? {
+        (_, work, _) if work.awaits_input() => Err(ApiError::Invalid(format!(
+            "job {name} has no chunks until {} has ended and been divided",
+            work.survey.earlier[0]
+        ))),
         (job, work, false) => Ok((job, work)),
         _ => Err(ApiError::Invalid(format!("job {name} has no unfinished work"))),
     }

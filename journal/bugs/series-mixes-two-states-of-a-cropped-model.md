@@ -6,7 +6,7 @@
 
 **Cause** A model that has been touched is read again, and its digest is compared with the log's. The client took no digest of a cropped model, so there was nothing to compare.
 
-**Fix** A series' client takes the digest of every file. By reading, the same gap is left for a resumed job whose stopped run had read only a part of a cropped model.
+**Fix** A series' client takes the digest of every file. [A resumed job](resumed-job-mixes-two-states-of-a-cropped-model.md) had the same gap.
 
 **Test** `jobs/incremental.rs`, `the_log_has_the_digest_of_a_cropped_model_before_any_site_has_read_it`.
 
