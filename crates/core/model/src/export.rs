@@ -1,13 +1,22 @@
 //! What the owner of an exported folder allows.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Needs, Route, Site, User, UserName, job::Held};
+use crate::{
+    Needs, Route, Site, User, UserName,
+    job::{Divisible, Held},
+};
 
 /// The rules lie in the export itself, so that all the hosts that share it obey the same ones.
 pub const FILE_NAME: &str = "gridspan-export.toml";
+
+/// Beyond so many folders of a site, the deepest give way to those above them.
+const MOST_FOLDERS: usize = 1024;
 
 /// The rules of one export, or of several together. The default allows everything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +35,8 @@ pub struct Rules {
     /// Its files' stamps may miss a write, so they are hashed beside every job. A listing also sets
     /// this for files that it cannot watch, unless they are immutable.
     pub verify: bool,
+    /// Set by a listing: the real folders of its files at each site, by which the rules can be looked up again.
+    pub listed_in: BTreeMap<Site, BTreeSet<PathBuf>>,
 }
 
 /// On whose behalf an export is read, and the limits to which that reader keeps.
@@ -41,6 +52,8 @@ pub struct Access {
     pub on_touch: OnTouch,
     /// The file is in no export: it is this one, which the user's own job has made.
     pub held: Option<Held>,
+    /// The bytes, or outputs that are made of them, are to be kept for later jobs.
+    pub is_kept: bool,
 }
 
 /// What becomes of a read of a file that has been touched: its inode has changed since it was listed,
@@ -59,7 +72,26 @@ pub enum OnTouch {
 impl Access {
     pub fn new(user: User, needs: &Needs) -> Self {
         let on_touch = if needs.verifies_input { OnTouch::Read } else { OnTouch::Fail };
-        Self { user, sites: needs.sites.clone(), may_relay: needs.may_relay, on_touch, held: None }
+        Self {
+            user,
+            sites: needs.sites.clone(),
+            may_relay: needs.may_relay,
+            on_touch,
+            held: None,
+            is_kept: false,
+        }
+    }
+
+    /// A stage's chunks go to all its holders, which pass them on.
+    pub fn of_job(user: User, work: &Divisible) -> Self {
+        let keeping = work.chain.keeping.as_ref();
+        let mut access = Self { is_kept: keeping.is_some(), ..Self::new(user, &work.needs) };
+        if let Some(stage) = keeping.and_then(|keeping| keeping.stage.as_ref())
+            && !access.sites.is_empty()
+        {
+            access.sites.extend(&stage.holders);
+        }
+        access
     }
 
     /// `route`, unless the bytes may not be relayed.
@@ -70,7 +102,15 @@ impl Access {
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { users: None, sites: None, keep: true, relay: true, immutable: false, verify: false }
+        Self {
+            users: None,
+            sites: None,
+            keep: true,
+            relay: true,
+            immutable: false,
+            verify: false,
+            listed_in: BTreeMap::new(),
+        }
     }
 }
 
@@ -80,8 +120,20 @@ impl Rules {
         self.sites.is_some() || !self.keep || !self.relay
     }
 
+    /// Notes that files in these folders are among those that the rules are for.
+    pub fn add_folders(&mut self, site: Site, more: impl IntoIterator<Item = PathBuf>) {
+        let mut folders = self.listed_in.remove(&site).unwrap_or_default();
+        folders.extend(more);
+        while folders.len() > MOST_FOLDERS {
+            let depth = folders.iter().map(|folder| folder.iter().count()).max().unwrap_or(1) - 1;
+            folders = folders.iter().map(|folder| folder.iter().take(depth).collect()).collect();
+        }
+        self.listed_in.extend((!folders.is_empty()).then_some((site, folders)));
+    }
+
     /// Allows only what both allow.
-    pub fn and(self, other: Self) -> Self {
+    pub fn and(mut self, other: Self) -> Self {
+        other.listed_in.into_iter().for_each(|(site, folders)| self.add_folders(site, folders));
         Self {
             users: common(self.users, other.users),
             sites: common(self.sites, other.sites),
@@ -89,6 +141,7 @@ impl Rules {
             relay: self.relay && other.relay,
             immutable: self.immutable && other.immutable,
             verify: self.verify || other.verify,
+            listed_in: self.listed_in,
         }
     }
 
@@ -101,6 +154,10 @@ impl Rules {
 
     pub fn computes_at(&self, site: Site) -> bool {
         self.sites.as_ref().is_none_or(|sites| sites.contains(&site))
+    }
+
+    pub fn lets_keep_at(&self, site: Site) -> bool {
+        self.keep && self.computes_at(site)
     }
 
     /// Narrows a job to what these rules allow.
@@ -118,7 +175,7 @@ impl Rules {
     /// Why this reader may not have the bytes, if it may not.
     pub fn refusal(
         &self,
-        Access { user, sites, may_relay, .. }: &Access,
+        Access { user, sites, may_relay, is_kept, .. }: &Access,
         here: Site,
     ) -> Option<String> {
         let is_within = |allowed: &BTreeSet<Site>| !sites.is_empty() && sites.is_subset(allowed);
@@ -129,6 +186,7 @@ impl Rules {
             Some(allowed) if !is_within(allowed) => {
                 Some(format!("its export allows only the sites {allowed:?}"))
             }
+            _ if *is_kept && !self.keep => Some("its export lets nothing be kept of it".into()),
             _ => (*may_relay && !self.relay).then(|| "its export forbids relaying it".into()),
         }
     }

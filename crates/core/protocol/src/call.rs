@@ -68,9 +68,9 @@ pub enum Call {
     /// Asks a gateway whether a job may use what the node has computed from these. Answered once the
     /// log has them, with a [`Verdict`](crate::reads::Verdict), or `None` if this gateway cannot tell.
     Read(JobId, crate::reads::Report),
-    /// Asks a gateway whether the caller's site may still keep what it has cached from this folder.
-    /// Answered with a `Result<bool, ApiError>`.
-    MayKeep(std::path::PathBuf),
+    /// Asks a gateway for the present rules of these folders of its site. Answered in bulk with a
+    /// [`FolderRules`](crate::exports::FolderRules) for each.
+    Rules(Vec<std::path::PathBuf>),
     /// Reaches the cache disks of a gateway or a node of the same site.
     Cache(cache::Request),
     /// Asks a gateway for its site's [`SiteUsage`](cache::SiteUsage), perhaps after clearing.
@@ -346,7 +346,7 @@ impl Call {
             (Self::Holdings { host: None, .. }, Gateway, Gateway) => true,
             (Self::Hash(..), Gateway, Gateway) => true,
             (Self::Hash(..), Gateway, Node) => is_same_site,
-            (Self::FileDigest { .. } | Self::Stage { .. } | Self::MayKeep(_), Gateway, Gateway) => {
+            (Self::FileDigest { .. } | Self::Stage { .. } | Self::Rules(_), Gateway, Gateway) => {
                 true
             }
             (Self::Cache(_), Gateway, Gateway | Node) => is_same_site,

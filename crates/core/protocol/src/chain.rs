@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use gridspan_model::{
     JobId, Site, User,
+    export::Rules,
     job::{Blob, Divisible, JobSpec, Keeping},
     status::Outcome,
 };
@@ -61,4 +62,6 @@ pub enum ChainStep {
     /// The `reader` cannot get one of the outputs that the job `lost` has kept at `site`.
     /// With no reader, it is a client that cannot.
     Repair { lost: JobId, site: Site, reader: Option<JobId> },
+    /// What the exports at this site now allow of a kept job's files.
+    Hear { job: JobId, exporter: Site, rules: Rules },
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use gridspan_model::{Site, volume::Volume};
+use gridspan_model::{Site, export::Rules, volume::Volume};
 use serde::{Deserialize, Serialize};
 
 /// Ten folders on each of 5,000 hosts. It bounds what one site can add to every snapshot.
@@ -20,6 +20,16 @@ pub struct HostFolder {
 
 /// Exported folders, and the storage behind each.
 pub type Exports = BTreeMap<HostFolder, Volume>;
+
+/// What a site says of a folder from which others have copies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FolderRules {
+    Known(Rules),
+    /// No host exports it any more.
+    Withdrawn,
+    /// Its hosts are down, or its rules cannot be read.
+    Unknown,
+}
 
 /// Changes to one site's exports.
 pub type Changes = BTreeMap<HostFolder, Change>;

@@ -113,11 +113,12 @@ pub(crate) fn folders_within<'a>(
     real.ancestors().take_while(is_within)
 }
 
-/// The innermost export under which this open file really lies, by its real name.
-pub fn export_of(exports: &[PathBuf], file: &File) -> io::Result<PathBuf> {
-    let real = fs::read_link(by_handle(file))?;
-    let above = exports.iter().flat_map(fs::canonicalize).filter(|it| real.starts_with(it));
-    above.max().ok_or(ErrorKind::PermissionDenied.into())
+/// The folder in which this open file really lies. Any folder on its way may get rules later, so a cached
+/// copy remembers this one, and not its export.
+pub fn folder_of(file: &File) -> io::Result<PathBuf> {
+    let mut real = fs::read_link(by_handle(file))?;
+    real.pop();
+    Ok(real)
 }
 
 /// An export's own rules, and the limits of the folders above it on its file system, which only other
@@ -161,6 +162,14 @@ pub fn times_show_writes(file: &File) -> bool {
     const XFS_SUPER_MAGIC: FsType = FsType(0x5846_5342);
     let local = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC];
     fstatfs(file).is_ok_and(|it| local.contains(&it.filesystem_type()))
+}
+
+/// Whether the file lies where a write through a mapping may never change its times, and where
+/// hashing it reads no disk.
+pub fn is_in_memory(file: &File) -> bool {
+    const TMPFS_RAMFS_AND_HUGETLBFS: [u32; 3] = [0x0102_1994, 0x8584_58F6, 0x9584_58F6];
+    let kind = nix::sys::statfs::fstatfs(file).map(|about| about.filesystem_type().0 as u32);
+    kind.is_ok_and(|kind| TMPFS_RAMFS_AND_HUGETLBFS.contains(&kind))
 }
 
 /// Makes the next write through any open mapping of the file change its stamp. Returns false if

@@ -52,6 +52,7 @@ pub(super) fn keeping(
         job: id.into(),
         traces,
         rules: Rules::default(),
+        heard: <_>::default(),
         stage: None,
         repair: None,
     }))

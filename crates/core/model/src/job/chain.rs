@@ -79,11 +79,14 @@ pub struct Keeping {
     pub job: String,
     /// Each output must be a file of this format.
     pub traces: Option<TraceFormat>,
-    /// What the exports of the job's files allow. It binds the jobs that read the outputs.
+    /// Where the job's files lie, and the sites that their exports allowed as it was described.
     pub rules: Rules,
     pub stage: Option<Stage>,
     /// Set once outputs have been lost.
     pub repair: Option<Repair>,
+    /// What the exports at each site allowed when they were last asked, if that has changed since.
+    #[serde(default)]
+    pub heard: BTreeMap<Site, Rules>,
 }
 
 /// The state of a job that computes again, or has computed again, the outputs that one site had.
@@ -286,8 +289,9 @@ impl Divisible {
                 ));
             }
         }
-        keeping.rules =
-            keeping.rules.clone().and(Rules { sites: rules.sites.clone(), ..Rules::default() });
+        let Rules { sites, listed_in, .. } = rules.clone();
+        keeping.rules = keeping.rules.clone().and(Rules { sites, listed_in, ..Rules::default() });
+        keeping.heard.clear();
         Ok(())
     }
 

@@ -7,6 +7,7 @@ mod gather_keys;
 mod growth;
 mod listing;
 mod matches;
+mod release;
 mod results;
 mod survey;
 

@@ -47,7 +47,7 @@ pub struct Version {
     pub stamp: Option<u64>,
 }
 
-/// An exported folder, under its real name.
+/// An exported folder or one within it, under its real name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Export {
     pub site: Site,

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use gridspan_model::{
-    JobId,
+    JobId, Site,
+    export::Rules,
     job::{Divisible, Earlier, JobSpec, Made, Work},
     status::{JobRecord, Outcome},
 };
@@ -77,6 +78,11 @@ impl Catalog {
                     && self.job(lost).is_some_and(has_kept)
             }
             &ChainStep::StartAgain(job) => open(job).and_then(Entry::divisible).is_some(),
+            ChainStep::Hear { job, exporter, rules } => {
+                let keeping =
+                    self.job(*job).and_then(|entry| entry.divisible()?.chain.keeping.as_ref());
+                keeping.is_some_and(|keeping| keeping.rules_from(*exporter) != *rules)
+            }
         }
     }
 
@@ -104,6 +110,28 @@ impl Catalog {
                 self.widen_doubtful_repair(job);
             }
             ChainStep::StartAgain(job) => self.reopen(job, Reopening::WaitAgain),
+            ChainStep::Hear { job, exporter, rules } => self.hear(job, exporter, rules),
+        }
+    }
+
+    /// A finished stage loses the holders that must clear it. With none left it has failed, so that no job waits for it.
+    fn hear(&mut self, job: JobId, exporter: Site, rules: Rules) {
+        let entry = self.jobs.get_mut(&job).expect("the step is needed");
+        let is_whole = entry.is_whole();
+        let keeping = work_of(&mut entry.spec).chain.keeping.as_mut().expect("the step is needed");
+        keeping.heard.insert(exporter, rules);
+        let (Some(mut stage), Some(ending), true) =
+            (keeping.stage.clone(), &mut entry.ending, is_whole)
+        else {
+            return;
+        };
+        stage.holders.retain(|&holder| keeping.may_lie_at(holder));
+        match stage.holders.is_empty() {
+            true => {
+                ending.outcome =
+                    Outcome::Failed("its export has withdrawn it from its holders".into())
+            }
+            false => keeping.stage = Some(stage),
         }
     }
 

@@ -41,7 +41,7 @@ impl Warmer {
             {
                 // This job changes what is cached, and its end says what to do then.
                 self.forget(&work.survey);
-                let access = Access::new(spec.owner.user(), &work.needs);
+                let access = Access::of_job(spec.owner.user(), work);
                 let (survey, chunks) = (work.survey.clone(), Default::default());
                 self.open.insert(job_directive.job, Warming { survey, access, chunks });
             }

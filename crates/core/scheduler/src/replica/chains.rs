@@ -37,7 +37,11 @@ pub(super) fn advance(
             ChainStep::Describe(*job, checked)
         }
         (
-            ChainRequest::Take(step @ (ChainStep::Repair { .. } | ChainStep::StartAgain(_))),
+            ChainRequest::Take(
+                step @ (ChainStep::Repair { .. }
+                | ChainStep::StartAgain(_)
+                | ChainStep::Hear { .. }),
+            ),
             Role::Replica | Role::Gateway,
         ) => step.clone(),
         _ => return Some(Next::Respond(Response::Rejected("only a daemon may ask that".into()))),

@@ -54,7 +54,7 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
     for keeping in
         earlier.earlier().filter_map(Earlier::keeping).filter(|_| !earlier.chain.is_waiting)
     {
-        keeping.rules.confine(&mut now.needs)?;
+        keeping.present_rules().confine(&mut now.needs)?;
     }
     if earlier
         .chain
@@ -72,6 +72,7 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
         own.dataset = known.dataset;
         own.repair.clone_from(&known.repair);
         own.rules.clone_from(&known.rules);
+        own.heard.clone_from(&known.heard);
     }
     Ok(now)
 }

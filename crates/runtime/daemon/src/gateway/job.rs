@@ -94,7 +94,7 @@ impl GatewayJob {
         owner: Peer,
         is_inherited: bool,
     ) -> Self {
-        let access = Access::new(owner.user(), &work.needs);
+        let access = Access::of_job(owner.user(), &work);
         let manifest = ManifestReader::new(&work.survey, access);
         let cache = SurveyCache::new(context, &work.survey, owner.user());
         let (digests, chunks, fetched, compression_ratio, files) = Default::default();

@@ -9,6 +9,7 @@ mod checkups;
 mod chunk_logs;
 mod client_api;
 mod driver;
+mod export_rules;
 mod exports;
 mod fetch;
 mod held;

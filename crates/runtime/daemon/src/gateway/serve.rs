@@ -15,8 +15,8 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
-    Context, accounts::queries, base, broadcast, cache, chunk_logs, client_api, exports, fetch,
-    held, holds, hosts, overview, programs, relay, session, site, steps, upload,
+    Context, accounts::queries, base, broadcast, cache, chunk_logs, client_api, export_rules,
+    exports, fetch, held, holds, hosts, overview, programs, relay, session, site, steps, upload,
 };
 use crate::{
     calls, get, health,
@@ -149,8 +149,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Carry { job, file } => broadcast::serve_carrier(&context, (job, file), stream).await,
         Call::Gang(gang, call) => context.site_proxies.serve(caller, gang, call, stream).await,
         Call::Base(reader) => base::serve(context, reader, stream).await,
-        Call::MayKeep(folder) => {
-            calls::reply_after(stream, cache::may_keep(&context, caller.site, folder)).await
+        Call::Rules(folders) => {
+            calls::reply_in_bulk(stream, export_rules::here(&context, folders)).await
         }
         Call::Health => {
             let mut health = health::of(&context.fabric, &context.data).await;

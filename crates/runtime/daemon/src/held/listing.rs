@@ -55,6 +55,15 @@ pub async fn list(
     let mut listing = ListingWriter::default();
     for (index, earlier) in all.iter().enumerate() {
         let invalid = |why: &str| Trouble::from(ApiError::Invalid(format!("{earlier}: {why}")));
+        if let Some(keeping) = earlier.keeping() {
+            let rules = keeping.present_rules();
+            let needs =
+                Needs { sites: rules.sites.clone().unwrap_or_default(), ..Needs::default() };
+            if let Some(why) = keeping.refusal(&Access::new(user, &needs)) {
+                return Err(ApiError::Forbidden(format!("{earlier}: {why}")).into());
+            }
+            inspected.rules = inspected.rules.and(rules);
+        }
         let stage = earlier.keeping().and_then(|keeping| keeping.stage.as_ref());
         let is_divided = stage.is_some_and(|stage| stage.split == *split);
         // A stage's own gathers were checked as it was made, but not against another input's.
@@ -65,8 +74,9 @@ pub async fn list(
         if let Some(keeping) = earlier.keeping().filter(|_| earlier.is_intermediate()) {
             inspected.lineage.insert((earlier.job.clone(), keeping.dataset), version_of(&files));
         }
-        let empty = files.iter().position(|file| file.bytes() == 0);
-        if let Some(number) = empty.filter(|_| *split == Split::File && files.len() > 1) {
+        let last = files.iter().rposition(|file| file.bytes() > 0).unwrap_or(0);
+        let empty = files[..last].iter().position(|file| file.bytes() == 0);
+        if let Some(number) = empty.filter(|_| *split == Split::File) {
             return Err(invalid(&format!(
                 "output {number} is empty, and no chunk can be, so the later ones would not have their \
                  outputs' numbers. To have a chunk of each that is not, use --split bytes:{MAX_CHUNK_BYTES}"
@@ -94,9 +104,6 @@ pub async fn list(
         }
         if is_empty {
             return Err(invalid("it is empty"));
-        }
-        if let Some(keeping) = earlier.keeping() {
-            inspected.rules = inspected.rules.and(keeping.rules.clone());
         }
     }
     Ok(Inspected { listing: listing.finish(), ..inspected })

@@ -10,7 +10,7 @@ use std::{
 
 use gridspan_model::{
     Peer, Priority, Role, Site,
-    job::{Blob, Earlier, Held, Keeping, Made, Malformed, Receipt},
+    job::{Blob, Earlier, Held, Keeping, Listing, Made, Malformed, Manifest, Receipt, Selection},
 };
 use gridspan_protocol::client_api::ApiError;
 use gridspan_transport::Fabric;
@@ -98,6 +98,17 @@ pub async fn latest_receipts(
         latest.extend(receipts.into_iter().map(|receipt| (receipt.number, receipt)));
     }
     Ok(latest.into_values().collect())
+}
+
+pub async fn load_manifest(
+    fabric: &Fabric,
+    manifest: &Manifest,
+) -> Result<(Listing, Selection), ApiError> {
+    let bytes = match manifest.inline.clone() {
+        Some(bytes) => bytes,
+        None => load_all(fabric, manifest.blob).await?,
+    };
+    manifest.parse(&bytes).map_err(|error| ApiError::Invalid(error.to_string()))
 }
 
 /// A list of receipts or of files, in memory.

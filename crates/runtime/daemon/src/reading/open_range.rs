@@ -196,10 +196,11 @@ fn terms(
     if let Some(why) = rules.refusal(&request.access, here) {
         return Err(fatal(named, why));
     }
-    let folder = exports::export_of(exports, file).map_err(|error| fatal(named, error))?;
+    let folder = exports::folder_of(file).map_err(|error| fatal(named, error))?;
     let export = Export { site: here, folder };
-    // A file that is open for writing is not immutable, whatever its export's rules say.
-    let is_immutable = rules.immutable && exports::has_writer(file) != Some(true);
+    // A file that is open for writing, or lies in memory, is not immutable, whatever its export's rules say.
+    let is_immutable =
+        rules.immutable && exports::has_writer(file) != Some(true) && !exports::is_in_memory(file);
     Ok(Terms { export, may_keep: rules.keep, is_immutable })
 }
 

@@ -113,13 +113,8 @@ async fn lost_chunks(
     let has_any = receipts.iter().any(|receipt| receipt.site == site);
     let lost = (0..).zip(receipts).filter(|(_, receipt)| receipt.site == site || !has_any);
     let lost = ChunkSet::from_iter(lost.map(|(chunk, _)| chunk..chunk + 1));
-    let bytes = match whole.manifest.inline.clone() {
-        Some(bytes) => bytes,
-        None => held::load_all(&context.fabric, whole.manifest.blob).await?,
-    };
-    let parsed = whole.manifest.parse(&bytes).map_err(|error| error.to_string());
-    let summary =
-        parsed.and_then(|(listing, selection)| Survey::choosing(&listing, &selection, Some(&lost)));
+    let (listing, selection) = held::load_manifest(&context.fabric, &whole.manifest).await?;
+    let summary = Survey::choosing(&listing, &selection, Some(&lost));
     let Survey { stretches, manifest, .. } = saved(context, summary).await?;
     let mut survey = Survey { stretches, manifest, ..whole.clone() };
     *survey.subset = Some(Subset { chosen: whole.numbers_of(&lost), of: whole.input_chunks() });

@@ -128,7 +128,7 @@ impl Server {
                     digests.push(Digest(blake3::hash(&bytes).into()));
                     last = Some(bytes.into());
                 })?;
-                let export = exports::export_of(&self.exports, &handle.file).ok();
+                let export = exports::folder_of(&handle.file).ok();
                 let Rules { keep: may_keep, relay: may_relay, .. } = handle.rules;
                 let comes_along = wants_bytes && may_relay && handle.found.len() <= BLOCK_BYTES;
                 let extent = Extent { digests, export, may_keep, may_relay };

@@ -5,6 +5,7 @@ use super::*;
 fn read(server: &Server, user: &str, path: &Path) -> Reply {
     let access = Access {
         held: None,
+        is_kept: false,
         user: format!("{user}@a").parse().unwrap(),
         sites: <_>::default(),
         may_relay: false,

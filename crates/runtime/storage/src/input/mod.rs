@@ -87,8 +87,8 @@ struct Used {
 struct Watch {
     /// They will show every write.
     is_watched: bool,
-    /// One is open for writing, whatever its export's rules say.
-    has_writer: bool,
+    /// None is open for writing or lies in memory, which would outweigh its export's word.
+    may_be_immutable: bool,
 }
 
 impl FileSource {
@@ -125,16 +125,18 @@ impl FileSource {
             writer.push(&Input { file, header_bytes: 0, runs: Vec::new() });
             count += 1;
         })?;
-        for (export, Watch { is_watched, has_writer }) in used.exports {
+        for (export, Watch { is_watched, may_be_immutable }) in used.exports {
             let own = exports::rules_of(&export).map_err(|error| error.to_string())?;
             let own = own.unwrap_or_default();
-            let is_trusted = is_watched || own.immutable && !has_writer;
+            let is_trusted = is_watched || own.immutable && may_be_immutable;
             rules = rules.and(Rules { verify: own.verify || !is_trusted, ..own });
+            rules.add_folders(self.site, [export]);
         }
         let folders = Vec::from_iter(used.folders);
         let limits_in = |it: &PathBuf| exports::limits_in(it).map_err(|error| error.to_string());
         let limits = map_on_threads(&folders, folders.len().div_ceil(FILES_A_THREAD), limits_in)?;
         rules = limits.into_iter().flatten().fold(rules, exports::limited_by);
+        rules.add_folders(self.site, folders);
         Ok(Matches {
             listing: writer.finish(),
             rules,
@@ -181,10 +183,14 @@ impl FileSource {
                 let (is_quiet, metadata) = (exports::watch_mappings(&file), file.metadata()?);
                 exports::outlast_stamp(&metadata);
                 // Asking a network file system what it is takes a round trip.
-                let query = || exports::times_show_writes(&file);
-                let is_local = *devices.lock().unwrap().entry(metadata.dev()).or_insert_with(query);
+                let query = || (exports::times_show_writes(&file), exports::is_in_memory(&file));
+                let (is_local, is_in_memory) =
+                    *devices.lock().unwrap().entry(metadata.dev()).or_insert_with(query);
                 let has_writer = !is_quiet && exports::has_writer(&file) == Some(true);
-                let watch = Watch { is_watched: is_quiet && is_local, has_writer };
+                let watch = Watch {
+                    is_watched: is_quiet && is_local,
+                    may_be_immutable: !has_writer && !is_in_memory,
+                };
                 Ok((self.site_file(path.clone(), &metadata), at, watch))
             });
             described.or_else(|error| admit(path).and(Err(format!("{}: {error}", path.display()))))
@@ -199,7 +205,7 @@ impl FileSource {
                 for export in real.iter().filter(|export| at.starts_with(export)) {
                     let all = used.entry(export).or_insert(watch);
                     all.is_watched &= watch.is_watched;
-                    all.has_writer |= watch.has_writer;
+                    all.may_be_immutable &= watch.may_be_immutable;
                 }
                 for folder in exports::folders_within(&real, &at).skip(1) {
                     if !folders.insert(folder.to_owned()) {

@@ -1,7 +1,9 @@
 //! Stages and kept outputs obey the rules of the exports that they come from.
 
+use gridspan_lab::testing::wait_until;
+
 use super::UPPER;
-use crate::Workstation;
+use crate::{EIGHT, Workstation};
 
 #[test]
 fn held_bytes_reach_only_their_owner_and_only_where_their_export_allows() {
@@ -37,4 +39,74 @@ fn a_resumed_job_keeps_outputs_only_by_its_exports_present_rules() {
     workstation.write("gridspan-export.toml", "# No rules.\n");
     workstation.open_gate();
     workstation.run("gridspan resume a && gridspan wait a");
+}
+
+#[test]
+fn kept_bytes_obey_their_exports_present_rules_also_once_it_is_out_of_reach() {
+    let workstation = Workstation::new();
+    let at_east = |script: &str| workstation.lab.attempt("east", script);
+    // The link leads into a folder that has no rules yet.
+    workstation.run("mkdir inner; mv eight inner; ln -s inner/eight link");
+    workstation.lab.run(
+        "east",
+        "gridspan stage -i north:link --split bytes:1 --name s &&
+         gridspan run --id made -i stage:s --intermediate --reduce concat -- cat",
+    );
+    let expect = |code, words: &[&str]| {
+        for input in
+            ["stage:s", "job:made --split file", "stage:s --local", "job:made --split file --local"]
+        {
+            let job = format!("gridspan run -i {input} {UPPER}");
+            crate::failure(&job, &at_east(&job), code, words);
+        }
+    };
+    for (rules, code, words) in [
+        ("users = ['ada']", 3, "does not let user@east"),
+        ("users = ['user@east']", 0, ""),
+        ("users = ['user']", 3, "does not let user@east"),
+    ] {
+        workstation.write("inner/gridspan-export.toml", rules);
+        expect(code, &[words]);
+    }
+    workstation.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
+    wait_until("a scheduler answers", || at_east("gridspan status made").status.success());
+    expect(3, &["does not let user@east"]);
+}
+
+#[test]
+fn a_withdrawal_reaches_stages_caches_and_jobs_that_have_been_accepted() {
+    let workstation = Workstation::new();
+    let gated = workstation.gated();
+    workstation.run(&format!(
+        "set -e; mkdir inner other; head -c 20000 /dev/urandom | tee other/shots >inner/cached
+         gridspan stage -i inner/cached --split bytes:5000 --name withdrawn
+         gridspan stage -i other/shots --split bytes:5000 --name narrowed
+         gridspan stage -i inner/cached --split bytes:5000 --sites east
+         gridspan submit --id first {EIGHT} {gated}
+         gridspan submit --id reader -b m=job:first -i stage:withdrawn {UPPER}
+         gridspan submit --id keeper -b m=job:first -i inner/cached --split file --intermediate {UPPER}"
+    ));
+    let holds = |site: &str, name: &str| {
+        workstation
+            .run("gridspan cache")
+            .lines()
+            .any(|line| line.trim_start().starts_with(site) && line.contains(name))
+    };
+    let copies =
+        [("east", "cached"), ("east", "withdrawn"), ("west", "withdrawn"), ("west", "narrowed")];
+    wait_until("the copies are listed", || copies.iter().all(|(site, name)| holds(site, name)));
+    workstation.write("inner/gridspan-export.toml", "keep = false");
+    workstation.write("other/gridspan-export.toml", "sites = ['north', 'east']");
+    workstation.open_gate();
+    for id in ["reader", "keeper"] {
+        workstation.fails(&format!("gridspan wait {id}"), 1, &["lets nothing be kept"]);
+    }
+    wait_until("the copies are cleared", || !copies.iter().any(|(site, name)| holds(site, name)));
+    workstation.fails(
+        &format!("gridspan run -i stage:withdrawn {UPPER}"),
+        2,
+        &["has withdrawn it"],
+    );
+    workstation
+        .expect("-i stage:narrowed --reduce concat -- cat", &workstation.read("other/shots"));
 }

@@ -31,7 +31,15 @@ fn outcome(catalog: &Catalog, job: u64) -> Option<Outcome> {
 
 fn kept_job() -> Arc<JobSpec> {
     let (job, rules) = ("kept".into(), <_>::default());
-    let keeping = Keeping { dataset: 1, job, traces: None, rules, stage: None, repair: None };
+    let keeping = Keeping {
+        dataset: 1,
+        job,
+        traces: None,
+        rules,
+        stage: None,
+        repair: None,
+        heard: <_>::default(),
+    };
     spec("kept", |work| work.chain.keeping = Some(keeping))
 }
 

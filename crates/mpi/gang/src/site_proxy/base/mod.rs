@@ -97,6 +97,7 @@ pub fn start(proxy: &Arc<SiteProxy>, earlier: Option<&SiteProxy>) {
         may_relay: false,
         on_touch: <_>::default(),
         held: None,
+        is_kept: false,
     };
     let (job, directory) = (proxy.gang.job, launch.work.directory.clone());
     *lock(&proxy.base.running) = Some(Arc::new(Running {

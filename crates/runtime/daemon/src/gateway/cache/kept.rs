@@ -14,16 +14,14 @@ use gridspan_model::{
     Digest, User,
     job::{Blob, Keeping},
 };
-use gridspan_protocol::{
-    cache::{Dataset, DatasetId, FileKey, Filter, Host, Key, Kind, Placement, Put},
-    chain::ChainRequest,
-    request::{Request, Response},
+use gridspan_protocol::cache::{
+    Dataset, DatasetId, FileKey, Filter, Host, Key, Kind, Placement, Put,
 };
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::time::sleep;
 
 use super::{Context, Sink, ask_each, check, chunks::list, get, hosts, usage};
-use crate::{gateway::relay, get::Answer, transfer::INTER_SITE_STALL};
+use crate::{gateway::held::keeping_of, get::Answer, transfer::INTER_SITE_STALL};
 
 /// The outputs of a removed job go within twice this time.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
@@ -167,14 +165,12 @@ pub async fn follow_removals(context: Arc<Context>) {
     }
 }
 
+/// Or withdrawn from this site by its export.
 pub async fn is_removed(context: &Context, dataset: &Dataset) -> bool {
-    let request = Request::Chain(ChainRequest::Find(dataset.user, dataset.name.clone()));
-    match relay::ask(context, context.fabric.peer(), request).await {
-        Response::NoSuchJob => true,
-        Response::Job(status) => {
-            let keeping = status.spec.work.divisible().and_then(|work| work.chain.keeping.as_ref());
-            keeping.is_none_or(|keeping| dataset_id(dataset.user, keeping.dataset) != dataset.id)
-        }
-        _ => false,
-    }
+    let is_kept_here = |keeping: Keeping| {
+        dataset_id(dataset.user, keeping.dataset) == dataset.id
+            && keeping.may_lie_at(context.fabric.peer().site)
+    };
+    let keeping = keeping_of(context, dataset.user, &dataset.name).await;
+    keeping.is_ok_and(|keeping| !keeping.is_some_and(is_kept_here))
 }

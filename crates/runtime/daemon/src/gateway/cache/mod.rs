@@ -42,7 +42,7 @@ pub use self::{
     sink::{Sink, keep_later},
     staging::{stage, stage_here, warm},
     usage::{everywhere as usage_everywhere, here as usage_here},
-    withdrawal::{follow_withdrawals, may_keep},
+    withdrawal::follow_withdrawals,
 };
 use super::{Context, notification::SessionId};
 use crate::{

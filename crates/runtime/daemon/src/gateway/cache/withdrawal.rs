@@ -2,23 +2,13 @@
 //!
 //! Each site polls for this. So one that was down or cut off at the time finds out on its return.
 
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
-use gridspan_model::{Priority, Site, export::Rules};
-use gridspan_protocol::{
-    cache::{Export, Filter},
-    call::Call,
-    client_api::{ApiError, HostQuery},
-};
-use gridspan_transport::heartbeat;
+use gridspan_protocol::{cache::Filter, exports::FolderRules};
 use tokio::time::sleep;
 
-use super::{Context, HOSTS_AT_ONCE, usage};
-use crate::{
-    calls,
-    gateway::{hosts, peers},
-};
+use super::{Context, usage};
+use crate::gateway::export_rules;
 
 /// No job can use a withdrawn copy meanwhile, since every use is checked with its export.
 const INTERVAL: Duration = Duration::from_secs(15);
@@ -31,39 +21,20 @@ pub async fn follow_withdrawals(context: Arc<Context>) {
             continue;
         }
         let disks = usage::here(&context, None).await.disks;
-        for export in BTreeSet::from_iter(disks.into_iter().flat_map(|disk| disk.exports)) {
-            if ask(&context, &export).await == Some(false) {
+        let all =
+            Vec::from_iter(BTreeSet::from_iter(disks.into_iter().flat_map(|disk| disk.exports)));
+        for exports in all.chunk_by(|one, other| one.site == other.site).collect::<Vec<_>>() {
+            let folders = Vec::from_iter(exports.iter().map(|export| export.folder.clone()));
+            let answers = export_rules::ask(&context, exports[0].site, &folders).await;
+            for (export, answer) in exports.iter().zip(answers.unwrap_or_default()) {
+                match answer {
+                    FolderRules::Unknown => continue,
+                    FolderRules::Known(rules) if rules.lets_keep_at(me.site) => continue,
+                    FolderRules::Known(_) | FolderRules::Withdrawn => {}
+                }
                 tracing::info!(?export, "clearing the cache of an export that may not be kept");
-                usage::here(&context, Some(Filter::Export(export))).await;
+                usage::here(&context, Some(Filter::Export(export.clone()))).await;
             }
         }
     }
-}
-
-/// `None` if its site cannot say just now.
-async fn ask(context: &Context, Export { site, folder }: &Export) -> Option<bool> {
-    if context.fabric.config().site(*site).is_none() {
-        return Some(false);
-    }
-    let (gateway, call) = (peers::gateway_of(context, *site)?, Call::MayKeep(folder.clone()));
-    let stream = calls::call_member(&context.fabric, gateway, Priority::Interactive, &call).await;
-    heartbeat::listen::<Result<bool, ApiError>>(&mut stream.ok()?).await.ok()?.ok()
-}
-
-/// Answers [`Call::MayKeep`]. An export whose hosts are merely down has not been withdrawn.
-pub async fn may_keep(context: &Context, caller: Site, folder: PathBuf) -> Result<bool, ApiError> {
-    let mut rules = context.file_lister.rules(folder.clone()).await?;
-    let ask =
-        |host| peers::ask_host::<Option<Rules>>(context, host, HostQuery::Rules(folder.clone()));
-    let questions = Vec::from_iter(context.other_machines().into_iter().map(ask));
-    let mut answers = stream::iter(questions).buffer_unordered(HOSTS_AT_ONCE);
-    while rules.is_none()
-        && let Some(answer) = answers.next().await
-    {
-        rules = answer.ok().flatten();
-    }
-    Ok(match rules {
-        Some(rules) => rules.keep && rules.computes_at(caller),
-        None => hosts::registered(context).await?.keys().any(|it| folder.starts_with(&it.folder)),
-    })
 }

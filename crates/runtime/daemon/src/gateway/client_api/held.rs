@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridspan_model::{
     Needs, Peer,
     export::Access,
-    job::{ChunkLocation, Earlier, SiteFile, Split},
+    job::{ChunkLocation, Earlier, Keeping, SiteFile, Split},
 };
 use gridspan_protocol::{
     call::Read,
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Context, no_result, one_chunk, relay};
 use crate::{
-    gateway::held::HeldInputs,
+    gateway::held::{HeldInputs, present_keeping, require_released},
     held::{self, LOST_AFTER, Trouble},
 };
 
@@ -26,11 +26,18 @@ const RETRY: Duration = Duration::from_millis(500);
 pub async fn list(
     context: &Context,
     user: Peer,
-    earlier: Vec<Earlier>,
+    mut earlier: Vec<Earlier>,
     split: Split,
     hashes_chunks: bool,
 ) -> Result<Inspected, ApiError> {
     require_own(context, user, &earlier).await?;
+    for job in &mut earlier {
+        if let Some(present) = present_keeping(context, user.user(), job).await?
+            && let Some(named) = job.made.as_mut().and_then(|made| made.keeping.as_mut())
+        {
+            *named = Keeping { repair: named.repair.take(), ..present };
+        }
+    }
     let list = || held::list(&context.fabric, user.user(), &earlier, &split, hashes_chunks);
     unless_lost(context, user, &earlier, list).await
 }
@@ -62,15 +69,10 @@ pub async fn file(
 /// that they come from allow this site.
 pub async fn release(context: &Context, user: Peer, all: &[Earlier]) -> Result<(), ApiError> {
     require_own(context, user, all).await?;
-    let mut needs = Needs { sites: [context.fabric.peer().site].into(), ..Needs::default() };
+    let needs = Needs { sites: [context.fabric.peer().site].into(), ..Needs::default() };
+    let access = Access::new(user.user(), &needs);
     for earlier in all {
-        let Some(named) = earlier.keeping() else { continue };
-        // The rules are the log's, since a client may have written these.
-        let status = status_of(context, user, earlier).await?;
-        let keeping = status.spec.work.divisible().and_then(|work| work.chain.keeping.as_ref());
-        let keeping = keeping.filter(|keeping| keeping.dataset == named.dataset);
-        let keeping = keeping.ok_or_else(|| ApiError::Invalid(earlier.removed()))?;
-        keeping.rules.confine(&mut needs).map_err(ApiError::Forbidden)?;
+        require_released(context, earlier, &access).await?;
     }
     Ok(())
 }
@@ -120,8 +122,12 @@ async fn unless_lost<T, F: Future<Output = Result<T, Trouble>>>(
 
 /// The client has written the digests, and a digest is no secret.
 async fn require_own(context: &Context, user: Peer, all: &[Earlier]) -> Result<(), ApiError> {
-    let digests = all.iter().flat_map(|earlier| &earlier.made).map(|made| made.blob.digest);
-    match relay::ask(context, user, Request::MayName(digests.collect())).await {
+    let results = all.iter().flat_map(|earlier| &earlier.made).map(|made| &made.blob);
+    let repairs = all.iter().filter_map(|earlier| earlier.keeping()?.repair.as_ref());
+    let digests = Vec::from_iter(
+        results.chain(repairs.flat_map(|repair| &repair.receipts)).map(|blob| blob.digest),
+    );
+    match relay::ask(context, user, Request::MayName(digests)).await {
         Response::Confirmed => Ok(()),
         Response::Rejected(_) => Err(ApiError::Forbidden("that result is not yours".into())),
         Response::Unavailable { why, .. } => Err(ApiError::Unavailable(why)),

@@ -17,18 +17,22 @@ use gridspan_model::{
 use gridspan_protocol::{
     call::Read,
     chain::{ChainRequest, ChainStep},
+    client_api::ApiError,
     request::{Request, Response},
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::Fabric;
 use tokio::sync::OnceCell;
 
-use super::{fault_of, until_gone};
+use super::{fault_of, require_released, until_gone};
 use crate::{
     gateway::{Context, job::GatewayJob, peers::gateway_of, relay},
     held::{HeldFile, LOST_AFTER, Place, files_of, whole_at},
     reading::out_of_reach,
 };
+
+/// A running job is held to its exports' rules this often. Each time, its reads wait for two round trips.
+const RELEASE_LASTS: Duration = Duration::from_secs(5);
 
 /// One job's held inputs, as a gateway reads them. It is empty for any other input.
 #[derive(Default)]
@@ -48,6 +52,8 @@ struct Source {
     again: Mutex<Option<(JobId, Vec<HeldFile>)>>,
     /// Hundreds of fetches fail together, and one of them asks the log.
     recovering: tokio::sync::Mutex<()>,
+    /// When the job was last let read it.
+    released_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 /// The chunks of a held input that this site has, besides those that its survey places here.
@@ -66,6 +72,7 @@ impl HeldInputs {
             files: OnceCell::new(),
             again: Mutex::default(),
             recovering: tokio::sync::Mutex::default(),
+            released_at: tokio::sync::Mutex::default(),
         };
         Self { sources: all.iter().map(source).collect(), ..Self::default() }
     }
@@ -122,6 +129,8 @@ impl HeldInputs {
         planned: Peer,
         fetch: impl FnOnce(Peer) -> F,
     ) -> Result<(), SourceFault> {
+        let place = Place::of_stamp(read.file.stamp);
+        self.sources[place.earlier].require_released(context, &read.access).await?;
         let me = context.fabric.peer();
         let site = read.file.site;
         let from = [me, planned].into_iter().find(|gateway| gateway.site == site);
@@ -133,7 +142,6 @@ impl HeldInputs {
                 () = until_gone(context, from) => gone(),
             },
         };
-        let place = Place::of_stamp(read.file.stamp);
         let Err(SourceFault::OutOfReach(why)) = outcome else {
             self.missed.lock().unwrap().remove(&place);
             return outcome;
@@ -198,6 +206,22 @@ impl HeldInputs {
 }
 
 impl Source {
+    /// While the log is out of reach, the job goes on by the rules that it was last held to.
+    async fn require_released(
+        &self,
+        context: &Context,
+        reader: &Access,
+    ) -> Result<(), SourceFault> {
+        let mut released_at = self.released_at.lock().await;
+        if released_at.is_none_or(|at| at.elapsed() >= RELEASE_LASTS) {
+            match Box::pin(require_released(context, &self.earlier, reader)).await {
+                Ok(()) | Err(ApiError::Unavailable(_)) => *released_at = Some(Instant::now()),
+                Err(refusal) => return Err(fault_of(refusal)),
+            }
+        }
+        Ok(())
+    }
+
     fn new_sites_of(&self, file: usize) -> Option<Vec<Site>> {
         let again = self.again.lock().unwrap();
         Some(again.as_ref()?.1.get(file)?.sites.clone())

@@ -5,6 +5,7 @@
 
 mod inputs;
 mod keeping;
+mod rules;
 mod serving;
 mod upkeep;
 
@@ -17,6 +18,7 @@ use gridspan_scheduler::gateway::SourceFault;
 pub use self::{
     inputs::{HeldInputs, chunks_at_home},
     keeping::{keep, keep_copy},
+    rules::{keeping_of, present_keeping, require_released},
     serving::{divide, serve},
     upkeep::keep_stages_whole,
 };
