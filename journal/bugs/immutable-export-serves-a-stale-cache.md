@@ -7,7 +7,8 @@
 **Cause** The owner's word was taken even for a file that was open for writing.
 
 **Fix** A file that is open for writing is not immutable: it is verified during a job, and its cached chunks are hashed.
-What is left cannot be fixed. A mapped write that changes no time, and whose writer is gone or on another host, shows only to a hash of the file, which is the very thing that `immutable` turns off.
+Nor is a file in memory, where a mapped write changes no time even after its writer has gone (`a_file_in_memory_is_not_taken_for_immutable`). Hashing it reads no disk.
+A network file system that shows another host's write before its time can still mislead. That shows only to a hash, which is what `immutable` turns off.
 
 **Test** `site/cache.rs`, `a_file_that_is_open_for_writing_is_not_taken_for_immutable`.
 

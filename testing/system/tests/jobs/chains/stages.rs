@@ -61,16 +61,16 @@ fn kept_bytes_obey_their_exports_present_rules_also_once_it_is_out_of_reach() {
         }
     };
     for (rules, code, words) in [
-        ("users = ['ada']", 3, "does not let user@east"),
-        ("users = ['user@east']", 0, ""),
-        ("users = ['user']", 3, "does not let user@east"),
+        ("users = ['ada']", 3, "does not let user@north"),
+        ("users = ['user']", 0, ""),
+        ("users = ['user@west']", 3, "does not let user@north"),
     ] {
         workstation.write("inner/gridspan-export.toml", rules);
         expect(code, &[words]);
     }
     workstation.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
     wait_until("a scheduler answers", || at_east("gridspan status made").status.success());
-    expect(3, &["does not let user@east"]);
+    expect(3, &["does not let user@north"]);
 }
 
 #[test]
