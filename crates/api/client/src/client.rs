@@ -226,6 +226,7 @@ impl Client {
         observe: impl FnMut(Result<&JobStatus, &Error>),
     ) -> Result<(JobStatus, Result<crate::Delivery, Error>), Error> {
         let status = self.watch_and_serve(id, observe).await?;
+        self.require_own_versions(&status).await?;
         let delivery = self.deliver_once(&status).await;
         Ok((status, delivery))
     }

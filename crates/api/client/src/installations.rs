@@ -3,9 +3,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
+    fs::{File, Metadata},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use gridspan_executor::sandbox::is_systems;
@@ -17,7 +19,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     client_api::ApiRequest,
-    reads::{Present, PresentEverywhere, Reads, Rule, State, Use},
+    reads::{Depth, Present, PresentEverywhere, Reads, Rule, State, Use},
     request::{JobStatus, Request, Response},
 };
 
@@ -90,6 +92,61 @@ impl Client {
         let now = self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
         Ok(compare_reads(&reads, programs, &now))
     }
+}
+
+impl Client {
+    /// Fails if a job that has just been saved has read other bytes on the nodes than `--local` would
+    /// have read here. Which files those are is known only once they have been read.
+    pub(crate) async fn require_own_versions(&self, status: &JobStatus) -> Result<(), Error> {
+        let spec = &status.spec;
+        // A job that is sent to other sites may be meant for the files that they have.
+        let is_for_here = spec.owner.site == self.site
+            && !spec.name.contains('/')
+            && spec.work.divisible().is_some_and(|work| work.needs.allows_site(self.site));
+        let is_saved = status.outcome.as_ref().is_some_and(|outcome| outcome.result().is_some());
+        if !(status.has_compared_reads && is_for_here && is_saved) {
+            return Ok(());
+        }
+        let reads = loop {
+            match self.read(Request::Reads(spec.name.clone())).await {
+                Ok(Response::Reads(job, reads)) if job == status.job => break reads,
+                Ok(Response::Reads(..) | Response::NoSuchJob) => {
+                    return Err(Error::Failed(format!("job {} has been removed", spec.name)));
+                }
+                Ok(other) => return Err(unexpected(other)),
+                Err(error) if error.is_transient() => self.back_off().await,
+                Err(error) => return Err(error),
+            }
+        };
+        let submitted_at = spec.submitted_at;
+        let search = move || first_that_differs_here(&reads, submitted_at);
+        match tokio::task::spawn_blocking(search).await.expect("hashing does not panic") {
+            None => Ok(()),
+            Some(used) => Err(Error::Failed(format!(
+                "job {0} has read {used} on the nodes, and this machine has another version of that \
+                 file. Make them the same, or send yours with --broadcast or --software, and run the \
+                 job under another id. If theirs is the right one, `gridspan fetch {0}` gives the result",
+                spec.name
+            ))),
+        }
+    }
+}
+
+/// A file that has been written since the submission says nothing of the job. It blocks.
+fn first_that_differs_here(reads: &Reads, submitted_at: Duration) -> Option<Use> {
+    reads.inputs().into_iter().find(|used| {
+        let was_here = |file: Metadata| {
+            Duration::new(file.ctime() as u64, file.ctime_nsec() as u32) < submitted_at
+        };
+        let differs = |theirs| {
+            used.path().metadata().is_ok_and(was_here)
+                && digest_of_data(used.path()).is_some_and(|own| own != theirs)
+        };
+        // What lies beside a linked program is entered without its prefix.
+        used.depth == Depth::Opened
+            && used.path().iter().all(|part| part != "..")
+            && reads.compared(used).next().and_then(|(_, theirs)| theirs).is_some_and(differs)
+    })
 }
 
 /// Nodes answer for what any of the user's programs would find. They know neither the search paths

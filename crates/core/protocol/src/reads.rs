@@ -72,6 +72,10 @@ pub enum Depth {
     Quoted,
     /// The same as `Dated`, for a folder from which a kernel may have taken the newest.
     Picked,
+    /// A file's permissions, which a kernel has asked for.
+    Mode,
+    /// Which of two files is the newer. The path leads to the first, and from there by `..` to the second.
+    Newer,
 }
 
 /// What is at a path. The default is nothing.
@@ -324,7 +328,11 @@ impl fmt::Display for Use {
         if *self == Self::of_site_variables() {
             return f.write_str("the nodes' --kernel-env");
         }
-        let part = if self.depth == Depth::Picked { "the dating of " } else { "" };
+        let part = match self.depth {
+            Depth::Picked | Depth::Newer => "the dating of ",
+            Depth::Mode => "the mode of ",
+            _ => "",
+        };
         write!(f, "{part}{}", self.path.display())
     }
 }

@@ -237,6 +237,9 @@ pub struct JobStatus {
     /// Whether [`Request::Reads`] has anything to tell.
     #[serde(default)]
     pub has_reads: bool,
+    /// Whether that includes files which must be the same everywhere, and which the client has not given.
+    #[serde(default)]
+    pub has_compared_reads: bool,
     pub exclusions: Vec<crate::reads::Exclusion>,
     /// Its first number. It gets another when it starts again with the right version of a file.
     pub began_as: JobId,

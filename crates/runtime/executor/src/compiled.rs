@@ -16,7 +16,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use gridspan_model::job::Kernel;
+use gridspan_model::{job::Kernel, software::Software};
 
 use crate::{
     ScratchFolder, Standing, Task, remove_tree,
@@ -172,26 +172,46 @@ impl Lease {
         self.linked_folders().iter().try_for_each(fs::create_dir_all)
     }
 
-    fn keep_only_compilers_caches(&mut self) -> io::Result<()> {
+    /// For a kernel that goes on to another job. False if something here may have been made of other
+    /// files.
+    pub(crate) fn pass_to(&mut self, own_files: Option<blake3::Hash>) -> bool {
+        let is_fit = self.makers.own_files == own_files
+            || self.beside_compilers_caches().is_ok_and(|all| all.is_empty());
+        if is_fit {
+            self.makers.own_files = own_files;
+        }
+        is_fit
+    }
+
+    fn beside_compilers_caches(&self) -> io::Result<Vec<PathBuf>> {
         let named = VARIABLES.iter().filter(|(_, name)| !name.is_empty());
         let kept = Vec::from_iter(
             named.map(|(_, name)| self.path().join(name)).chain(self.linked_folders()),
         );
-        for entry in fs::read_dir(self.path())? {
-            let path = entry?.path();
-            if !kept.contains(&path) {
-                remove_tree(&path)?;
-                self.opened_with
-                    .iter_mut()
-                    .for_each(|all| all.retain(|known, _| !known.starts_with(&path)));
-            }
+        let paths = fs::read_dir(self.path())?.map(|entry| Ok(entry?.path()));
+        paths.filter(|path| !path.as_ref().is_ok_and(|path| kept.contains(path))).collect()
+    }
+
+    fn keep_only_compilers_caches(&mut self) -> io::Result<()> {
+        for path in self.beside_compilers_caches()? {
+            remove_tree(&path)?;
+            self.opened_with
+                .iter_mut()
+                .for_each(|all| all.retain(|known, _| !known.starts_with(&path)));
         }
         Ok(())
     }
 
     /// Keeps the user's own values.
-    pub(crate) fn announce(&self, command: &mut Command) {
-        for (variable, name) in VARIABLES {
+    pub(crate) fn announce(&self, kernel: &Kernel, command: &mut Command) {
+        // An image's wrapper shows the kernel only its own folder and the job's files.
+        if kernel.software == Some(Software::Image) {
+            return;
+        }
+        // Any library may write there, and a warm kernel would then be replaced for each new model.
+        let is_given =
+            |(variable, _): &(&str, &str)| !(*kernel.warm && *variable == "XDG_CACHE_HOME");
+        for (variable, name) in VARIABLES.into_iter().filter(is_given) {
             command.environment.entry(variable.into()).or_insert(self.path().join(name).into());
         }
     }
@@ -202,16 +222,18 @@ impl Lease {
         own.flat_map(|source| source.reads.clone()).collect()
     }
 
-    /// The command has used these files, and so all that their makers had read.
-    pub(crate) fn adopt(&mut self, kernel: &Kernel, used: &BTreeSet<PathBuf>) {
+    /// The command has used these files, and so all that their makers had read. False if that is nothing.
+    pub(crate) fn adopt(&mut self, kernel: &Kernel, used: &BTreeSet<PathBuf>) -> bool {
         let makers = self
             .sources
             .iter()
             .filter(|source| source.kernel != *kernel && !source.made.is_disjoint(used));
         let reads = Vec::from_iter(makers.flat_map(|source| source.reads.clone()));
-        if !reads.is_empty() {
+        let has_any = !reads.is_empty();
+        if has_any {
             self.source_for(kernel).reads.extend(reads);
         }
+        has_any
     }
 
     fn source_for(&mut self, kernel: &Kernel) -> &mut Source {

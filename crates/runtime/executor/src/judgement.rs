@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | it exits with 0, within its limits | | `process` |
 //! | none of its processes crashed, or was killed from outside | | `sandbox::mishaps` |
+//! | none failed where a pipeline hides it | | `sandbox::pipelines` |
 //! | all of them could be watched | | `sandbox::mishaps`, `sandbox::trace` |
 //! | none failed to start a program | `--allow-missing-programs` | `sandbox::mishaps` |
 //! | it wrote something | `--allow-empty` | [`Runner::accept`] |
@@ -59,6 +60,16 @@ fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<Strin
         return Some(format!(
             "a process of the kernel could not find or start {name} (status 126 or 127). If the \
              kernel can do without it, give --allow-missing-programs"
+        ));
+    }
+    // A missing program has its own allowance.
+    if let Some(failure) =
+        mishaps.hidden_failure.as_ref().filter(|failure| !matches!(failure.code, 126 | 127))
+    {
+        return Some(format!(
+            "`{0}` exited with code {1}, and a pipeline hid that. If it may fail, write \
+             `{{ {0} ... || true; }} | ...`",
+            failure.program, failure.code
         ));
     }
     let why = "the kernel wrote nothing. If that may be right, give --allow-empty";

@@ -191,18 +191,9 @@ impl Runner {
         };
         let (mut sandbox, mut compiled) = match clean {
             Some(both) => both,
-            None => {
-                let (mut policy, compiled) = (self.setup.policy.clone(), self.compiled.lease()?);
-                compiled.add_to(&mut policy);
-                (Sandbox::start(&policy).await?, compiled)
-            }
+            None => self.new_sandbox(self.setup.policy.clone()).await?,
         };
-        compiled.open(&self.setup.kernel, self.own_files, task).await?;
-        sandbox.firewall().reset();
-        sandbox.trace.iter().for_each(|trace| {
-            trace.restart();
-            trace.watch_cache(compiled.path());
-        });
+        self.begin_in(&sandbox, &mut compiled, task).await?;
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let files = Vec::from_iter(self.setup.files.iter().cloned().chain(task.files()));
         let words = match line {
@@ -212,13 +203,32 @@ impl Runner {
         let mut command = self.setup.command(words, &sandbox, &slot, &files, None)?;
         command.env("GRIDSPAN_CHUNK", task.number.to_string());
         command.envs(task.variables.iter().cloned());
-        // An image's wrapper shows the kernel only its own folder and the job's files.
-        if self.setup.kernel.software != Some(Software::Image) {
-            compiled.announce(&mut command);
-        }
+        compiled.announce(&self.setup.kernel, &mut command);
         let (printed, sightings) = (task.printed.clone(), task.sightings.clone());
         let stopwatch = task.stopwatch.clone();
         Ok(Prepared { command, sandbox, compiled, printed, sightings, stopwatch, _slot: slot })
+    }
+
+    async fn new_sandbox(&self, mut policy: Policy) -> io::Result<(Sandbox, Lease)> {
+        let compiled = self.compiled.lease()?;
+        compiled.add_to(&mut policy);
+        Ok((Sandbox::start(&policy).await?, compiled))
+    }
+
+    /// Readies a sandbox and its cache for a kernel that is about to start.
+    async fn begin_in(
+        &self,
+        sandbox: &Sandbox,
+        compiled: &mut Lease,
+        task: &Task,
+    ) -> io::Result<()> {
+        compiled.open(&self.setup.kernel, self.own_files, task).await?;
+        sandbox.firewall().reset();
+        if let Some(trace) = &sandbox.trace {
+            trace.restart();
+            trace.watch_cache(compiled.path());
+        }
+        Ok(())
     }
 
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
@@ -250,7 +260,7 @@ impl Runner {
     /// What a program that has just ended has used, itself or by way of the entries of its cache.
     async fn sightings(&self, sandbox: &Sandbox, compiled: &mut Lease) -> Option<Sightings> {
         let mut seen = sandbox.sightings().await?;
-        compiled.adopt(&self.setup.kernel, &sandbox.trace.as_ref()?.used_of_cache());
+        compiled.adopt(&self.setup.kernel, &sandbox.trace.as_ref()?.take_used_of_cache());
         seen.paths.extend(compiled.sources_of(&self.setup.kernel));
         Some(seen)
     }
@@ -318,10 +328,16 @@ async fn start(
 ) -> Result<Process, Error> {
     sandbox.processes.restart();
     let (stderr, writer) = io::pipe()?;
-    let stdout = stdout.map_or_else(|| writer.try_clone().map(OwnedFd::from), Ok)?;
+    let receiver = |pipe: io::PipeReader| pipe::Receiver::from_owned_fd(pipe.into());
+    let (logged, stdout) = match stdout {
+        Some(stdout) => (None, stdout),
+        None => {
+            io::pipe().and_then(|(logged, writer)| Ok((Some(receiver(logged)?), writer.into())))?
+        }
+    };
     let standard = [(0, stdin), (1, stdout), (2, writer.into())];
     match sandbox.spawn(command, &Vec::from_iter(standard.into_iter().chain(extra))).await {
-        Ok(child) => Ok(Process::new(child, pipe::Receiver::from_owned_fd(stderr.into())?)),
+        Ok(child) => Ok(Process::new(child, logged, receiver(stderr)?)),
         Err(SpawnError::System(error)) => Err(error.into()),
         Err(SpawnError::Program(error)) => {
             Err(Error::Kernel(format!("cannot start `{}`: {error}", command.program.display())))

@@ -15,7 +15,12 @@ use tempfile::TempDir;
 use tokio::{net::UnixStream, runtime::Handle};
 
 use crate::{
-    Error, Runner, Setup, Slot, Task, process::Process, sandbox::Sandbox, slots::Devices, start,
+    Error, Runner, Setup, Slot, Task,
+    compiled::Lease,
+    process::{Process, Stdout},
+    sandbox::Sandbox,
+    slots::Devices,
+    start, with_stderr,
 };
 
 /// A warm kernel that has not asked for the next job by then is replaced with a new one.
@@ -49,7 +54,10 @@ struct LongLived {
     rested: Option<(Instant, Duration)>,
     /// The runner whose files it has.
     serves: u64,
+    /// It has written an output through the library.
+    has_written: bool,
     sandbox: Sandbox,
+    compiled: Lease,
     /// Where it finds the files that change while it lives: each job's, and each chunk's boxes.
     links: Option<TempDir>,
 }
@@ -129,16 +137,46 @@ impl Runner {
                 unreachable!("it never ends")
             }
         };
-        kernel.unproved = None;
-        let (_slot, kernel) = busy.running.take().expect("it was just set");
+        let is_first = kernel.unproved.take().is_some();
+        let (_slot, mut kernel) = busy.running.take().expect("it was just set");
+        if let Some(trace) = &kernel.sandbox.trace
+            && (kernel.compiled.adopt(&self.setup.kernel, &trace.take_used_of_cache()) || is_first)
+        {
+            trace.inherit(kernel.compiled.sources_of(&self.setup.kernel));
+        }
         if let Some(seen) = kernel.sandbox.sightings().await {
             *task.sightings.lock().unwrap() = seen;
         }
         let done = self.judge_processes(&kernel.sandbox, done);
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
+        let stderr = self.require_only_messages_on_stdout(&mut kernel, files[1], stderr)?;
+        // To read the cache after each chunk would cost too much. If a later one writes to it, the next
+        // kernel finds it changed, and empties it.
+        if is_first {
+            kernel.compiled.close(&self.setup.kernel, &task.sightings).await;
+        }
         self.idle.kernels.lock().unwrap().push(kernel);
         Ok(stderr)
+    }
+
+    /// Text is taken for a message once the kernel has shown that it writes its outputs elsewhere.
+    fn require_only_messages_on_stdout(
+        &self,
+        kernel: &mut LongLived,
+        output: &File,
+        stderr: String,
+    ) -> Result<String, Error> {
+        kernel.has_written |= output.metadata()?.len() > 0;
+        match kernel.process.take_stdout() {
+            Stdout::Nothing => Ok(stderr),
+            Stdout::Text if kernel.has_written || self.setup.acceptance.allowed.empty => Ok(stderr),
+            Stdout::Text | Stdout::Data => Err(Error::Kernel(with_stderr(
+                "the kernel wrote to its standard output, which is no part of a long-lived kernel's \
+                 result. Write results through Gridspan's library, and messages to standard error",
+                &stderr,
+            ))),
+        }
     }
 
     async fn ready_kernel(&self, task: &Task) -> Result<(Slot, LongLived), Error> {
@@ -171,6 +209,7 @@ impl Runner {
     /// anything outside its jobs that has changed since, or of which that cannot be told.
     async fn take_over(&self, kernel: &mut LongLived) -> Result<(), Error> {
         let outdated = || io::Error::other("it may have read what has changed since");
+        kernel.compiled.pass_to(self.own_files).then_some(()).ok_or_else(outdated)?;
         let trace = kernel.sandbox.trace.clone().ok_or_else(outdated)?;
         let pass_on = move || trace.is_current().then(|| trace.pass_on());
         tokio::task::spawn_blocking(pass_on).await.ok().flatten().ok_or_else(outdated)?;
@@ -200,8 +239,8 @@ impl Runner {
         if let Some(links) = &links {
             files.extend(link_boxes(task, links.path())?);
         }
-        let mut sandbox = Sandbox::start(&policy).await?;
-        sandbox.trace.iter().for_each(|trace| trace.restart());
+        let (mut sandbox, mut compiled) = self.new_sandbox(policy).await?;
+        self.begin_in(&sandbox, &mut compiled, task).await?;
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
         ours.set_nonblocking(true)?;
@@ -209,6 +248,7 @@ impl Runner {
         let words = self.setup.kernel_words(&files)?;
         let mut command = self.setup.command(words, &sandbox, &slot, &files, folder)?;
         command.env(channel::VARIABLE, "1");
+        compiled.announce(&self.setup.kernel, &mut command);
         let process = start(&sandbox, &command, theirs.into(), None, None).await;
         let process = process.map_err(|error| self.explain(error, &sandbox))?;
         let unproved = Some(ours.try_clone()?);
@@ -224,7 +264,9 @@ impl Runner {
                 devices,
                 rested: None,
                 serves,
+                has_written: false,
                 sandbox,
+                compiled,
                 links,
             },
         ))

@@ -46,14 +46,40 @@ impl Printed {
 /// A running kernel and the pipe from its standard error. Dropping it kills the kernel.
 pub(crate) struct Process {
     pub(crate) child: Child,
-    stderr: pipe::Receiver,
+    messages: Messages,
     /// That of its present chunk.
     pub(crate) printed: Printed,
 }
 
+/// The pipes that make a kernel's log.
+struct Messages {
+    /// Its standard output, unless that takes its result, and its standard error, until they are closed.
+    pipes: [Option<pipe::Receiver>; 2],
+    stdout: Stdout,
+}
+
+/// What has gone to a standard output that only leads to the log.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stdout {
+    #[default]
+    Nothing,
+    Text,
+    Data,
+}
+
 impl Process {
-    pub(crate) fn new(child: Child, stderr: pipe::Receiver) -> Self {
-        Self { child, stderr, printed: Printed::default() }
+    pub(crate) fn new(
+        child: Child,
+        stdout: Option<pipe::Receiver>,
+        stderr: pipe::Receiver,
+    ) -> Self {
+        let messages = Messages { pipes: [stdout, Some(stderr)], stdout: Stdout::Nothing };
+        Self { child, messages, printed: Printed::default() }
+    }
+
+    /// Since the last call.
+    pub(crate) fn take_stdout(&mut self) -> Stdout {
+        std::mem::take(&mut self.messages.stdout)
     }
 
     pub(crate) async fn run_to_end(&mut self, timeout: Option<Duration>) -> Result<String, Error> {
@@ -62,7 +88,7 @@ impl Process {
             let is_sound = ending.status().success() && ending.excess.is_none();
             if is_sound { Ok(()) } else { Err(Error::Kernel(describe(ending))) }
         };
-        watch(end, &mut self.stderr, &self.printed, timeout).await
+        watch(end, &mut self.messages, &self.printed, timeout).await
     }
 
     pub(crate) async fn run_until_done(
@@ -85,14 +111,14 @@ impl Process {
             };
             Err(Error::Kernel(describe(ending) + when))
         };
-        watch(done, &mut self.stderr, &self.printed, timeout).await
+        watch(done, &mut self.messages, &self.printed, timeout).await
     }
 }
 
 /// Waits for `end`, keeping the tail of the kernel's standard error.
 async fn watch(
     end: impl Future<Output = Result<(), Error>>,
-    stderr: &mut pipe::Receiver,
+    messages: &mut Messages,
     printed: &Printed,
     timeout: Option<Duration>,
 ) -> Result<String, Error> {
@@ -104,12 +130,10 @@ async fn watch(
         () = tokio::time::sleep(timeout) => {
             Err(Error::Kernel(format!("the kernel ran past its timeout of {timeout:?}")))
         }
-        Err(error) = keep_tail(stderr, &mut tail, printed) => Err(error.into()),
+        Err(error) = messages.keep_tail(&mut tail, printed) => Err(error.into()),
     };
-    let known = tail.len();
-    drain(stderr, &mut tail);
-    printed.add(&tail[known..]);
-    let tail = String::from_utf8_lossy(&tail[tail.len().saturating_sub(TAIL_BYTES)..]);
+    messages.drain(&mut tail, printed);
+    let tail = String::from_utf8_lossy(&tail);
     match outcome {
         Ok(()) => Ok(tail.into_owned()),
         Err(Error::Kernel(fault)) => Err(Error::Kernel(with_stderr(fault, &tail))),
@@ -117,23 +141,45 @@ async fn watch(
     }
 }
 
-async fn keep_tail(
-    stderr: &mut pipe::Receiver,
-    tail: &mut Vec<u8>,
-    printed: &Printed,
-) -> io::Result<()> {
-    while let read @ 1.. = stderr.read_buf(tail).await? {
-        printed.add(&tail[tail.len() - read..]);
-        tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
-        tail.reserve(TAIL_BYTES);
+impl Messages {
+    async fn keep_tail(&mut self, tail: &mut Vec<u8>, printed: &Printed) -> io::Result<()> {
+        loop {
+            let [stdout, stderr] = self.pipes.each_ref().map(async |pipe| match pipe {
+                Some(pipe) => pipe.readable().await,
+                None => std::future::pending().await,
+            });
+            tokio::select! { ready = stdout => ready?, ready = stderr => ready? }
+            self.read(tail, printed, |pipe, tail| pipe.try_read_buf(tail));
+            tokio::task::consume_budget().await;
+        }
     }
-    Ok(())
-}
 
-/// Reads the pipe directly, since the runtime may not yet have noticed the kernel's last output.
-fn drain(stderr: &pipe::Receiver, tail: &mut Vec<u8>) {
-    tail.reserve(PIPE_BYTES);
-    let _ = rustix::io::read(stderr, rustix::buffer::spare_capacity(tail));
+    /// Reads the pipes directly, since the runtime may not yet have noticed the kernel's last output.
+    fn drain(&mut self, tail: &mut Vec<u8>, printed: &Printed) {
+        self.read(tail, printed, |pipe, tail| {
+            Ok(rustix::io::read(pipe, rustix::buffer::spare_capacity(tail))?)
+        });
+    }
+
+    fn read(
+        &mut self,
+        tail: &mut Vec<u8>,
+        printed: &Printed,
+        read: impl Fn(&pipe::Receiver, &mut Vec<u8>) -> io::Result<usize>,
+    ) {
+        for (pipe, is_stdout) in self.pipes.iter_mut().zip([true, false]) {
+            let known = tail.len();
+            tail.reserve(PIPE_BYTES);
+            pipe.take_if(|pipe| matches!(read(pipe, tail), Ok(0)));
+            let new = &tail[known..];
+            printed.add(new);
+            if is_stdout && !new.is_empty() {
+                self.stdout =
+                    self.stdout.max(if new.contains(&0) { Stdout::Data } else { Stdout::Text });
+            }
+            tail.drain(..tail.len().saturating_sub(TAIL_BYTES));
+        }
+    }
 }
 
 fn describe(ending: Ending) -> String {

@@ -15,9 +15,11 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::Mutex,
+    time::{Duration, Instant},
 };
 
 use gridspan_model::codec;
+use gridspan_storage::exports::has_writer;
 use serde::{Deserialize, Serialize};
 
 use crate::{pages::Pages, shared_folder::is_in_memory, watch::Watch};
@@ -25,6 +27,10 @@ use crate::{pages::Pages, shared_folder::is_in_memory, watch::Watch};
 /// The part of a file that is read again when one of its pages has been evicted.
 const BLOCK_BYTES: u64 = 8 << 20;
 const STEP_BYTES: usize = 256 << 10;
+
+/// A store through a mapping shows only once its file is closed, so Linux is asked which files are open
+/// for writing. That takes some microseconds a file, and is therefore done no more often than this for each.
+const SEARCH_PAUSE_A_FILE: Duration = Duration::from_micros(500);
 
 /// A folder whose contents were right when this was made, and the means to tell if they still are.
 pub struct Seal {
@@ -41,6 +47,8 @@ struct State {
     /// Only on a disk.
     pages: Option<Pages>,
     is_broken: bool,
+    /// When writers are next looked for.
+    search_due: Instant,
 }
 
 /// A file, a folder or a link.
@@ -87,7 +95,8 @@ impl Seal {
         let draft = root.with_extension("draft");
         fs::write(&draft, codec::encode(&(id, &entries)))?;
         fs::rename(draft, record_of(root))?;
-        let state = Mutex::new(State { entries, pages, is_broken: false });
+        let state =
+            Mutex::new(State { entries, pages, is_broken: false, search_due: Instant::now() });
         Ok(Self { root: root.into(), id, watch, state })
     }
 
@@ -95,7 +104,12 @@ impl Seal {
     pub fn open(root: &Path) -> io::Result<Self> {
         let watch = Watch::over(root).ok();
         let (id, entries): (u64, Vec<Entry>) = codec::decode(&fs::read(record_of(root))?)?;
-        let mut state = State { pages: map(root, &entries), entries, is_broken: false };
+        let mut state = State {
+            pages: map(root, &entries),
+            entries,
+            is_broken: false,
+            search_due: Instant::now(),
+        };
         state.check_stamps(root)?;
         state.check_evicted(root)?;
         Ok(Self { root: root.into(), id, watch, state: Mutex::new(state) })
@@ -123,6 +137,7 @@ impl Seal {
     pub fn is_plainly_intact(&self) -> bool {
         let Ok(state) = self.state.try_lock() else { return false };
         !state.is_broken
+            && Instant::now() < state.search_due
             && self.watch.as_ref().is_some_and(Watch::has_seen_nothing)
             && state.pages.as_ref().is_none_or(Pages::are_surely_kept)
     }
@@ -139,8 +154,10 @@ impl Seal {
             }
             None => state.check_stamps(&self.root).is_ok(),
         };
-        state.is_broken =
-            state.is_broken || !is_unwritten || state.check_evicted(&self.root).is_err();
+        state.is_broken = state.is_broken
+            || !is_unwritten
+            || state.check_evicted(&self.root).is_err()
+            || state.check_open_files(&self.root).is_err();
         !state.is_broken
     }
 }
@@ -158,6 +175,21 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    fn check_open_files(&mut self, root: &Path) -> io::Result<()> {
+        if Instant::now() < self.search_due {
+            return Ok(());
+        }
+        let is_open = |entry: &&Entry| {
+            entry.is_file()
+                && File::open(entry.path(root)).is_ok_and(|file| has_writer(&file) == Some(true))
+        };
+        let open = Vec::from_iter(self.entries.iter().filter(is_open));
+        if open.is_empty() {
+            self.search_due = Instant::now() + SEARCH_PAUSE_A_FILE * self.entries.len() as u32;
+        }
+        open.iter().try_for_each(|entry| entry.require_same(root, 0..entry.blocks(), None))
     }
 
     fn check_evicted(&mut self, root: &Path) -> io::Result<()> {
@@ -318,6 +350,28 @@ mod tests {
             file.set_modified(modified).unwrap();
             assert!(!seal.is_intact() && Seal::open(&seal.root).is_err(), "{has_watch}");
         }
+    }
+
+    #[test]
+    fn a_store_through_a_mapping_shows_while_its_file_is_still_open() {
+        use std::os::fd::AsRawFd;
+        let (_folder, model, seal) = sealed();
+        let file = File::options().read(true).write(true).open(model).unwrap();
+        // SAFETY: it maps new addresses.
+        let first = unsafe {
+            libc::mmap(
+                std::ptr::null_mut(),
+                1,
+                libc::PROT_WRITE,
+                libc::MAP_SHARED,
+                file.as_raw_fd(),
+                0,
+            )
+        };
+        assert!(first != libc::MAP_FAILED && seal.is_intact());
+        // SAFETY: the byte is mapped, and nothing else refers to it.
+        unsafe { first.cast::<u8>().write_volatile(8) };
+        assert!(!seal.is_plainly_intact() && !seal.is_intact());
     }
 
     #[test]

@@ -496,7 +496,7 @@ fn nor_if_it_has_changed_behind_its_kernel_unless_every_output_does() {
         Some(node.measure(&output).unwrap().is_some())
     };
     // A file system that cannot reserve room has outputs in memory from the second on.
-    is_believed(0);
+    assert_ne!(is_believed(100), Some(true));
     for (changed_at, expected) in
         [(0, true), (50_000, false), (50_000, true), (0, true), (9000, false)]
     {

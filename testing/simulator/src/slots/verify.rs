@@ -93,6 +93,23 @@ fn a_second_site_that_is_out_of_touch_for_a_while_is_awaited() {
 }
 
 #[test]
+fn however_long_it_stays_away() {
+    for is_broken in [true, false] {
+        let mut world = consortium(&[4, 4, 0], 1);
+        world.alter(0, |machine| machine.kernels_miscompute = is_broken.then_some(7));
+        world.kill_all(world.at(1, Role::Gateway), Death::Killed, None, Some(seconds(300.0)));
+        verified(100.0, 4, 1.0).follow(&mut world);
+        world.run_for(seconds(200.0));
+        let progress = world.job_record_of("job").progress;
+        assert!(progress.waiting_for.iter().any(|why| why.contains("such as b")), "{progress:?}");
+        match is_broken {
+            true => world.fails_naming("a", 200.0),
+            false => assert_eq!(world.is_right_within(200.0), Ok(())),
+        }
+    }
+}
+
+#[test]
 fn a_lone_site_compares_two_of_its_hosts() {
     let mut world = consortium(&[4, 0, 0], 1);
     verified(100.0, 40, 1.0).follow(&mut world);

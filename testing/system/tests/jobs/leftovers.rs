@@ -81,3 +81,14 @@ fn a_shells_variable_may_have_the_name_of_a_broadcast_file() {
         "echo fast >model; run --tasks 1 -b m=model -o /dev/stdout -- sh -c 'm={m}; cat ${m}'";
     assert_eq!(crate::own_files::alone(script), "fast\n");
 }
+
+#[test]
+fn every_folder_is_listed_in_the_order_of_its_names() {
+    let workstation = Workstation::new();
+    workstation.run("mkdir shots; cd shots; seq -w 3000 | shuf | xargs touch");
+    let script = "seq -w 3000 >sorted; cp -r {shots} own
+        for folder in {shots} own; do ls -U $folder | cmp - sorted; done
+        find own -delete; own=/dev/shm/own; mkdir -p $own/b $own/c $own/a; echo $(ls -U $own) $(ls -f)";
+    let job = format!("--tasks 1 --reduce concat -b shots=shots -- sh -ec '{script}'");
+    workstation.expect(&job, b"a b c . .. sorted\n");
+}

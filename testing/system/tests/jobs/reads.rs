@@ -402,6 +402,33 @@ fn what_a_kernel_reads_where_it_may_write_is_its_own_affair_and_that_work_is_not
 }
 
 #[test]
+fn a_model_that_kernels_only_read_must_not_change_in_a_writable_folder_either() {
+    let sites = Sites::new();
+    let model = sites.workstation.outside("models/velocity");
+    fs::create_dir(model.parent().unwrap()).unwrap();
+    let named = model.display().to_string();
+    for (id, argument, script, is_input) in [
+        ("found", "", "cat $shared/models/velocity", true),
+        ("named", &*named, "cat $1; echo >>$shared/models/log", true),
+        ("own", &*named, "cat $1; echo >>$1", false),
+        ("replaced", "", "cd $shared/models; cat velocity; sed -i s/$/./ velocity", false),
+    ] {
+        fs::write(&model, "old\n").unwrap();
+        // Whichever chunk comes last is held.
+        let hold = format!(
+            "echo >>$shared/{id}; [ $(wc -l <$shared/{id}) -lt 4 ] || GRIDSPAN_CHUNK=3 hold"
+        );
+        sites.kernel(&format!("{hold}; {script}"));
+        sites.meanwhile(id, argument, || fs::write(&model, "new\n").unwrap());
+        let wait = format!("gridspan wait {id}");
+        match is_input {
+            true => sites.workstation.fails(&wait, 1, &["models/velocity"]),
+            false => sites.workstation.run(&wait),
+        };
+    }
+}
+
+#[test]
 fn what_a_warm_kernel_has_read_only_in_its_last_job_may_go() {
     const SCRIPT: &str = "import os, socket, sys, time
 channel = socket.socket(fileno=0)

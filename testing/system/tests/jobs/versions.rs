@@ -393,3 +393,61 @@ fn a_file_of_data_that_the_command_names_is_the_submitting_machines() {
     sites.workstation.fails(&run("north"), 1, &["velocity differs between the submitting machine"]);
     assert_eq!(sites.workstation.run(&run("north,east")), "new\n");
 }
+
+#[test]
+fn so_is_one_that_the_kernel_finds_by_itself() {
+    let sites = Sites::new();
+    sites.install("apps/table", "new\n");
+    sites.install("apps/same", "same\n");
+    for site in ["north", "east", "west"] {
+        sites.at(site, "apps", &[("table", "old\n"), ("same", "same\n"), ("theirs", "theirs\n")]);
+    }
+    let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout";
+    sites.kernel("cat $apps/apps/$1");
+    let words = ["apps/table on the nodes, and this machine has another version"];
+    sites.workstation.fails(&format!("{run} --id stale -- ./kernel table"), 1, &words);
+    sites.workstation.fails("gridspan wait stale", 1, &words);
+    assert_eq!(sites.workstation.run("gridspan fetch stale -o /dev/stdout"), "old\n");
+    for name in ["same", "theirs"] {
+        let said = sites.workstation.run(&format!("{run} --id {name} -- ./kernel {name}"));
+        assert_eq!(said.trim(), name);
+    }
+    sites.install("apps/same", "edited afterwards\n");
+    sites.workstation.run("gridspan wait same");
+}
+
+#[test]
+fn modes_and_dates_are_compared_for_a_kernel_that_asks_for_them_and_for_no_other() {
+    let sites = Sites::new();
+    for (site, mode, dates) in [("north", 0o444, [1, 2, 3]), ("east", 0o664, [20, 10, 30])] {
+        let files = [("old", "old\n"), ("new", "new\n"), ("last", "new\n")];
+        sites.at(site, "apps", &files);
+        for ((name, _), seconds) in files.into_iter().zip(dates) {
+            let file = fs::File::open(sites.path(&format!("{site}-apps/{name}"))).unwrap();
+            file.set_modified(std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds))
+                .unwrap();
+            file.set_permissions(fs::Permissions::from_mode(mode)).unwrap();
+        }
+    }
+    let submit =
+        |id, script| sites.submit(id, "--sites north,east", &format!("cd $apps/apps; {script}"));
+    let newest = "cat $(/usr/bin/python3 -ISc 'import os; print(max(\"old\", \"new\", key=os.path.getmtime))')";
+    for (id, file, script) in [
+        ("mode", "apps/new", "[ $(stat -c %a new) = 444 ] && cat new || cat old"),
+        ("shell", "apps/new/../old", "[ new -nt old ] && cat new || cat old"),
+        ("python", "apps/new/../old", newest),
+    ] {
+        let job = submit(id, script);
+        job.compute_at(&["north"]);
+        job.leave_out("east", file);
+        job.expect("new");
+    }
+    for (id, script) in [
+        ("plain", "[ -f old ] && [ -s new ] && cat new"),
+        ("agreed", "[ last -nt old ] && cat last"),
+    ] {
+        let job = submit(id, script);
+        job.compute_at(&["north", "east"]);
+        assert!(!job.expect("new").contains("left out"), "{id}");
+    }
+}

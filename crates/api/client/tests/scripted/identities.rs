@@ -121,6 +121,7 @@ impl Scheduler {
                     programs: Default::default(),
                     named_files: Default::default(),
                     has_reads: false,
+                    has_compared_reads: false,
                     exclusions: Vec::new(),
                     began_as: JobId(1),
                     removed_sources: <_>::default(),

@@ -166,14 +166,10 @@ impl Sites {
         allowed_sites(view, needs).map(count).sum::<Option<u64>>() == Some(size)
     }
 
-    /// The sites that may have nodes for these needs, and have not been silent for long. A new
-    /// scheduler counts from its own start.
-    pub fn lately_heard(&self, now: Time, view: View, needs: &Needs) -> impl Iterator<Item = Site> {
+    /// The sites that have had nodes which may fit these needs, and that nobody has drained.
+    pub fn able(&self, view: View, needs: &Needs) -> impl Iterator<Item = Site> {
         allowed_sites(view, needs).filter(move |&site| {
-            let heard_at =
-                self.leader_contact(site).and_then(|contact| contact.last).unwrap_or(self.began);
-            now - heard_at <= LONG_WAIT
-                && !view.draining.contains(&site)
+            !view.draining.contains(&site)
                 && self.most_nodes(view, site) > 0
                 && self
                     .node_kinds(site)

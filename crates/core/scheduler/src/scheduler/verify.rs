@@ -19,7 +19,7 @@ pub struct Verifier {
     /// Those of which two hosts have agreed. That will do while no other site can run the job.
     verified_alone: BTreeMap<Site, Proof>,
     /// The sites that have no slot just now, since ranks have their nodes, those are restarting, or
-    /// the site has only just gone out of touch.
+    /// the site is out of touch.
     awaited: BTreeSet<Site>,
     /// The chunks that need a second output.
     open: ChunkSet,
@@ -118,7 +118,7 @@ impl ScheduledJob {
                 && (is_lent || sites.may_fit_soon(now, view, site, needs))
         };
         let is_absent = |site: &Site| self.shares.get(site).is_none_or(|share| !share.present);
-        let absent = sites.lately_heard(now, view, needs).filter(is_absent);
+        let absent = sites.able(view, needs).filter(is_absent);
         self.verifier.awaited =
             self.present().filter(is_awaited).map(|(site, _)| site).chain(absent).collect();
     }
@@ -208,7 +208,13 @@ impl ScheduledJob {
     pub(super) fn awaited_comparison(&self) -> Option<String> {
         let chunk = self.verifier.open.ranges().next()?.start;
         let alone = self.verifier.alone.iter().find(|(_, chunks)| chunks.contains(chunk));
-        let place = alone.map_or("at a second site".into(), |(site, _)| {
+        let second_site = match self.verifier.awaited.first() {
+            Some(site) => format!(
+                "at a second site, such as {site}, which is away or busy. If it is gone for good, have it drained"
+            ),
+            None => "at a second site".into(),
+        };
+        let place = alone.map_or(second_site, |(site, _)| {
             format!("on a second host at {site}, since no other site can run it")
         });
         Some(format!("--verify needs chunk {} computed {place}", self.work.survey.number_of(chunk)))

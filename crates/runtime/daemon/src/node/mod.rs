@@ -36,6 +36,7 @@ mod terms;
 mod tiles;
 mod unpacked;
 mod warm;
+mod writable;
 
 use std::{
     collections::HashMap,

@@ -32,6 +32,7 @@ use super::{
     classes::{Class, Classes},
     scope::Scope,
     states,
+    writable::Writings,
 };
 use crate::{backoff::Backoff, tasks::blocking};
 
@@ -67,6 +68,7 @@ pub struct Watcher {
     /// What stands for the reads of an untraced kernel.
     named: OnceCell<Arc<[Sighted]>>,
     admitted: Mutex<Admitted>,
+    writings: Writings,
     /// The stamps that have moved under attempts since one last counted.
     upsets: Mutex<Vec<Found>>,
     exclusion: Mutex<Option<Exclusion>>,
@@ -119,6 +121,7 @@ impl Watcher {
             scope: OnceCell::new(),
             named: OnceCell::new(),
             admitted: Mutex::default(),
+            writings: Writings::from_now(),
             upsets: Mutex::default(),
             exclusion: Mutex::default(),
             reporting: tokio::sync::Mutex::default(),
@@ -190,6 +193,7 @@ impl Watcher {
     ) -> Result<(), Misread> {
         let (own, shared) = (self.clone(), context.clone());
         let sift = move || {
+            own.writings.add(std::mem::take(&mut sightings.written));
             let doubtful = own.doubtful(std::mem::take(&mut sightings.paths));
             let are_steady = doubtful.iter().all(|(sighted, then)| sighted.find() == *then);
             (!sightings.are_outdated())
@@ -249,10 +253,19 @@ impl Watcher {
                 let admitted = self.admitted.lock().unwrap();
                 (admitted.paths.get(sighted).map(|&(found, _)| found), admitted.is_partial)
             };
-            let is_moot = is_partial && sighted.reach == Reach::Writable;
+            let is_moot = is_partial
+                && sighted.reach == Reach::Writable
+                && !self.may_be_input(sighted, *then);
             !is_moot && (known != Some(*then) || sighted.find() != *then)
         });
         paths
+    }
+
+    /// For a file in a `writable` folder. Ranks on other nodes write what this one's read.
+    fn may_be_input(&self, sighted: &Sighted, found: Found) -> bool {
+        let known = self.admitted.lock().unwrap().paths.get(sighted).map(|&(found, _)| found);
+        let was_input = known.is_some_and(|found| sighted.is_unvouched(found));
+        self.reader.ranks_view.is_none() && self.writings.may_be_input(sighted, found, was_input)
     }
 
     /// It blocks.
@@ -269,6 +282,11 @@ impl Watcher {
             None => Vec::from_iter(paths.iter().map(|path| Class::of(scope, path))),
         };
         for ((sighted, then), Class { rule, uses }) in paths.into_iter().zip(classes) {
+            let of_input =
+                self.may_be_input(&sighted, then).then(|| self.writings.rule_for(&sighted, scope));
+            let is_input = of_input.flatten().is_some();
+            let rule = of_input.flatten().unwrap_or(rule);
+            findings.is_partial |= is_input;
             if rule == Rule::Everywhere && states::is_sampled(&sighted, then, scope) {
                 return Err(Misread::Refused(format!(
                     "{} has over 16 GiB, and every node would have to read it whole to compare it \
@@ -281,11 +299,12 @@ impl Watcher {
             // Profilers and backups give the system's libraries further names, which moves their
             // stamps. Their bytes are then held against the register.
             let is_only_linked = |now: &Found| {
-                earlier.is_some() && is_systems(&sighted.path) && now.is_unwritten_since(then)
+                (is_input || earlier.is_some() && is_systems(&sighted.path))
+                    && now.is_unwritten_since(then)
             };
             let then = Some(sighted.find()).filter(is_only_linked).unwrap_or(then);
             // That it is found to be as it was does not say that it was so all the while.
-            let is_steady = || sighted.find() == then && !sighted.is_unvouched(then);
+            let is_steady = || sighted.find() == then && (is_input || !sighted.is_unvouched(then));
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
             let unread = |error| {
                 Misread::Refused(format!(
@@ -465,8 +484,10 @@ pub async fn differences(context: Arc<Context>, comparison: Comparison) -> Optio
     blocking(move || {
         let Comparison { user, kernel, allows_site_builds, expected } = comparison;
         let scope = Scope::new(&context, user.user(), &kernel, allows_site_builds);
-        let is_compared =
-            |sighted: Sighted| scope.rule_for(&sighted, sighted.find()) == Rule::Everywhere;
+        // What is expected in a `writable` folder is an input.
+        let is_compared = |sighted: Sighted| {
+            matches!(scope.rule_for(&sighted, sighted.find()), Rule::Everywhere | Rule::Mark)
+        };
         let mut differences = Differences::new();
         for Expected { used, contents, .. } in expected {
             let state = context.digests.state_of(&used, &scope).ok()?;

@@ -102,6 +102,12 @@ impl Scope {
 
     /// How a kernel would come upon this path. It blocks.
     pub fn sighted(&self, path: &Path, sight: Sight) -> Sighted {
+        if sight == Sight::Newer {
+            let pair = Sighted { path: path.into(), sight, reach: Reach::Readable };
+            let reaches = pair.rivals().map(|file| self.sighted(&file, Sight::Looked).reach);
+            let reach = reaches.into_iter().find(|&reach| reach == Reach::Hidden);
+            return Sighted { reach: reach.unwrap_or(pair.reach), ..pair };
+        }
         let shown = path.parent().filter(|_| sight.is_of_link()).unwrap_or(path);
         // The user chooses the path, and may learn nothing of the host's own /tmp.
         let real = self.view.resolve(shown).ok();
@@ -191,11 +197,12 @@ impl Scope {
                 |(_, place): (_, PathBuf)| self.allows_site_builds || !self.is_per_site(&place);
             found == Found::Nothing && self.search_for(path).is_some_and(is_enough)
         };
+        let is_installed = |path: &Path| self.is_build(path) || self.is_per_site(path);
         match sighted.sight {
             Sight::Searched | Sight::Dated => Rule::Loose,
             // An installer gives its files their dates.
-            Sight::Picked if self.is_build(path) => Rule::Loose,
-            Sight::Picked if self.is_per_site(path) => Rule::Loose,
+            Sight::Picked if is_installed(path) => Rule::Loose,
+            Sight::Newer if sighted.rivals().iter().any(|file| is_installed(file)) => Rule::Loose,
             _ if sighted.reach == Reach::Writable => Rule::Mark,
             _ if is_index => Rule::Loose,
             // Links are how a site arranges its disks. What is read through them is compared.

@@ -39,7 +39,7 @@ const MOST_REMEMBERED: usize = 50_000;
 #[derive(Default)]
 pub struct Digests(Mutex<HashMap<Found, Digest>>);
 
-const DEPTHS: [(Sight, Depth); 7] = [
+const DEPTHS: [(Sight, Depth); 9] = [
     (Sight::Opened, Depth::Opened),
     (Sight::Looked, Depth::Looked),
     (Sight::Searched, Depth::Searched),
@@ -47,6 +47,8 @@ const DEPTHS: [(Sight, Depth); 7] = [
     (Sight::Dated, Depth::Dated),
     (Sight::Quoted, Depth::Quoted),
     (Sight::Picked, Depth::Picked),
+    (Sight::Mode, Depth::Mode),
+    (Sight::Newer, Depth::Newer),
 ];
 
 pub fn depth_of(sight: Sight) -> Depth {

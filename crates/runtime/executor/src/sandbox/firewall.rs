@@ -31,7 +31,9 @@ use rustix::{
 };
 
 use super::{
-    Isolation, ProcessWatch, Spared, Trace, View, folder_locks, modes,
+    Isolation, ProcessWatch, Spared, Trace, View, folder_locks,
+    listings::Listings,
+    modes,
     mounts::path_of,
     seccomp::{self, Answer, Call, Descriptor, Filter},
     tcp_listeners,
@@ -86,6 +88,7 @@ impl Firewall {
         thread::Builder::new().name("firewall".into()).spawn(move || {
             seccomp::answer_promptly(&calls);
             let mut last_id = None::<u64>;
+            let mut listings = Listings::default();
             while let Some(call) = Call::receive(&calls) {
                 let has_skipped =
                     last_id.replace(call.id).is_some_and(|it| call.id.wrapping_sub(it) > 1);
@@ -100,8 +103,9 @@ impl Firewall {
                     processes.note_signal(&call).inspect(|&signal| trace.note_caught(signal));
                 }
                 let of_spared = spared.as_ref().and_then(|spared| spared.answer(&call, &processes));
-                let answer = of_spared.unwrap_or_else(|| match &trace {
-                    _ if processes.note(&call, filter.traces) => Ok(Answer::Proceeds),
+                let own = of_spared.or_else(|| listings.answer(&call, &processes));
+                let answer = own.unwrap_or_else(|| match &trace {
+                    _ if processes.note(&call, &broker.view, filter.traces) => Ok(Answer::Proceeds),
                     Some(trace) if trace.lets_pass(&call, filter.guards) => Ok(Answer::Proceeds),
                     _ => broker.carry_out(&call),
                 });

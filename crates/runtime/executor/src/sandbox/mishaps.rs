@@ -18,6 +18,8 @@ use seccompiler::{
 };
 
 use super::{
+    View,
+    pipelines::{Failure, Pipelines},
     seccomp::Call,
     signals::{self, Sent, Status, Target},
     trace::SIGNAL_CALLS,
@@ -44,6 +46,8 @@ pub(crate) struct Mishaps {
     pub(crate) missing_program: Option<String>,
     /// The signal with which some process crashed.
     pub(crate) crash: Option<c_int>,
+    /// Of a program before the end of a pipeline.
+    pub(crate) hidden_failure: Option<Failure>,
     /// A file in the machine's temporary folders that is not the kernel's, and that it tried to write.
     pub(crate) trespass: Option<PathBuf>,
     /// Why the owner could not see all that happened, as for want of descriptors.
@@ -65,6 +69,7 @@ struct Seen {
     /// That one has exited, so the subreaper kills what it has left.
     is_ending: bool,
     sent: Sent,
+    pipelines: Pipelines,
     /// Lasts until the attempt has been judged.
     attempt: Arc<()>,
     /// The ends are next looked at when so many are followed.
@@ -84,7 +89,6 @@ struct Followed {
 /// it waits, and only a trace notices that, so without one the owner does not learn who has sent a signal.
 pub(super) fn calls(is_traced: bool) -> Result<Vec<(c_long, Vec<SeccompRule>)>, BackendError> {
     let is = |argument, test, value| SeccompCondition::new(argument, Dword, test, value);
-    let exits = NOT_STARTED.map(|code| SeccompRule::new(vec![is(0, SeccompCmpOp::Eq, code)?]));
     let [least, most] = COMPLAINT_BYTES;
     let complaint = SeccompRule::new(vec![
         is(0, SeccompCmpOp::Eq, 2)?,
@@ -92,7 +96,7 @@ pub(super) fn calls(is_traced: bool) -> Result<Vec<(c_long, Vec<SeccompRule>)>, 
         is(2, SeccompCmpOp::Le, most)?,
     ])?;
     let mut calls = vec![
-        (libc::SYS_exit_group, exits.into_iter().filter(|_| !is_traced).collect::<Result<_, _>>()?),
+        (libc::SYS_exit_group, vec![]),
         (libc::SYS_write, vec![complaint]),
         (libc::SYS_execve, vec![]),
         (libc::SYS_execveat, vec![]),
@@ -116,13 +120,14 @@ pub(super) fn calls(is_traced: bool) -> Result<Vec<(c_long, Vec<SeccompRule>)>, 
 
 impl ProcessWatch {
     /// Returns whether the call has come only for this, and so may proceed.
-    pub(super) fn note(&self, call: &Call, is_traced: bool) -> bool {
+    pub(super) fn note(&self, call: &Call, view: &View, is_traced: bool) -> bool {
         let mut seen = self.0.lock().unwrap();
         seen.sent.is_unknown = !is_traced;
         let missing = match call.number {
             _ if !call.is_native => return false,
             libc::SYS_exit_group => {
                 seen.note_exit(call.thread);
+                seen.pipelines.note_exit(call, view);
                 NOT_STARTED.contains(&(call.arguments[0] as u32).into()).then(String::new)
             }
             libc::SYS_pidfd_send_signal | libc::SYS_prctl | libc::SYS_setsid => None,
@@ -130,8 +135,9 @@ impl ProcessWatch {
             libc::SYS_set_robust_list | libc::SYS_execve | libc::SYS_execveat => {
                 seen.follow(call.thread);
                 if call.number == libc::SYS_execve {
-                    let only_waits =
-                        call.path(call.arguments[0]).is_ok_and(|path| path.ends_with("bin/sleep"));
+                    let program = call.path(call.arguments[0]).unwrap_or_default();
+                    seen.pipelines.note_start(call.thread, &program);
+                    let only_waits = program.ends_with("bin/sleep");
                     seen.followed
                         .entry(call.thread)
                         .and_modify(|known| known.only_waits = only_waits);
@@ -156,6 +162,10 @@ impl ProcessWatch {
         self.0.lock().unwrap().mishaps.trespass = Some(path);
     }
 
+    pub(super) fn note_oversight(&self, error: io::Error) {
+        self.0.lock().unwrap().mishaps.unless_overlooked::<()>(Err(error));
+    }
+
     /// Stands for the present attempt, for as long as that lasts.
     pub(super) fn attempt(&self) -> Weak<()> {
         Arc::downgrade(&self.0.lock().unwrap().attempt)
@@ -172,6 +182,7 @@ impl ProcessWatch {
         seen.look_at_unreaped(Target::All);
         seen.look_at_ends();
         seen.attempt = Arc::default();
+        seen.mishaps.hidden_failure = seen.pipelines.take();
         mem::take(&mut seen.mishaps)
     }
 }

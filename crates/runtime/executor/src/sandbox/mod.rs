@@ -16,14 +16,17 @@ mod helper;
 mod host_mounts;
 pub mod huge_files;
 mod imports;
+mod interests;
 mod isolation;
 mod landlock;
 mod launching;
 mod leftovers;
+mod listings;
 mod mishaps;
 mod modes;
 mod mounts;
 mod pinned;
+mod pipelines;
 mod protocol;
 mod root;
 mod seccomp;
@@ -39,6 +42,7 @@ mod timers;
 mod trace;
 mod usage;
 mod view;
+mod wording;
 
 use std::{
     collections::BTreeSet,

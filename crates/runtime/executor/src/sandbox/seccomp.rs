@@ -180,6 +180,8 @@ fn filter(
     }
     if watches {
         rules.extend(mishaps::calls(traces)?);
+        // Only a trace notices if a signal makes the call fail.
+        rules.extend(traces.then(|| (libc::SYS_getdents64, vec![])));
     }
     if traces {
         for &(number, .., act) in trace::CALLS {

@@ -74,6 +74,14 @@ impl Status {
         parse().ok_or(io::ErrorKind::NotFound.into())
     }
 
+    /// The thread's process and that one's parent, by the owner's ids.
+    pub(super) fn family_of(thread: Pid) -> Option<(Pid, Pid)> {
+        let text = fs::read(format!("/proc/{}/status", thread.as_raw_nonzero())).ok()?;
+        let text = String::from_utf8_lossy(&text);
+        let id = |field| Pid::from_raw(last_word(&text, field)?.parse().ok()?);
+        id("Tgid:").zip(id("PPid:"))
+    }
+
     pub(super) fn catches(self, signal: c_int) -> bool {
         self.caught & bit_of(signal) != 0
     }

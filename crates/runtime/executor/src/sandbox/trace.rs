@@ -5,7 +5,7 @@
 //! program that wants to can hide what it reads, and so spoil only its own user's result.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     ffi::OsStr,
     io::{ErrorKind, Read},
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
@@ -27,11 +27,13 @@ use super::{
     exec,
     host_mounts::HostMounts,
     imports::Imports,
+    interests::Interests,
     modes,
     seccomp::Call,
     signals::bit_of,
     timers::Timers,
     view::{Access, MAX_LINKS},
+    wording::{Wording, is_shell},
 };
 
 /// Bounds the owner's memory. Programs that use more paths count as untraced.
@@ -78,7 +80,8 @@ pub(super) const FIRST_REAL_TIME_SIGNAL: c_int = 34;
 pub(super) const SIGNAL_CALLS: &[(c_long, u8)] =
     &[(libc::SYS_kill, 1), (libc::SYS_tgkill, 2), (libc::SYS_rt_sigqueueinfo, 1)];
 
-const SHELLS: [&str; 7] = ["sh", "ash", "dash", "bash", "ksh", "zsh", "busybox"];
+/// A file whose date a program asks for is held against so many of those before it.
+const MOST_RIVALS: usize = 16;
 
 /// What a call does with a path.
 #[derive(Clone, Copy, PartialEq)]
@@ -147,7 +150,7 @@ pub enum Found {
     Folder(Stamp),
     /// With the digest of what it says.
     Link([u8; 32]),
-    /// The digest of a folder's names, in the order in which its entries were written, or of a file's date.
+    /// The digest of a folder's names, in the order in which its entries were written, or of a file's date or mode.
     Order([u8; 32]),
     File {
         bytes: u64,
@@ -215,6 +218,10 @@ pub enum Sight {
     Quoted,
     /// As [`Self::Dated`], where the program has then opened some of the files and not others.
     Picked,
+    /// A file's permissions.
+    Mode,
+    /// Which of two files is the newer. The path leads to the first, and from there by `..` to the second.
+    Newer,
 }
 
 impl Sight {
@@ -224,6 +231,23 @@ impl Sight {
 }
 
 impl Sighted {
+    /// The two files of a [`Sight::Newer`].
+    pub fn rivals(&self) -> [PathBuf; 2] {
+        let first = self.path.iter().take_while(|&part| part != "..").collect();
+        let mut second = PathBuf::new();
+        for part in self.path.iter() {
+            if part == ".." { _ = second.pop() } else { second.push(part) }
+        }
+        [first, second]
+    }
+
+    fn of_rivals(first: &Path, second: &Path) -> Self {
+        let shared = first.iter().zip(second).take_while(|(one, other)| one == other).count();
+        let climb = first.iter().skip(shared).map(|_| OsStr::new(".."));
+        let path = PathBuf::from_iter(first.iter().chain(climb).chain(second.iter().skip(shared)));
+        Self { path: path.into(), sight: Sight::Newer, reach: Reach::Readable }
+    }
+
     /// As much of what is there now as the program would learn. It blocks.
     pub fn find(&self) -> Found {
         if self.reach == Reach::Hidden {
@@ -233,8 +257,17 @@ impl Sighted {
             let target = self.path.read_link().map(|it| blake3::hash(it.as_os_str().as_bytes()));
             return target.map_or(Found::Nothing, |it| Found::Link(it.into()));
         }
+        if self.sight == Sight::Newer {
+            return match self.rivals().map(|file| file.metadata()?.modified()) {
+                [Ok(first), Ok(second)] => Found::Order([first.cmp(&second) as u8; 32]),
+                _ => Found::Nothing,
+            };
+        }
         let is_opened = self.sight != Sight::Looked;
         let Ok(about) = metadata(&self.path) else { return Found::Nothing };
+        if self.sight == Sight::Mode {
+            return Found::Order(blake3::hash(&about.mode().to_le_bytes()).into());
+        }
         if matches!(self.sight, Sight::Dated | Sight::Picked) {
             return Found::Order(match about.is_dir() {
                 true => order_in(&self.path),
@@ -322,6 +355,8 @@ pub struct Sightings {
     pub is_disturbed: bool,
     /// One of its programs may be run and not read, so that none of its paths could be seen.
     pub is_unreadable: bool,
+    /// The files outside the job that it has opened for writing.
+    pub written: Vec<Arc<Path>>,
     origins: Vec<(Trace, u64)>,
 }
 
@@ -337,6 +372,7 @@ impl Sightings {
         self.is_complete &= other.is_complete;
         self.is_disturbed |= other.is_disturbed;
         self.is_unreadable |= other.is_unreadable;
+        self.written.extend(other.written);
         self.origins.extend(other.origins);
     }
 
@@ -405,6 +441,11 @@ struct Notes {
     aliases: BTreeSet<(PathBuf, PathBuf)>,
     /// The first file that programs have looked at, in each folder that they have listed.
     first_looks: HashMap<Arc<Path>, Arc<Path>>,
+    /// What each thread that has looked at data asks for, until it runs another program.
+    interests: HashMap<Pid, Interests>,
+    /// The latest files whose dates have been asked for.
+    rivals: VecDeque<Arc<Path>>,
+    written: HashSet<Arc<Path>>,
     /// Where the paths lead that programs cannot redirect.
     places: HashMap<PathBuf, Option<Place>>,
     /// Counts the uses of paths.
@@ -528,8 +569,18 @@ impl Trace {
         self.notes().cache = Some((folder.into(), BTreeSet::new()));
     }
 
-    pub(crate) fn used_of_cache(&self) -> BTreeSet<PathBuf> {
-        self.notes().cache.clone().unwrap_or_default().1
+    pub(crate) fn take_used_of_cache(&self) -> BTreeSet<PathBuf> {
+        self.notes().cache.as_mut().map(|(_, used)| std::mem::take(used)).unwrap_or_default()
+    }
+
+    /// For a kernel that lives on: it has used these by way of its cache, as they were then.
+    pub(crate) fn inherit(&self, sources: Vec<(Sighted, Found)>) {
+        let notes = &mut *self.notes();
+        notes.clock += 1;
+        for (sighted, found) in sources {
+            let may_stay_open = notes.seen.get(&sighted).is_some_and(|note| note.may_stay_open);
+            notes.seen.insert(sighted, Note { found, used_at: notes.clock, may_stay_open });
+        }
     }
 
     /// For a kernel that goes on to another job, which has yet to hear of all that it has used.
@@ -574,6 +625,7 @@ impl Trace {
             is_complete: !notes.has_missed_some,
             is_disturbed: notes.is_disturbed,
             is_unreadable: notes.is_unreadable,
+            written: notes.written.iter().cloned().collect(),
             origins: vec![(self.clone(), notes.clock)],
         }
     }
@@ -692,7 +744,10 @@ impl Trace {
     fn note_use(&self, PathUse { thread, path, act, flags, .. }: &PathUse) {
         match act {
             Act::Opens(_) => self.note_opening(*thread, path, *flags),
-            Act::Runs => self.note_program(path, 0),
+            Act::Runs => {
+                self.notes().interests.remove(thread);
+                self.note_program(path, 0)
+            }
             Act::MakesLink => {}
             Act::Shares => self.note(path, Sight::Opened),
             Act::Resolves => self.note_links(path),
@@ -706,7 +761,39 @@ impl Trace {
             Act::Looks | Act::LooksAtLink | Act::LooksUnlessEmpty(_) => {
                 self.notes().imports.note_look(*thread, path);
                 self.note(path, Sight::Looked);
+                self.note_interests(*thread, path);
             }
+        }
+    }
+
+    fn note_interests(&self, thread: Pid, path: &Path) {
+        let is_data = |place: &Place| {
+            place.reach == Reach::Readable && !is_software(&place.real) && place.real.is_file()
+        };
+        let Some(Place { named: path, reach, .. }) = self.place_of(path).filter(is_data) else {
+            return;
+        };
+        let known = self.notes().interests.get(&thread).copied();
+        let interests = known.unwrap_or_else(|| Interests::of(&Wording::of(thread, &self.0.view)));
+        let mut rivals = Vec::new();
+        {
+            let notes = &mut *self.notes();
+            if notes.interests.len() >= MOST_DATED {
+                notes.interests.clear();
+            }
+            notes.interests.insert(thread, interests);
+            if interests.has_dates {
+                notes.rivals.retain(|other| *other != path);
+                rivals.extend(notes.rivals.iter().cloned());
+                notes.rivals.push_front(path.clone());
+                notes.rivals.truncate(MOST_RIVALS);
+            }
+        }
+        for rival in &rivals {
+            self.insert(Sighted::of_rivals(rival.min(&path), rival.max(&path)));
+        }
+        if interests.has_modes {
+            self.insert(Sighted { path, sight: Sight::Mode, reach });
         }
     }
 
@@ -789,6 +876,12 @@ impl Trace {
         }
         let is_made_anew = flags & (libc::O_TRUNC | libc::O_EXCL) != 0
             || flags & libc::O_TMPFILE == libc::O_TMPFILE;
+        if flags & libc::O_ACCMODE != libc::O_RDONLY
+            && let Some(Place { named, reach: Reach::Writable, .. }) = self.place_of(path)
+            && self.notes().written.len() < MOST_PATHS
+        {
+            self.notes().written.insert(named);
+        }
         if flags & libc::O_PATH != 0 {
             self.note(path, Sight::Looked);
         } else if flags & libc::O_ACCMODE == libc::O_RDONLY
@@ -1045,7 +1138,7 @@ fn is_own_signal(signal: c_int) -> bool {
 
 fn is_from_shell(call: &Call) -> bool {
     let program = std::fs::read_link(format!("/proc/{}/exe", call.thread.as_raw_nonzero()));
-    program.is_ok_and(|program| SHELLS.iter().any(|shell| program.ends_with(shell)))
+    program.is_ok_and(|program| is_shell(&program))
 }
 
 /// Gridspan's own program, libraries and package are replaced under running jobs, in an upgrade.

@@ -15,7 +15,7 @@ use nix::sys::statvfs::fstatvfs;
 /// Far less than Linux keeps a written page in memory, where the disk cannot have damaged it.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-/// Many kernels fill in a header last, so this much of the start is left out.
+/// Many kernels fill in a header last, so this much of the start is judged apart.
 const HEADER_BYTES: u64 = 4096;
 
 const PIECE_BYTES: u64 = 1 << 20;
@@ -36,6 +36,8 @@ struct Watch {
     /// The bytes that the kernel has gone past, and their checksum as they were then.
     passed: Range<u64>,
     checksum: crc32fast::Hasher,
+    /// Of the start, once the kernel has gone past it.
+    header: Option<u32>,
     /// The kernel has moved back in its output, and so may write anything again.
     has_gone_back: bool,
     scattered: Scattered,
@@ -59,6 +61,7 @@ pub(super) struct Findings {
     pub(super) was_disk_full: bool,
     /// Some bytes that the kernel had gone past are no longer the same.
     pub(super) has_changed: bool,
+    pub(super) has_other_header: bool,
 }
 
 impl Guard {
@@ -67,6 +70,7 @@ impl Guard {
             file: file.try_clone()?,
             passed: HEADER_BYTES..HEADER_BYTES,
             checksum: crc32fast::Hasher::new(),
+            header: None,
             has_gone_back: false,
             scattered: Scattered::default(),
             was_disk_full: false,
@@ -105,7 +109,12 @@ impl Guard {
         }
         let has_changed = is_sequential && now.finalize() != watch.checksum.clone().finalize()
             || watch.scattered.has_changed(&watch.file)?;
-        Ok(Findings { was_disk_full: watch.was_disk_full, has_changed })
+        let header = watch.header.filter(|_| is_sequential);
+        let has_other_header = match header.or(watch.scattered.blocks.first().copied().flatten()) {
+            Some(sum) => sum != crc32fast::hash(&read(&watch.file, 0..HEADER_BYTES)?),
+            None => false,
+        };
+        Ok(Findings { was_disk_full: watch.was_disk_full, has_changed, has_other_header })
     }
 }
 
@@ -123,6 +132,9 @@ impl Watch {
             let is_scattered =
                 self.passed.is_empty() && (end < bytes || !self.scattered.blocks.is_empty());
             return if is_scattered { self.scattered.look(&self.file, bytes) } else { Ok(false) };
+        }
+        if self.header.is_none() {
+            self.header = Some(crc32fast::hash(&read(&self.file, 0..HEADER_BYTES)?));
         }
         let piece = read(&self.file, self.passed.end..end)?;
         self.checksum.update(&piece);

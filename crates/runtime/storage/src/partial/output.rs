@@ -50,6 +50,8 @@ pub struct Outputs {
     /// The last output on the disk changed behind its kernel. If the next does too, that is taken
     /// for the kernel's own doing.
     has_changed: AtomicBool,
+    /// An output's start has changed behind its kernel. If another's does, the kernel fills in headers.
+    had_other_header: AtomicBool,
     /// The disk was full during the last one. If it is again, the kernel may be what fills it.
     was_disk_full: AtomicBool,
     /// Makes a file in memory that is quicker to fill and to read, if it is large.
@@ -125,6 +127,7 @@ impl Outputs {
         }
         if may_be_cut
             || !self.has_changed.swap(findings.has_changed, Relaxed) && findings.has_changed
+            || findings.has_other_header && !self.had_other_header.swap(true, Relaxed)
         {
             return Ok(None);
         }

@@ -1,0 +1,162 @@
+//! Notices a program that fails before the end of a shell's pipeline. A shell tells its script only the
+//! last status, so nobody can have decided that this failure is harmless.
+//!
+//! | it is no failure if | as in |
+//! | --- | --- |
+//! | the script has asked for the status | `set -o pipefail`, `{ solver \|\| true; } \| filter` |
+//! | the status is an answer | `grep x log \| wc -l` |
+//! | the program is only asked about itself | `solver --version \| tail -1`, `solver \| grep -q GPU` |
+//! | it is the system's, and its complaints are thrown away | `cat optional 2>/dev/null \| filter` |
+//! | its reader has had enough | `solver \| head -1` |
+
+use std::{collections::HashMap, fs, path::Path};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    process::Pid,
+};
+
+use super::{
+    View, is_systems,
+    seccomp::Call,
+    signals::Status,
+    wording::{Wording, is_shell},
+};
+
+/// The programs whose status says whether they have found something, and the highest that does.
+const ANSWERS: [(&str, u8); 14] = [
+    ("grep", 1),
+    ("diff", 1),
+    ("cmp", 1),
+    ("expr", 1),
+    ("find", 1),
+    ("du", 1),
+    ("df", 1),
+    ("ps", 1),
+    ("pgrep", 1),
+    ("printenv", 1),
+    ("getent", 2),
+    ("ls", 2),
+    ("nvidia-smi", u8::MAX),
+    ("rocminfo", u8::MAX),
+];
+
+const QUESTIONS: [&str; 7] = ["--version", "-version", "-V", "-v", "--help", "-help", "-h"];
+
+/// What one attempt's processes have done with pipes, which are known by their inodes.
+#[derive(Default)]
+pub(super) struct Pipelines {
+    /// Where each running program's output went as it started. Many close it before they exit.
+    outputs: HashMap<Pid, Output>,
+    /// The pipes that have been some process's standard input, and whether all of those have wanted
+    /// the whole of it.
+    read: HashMap<u64, bool>,
+    /// The last failure of a child of each subshell, which that may pass on as its own status.
+    inherited: HashMap<Pid, Failure>,
+    failures: Vec<(u64, Failure)>,
+}
+
+#[derive(Clone, Copy)]
+struct Output {
+    pipe: u64,
+    is_silenced: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Failure {
+    pub(crate) program: String,
+    pub(crate) code: u8,
+}
+
+impl Pipelines {
+    /// The process is about to run a program.
+    pub(super) fn note_start(&mut self, process: Pid, program: &Path) {
+        self.outputs.remove(&process);
+        self.outputs.extend(Output::of(process).map(|output| (process, output)));
+        if let Some(pipe) = pipe_at(process, 0) {
+            *self.read.entry(pipe).or_insert(true) &= !program.ends_with("head");
+        }
+    }
+
+    /// For a call of `exit_group`.
+    pub(super) fn note_exit(&mut self, call: &Call, view: &View) {
+        if let Some(pipe) = pipe_at(call.thread, 0) {
+            let reader = Wording::of(call.thread, view);
+            let only_tests = reader.name() == "grep" && reader.has_option('q');
+            *self.read.entry(pipe).or_insert(true) &= !only_tests;
+        }
+        match call.arguments[0] as u8 {
+            0 => _ = (self.outputs.remove(&call.thread), self.inherited.remove(&call.thread)),
+            code => _ = self.note_failure(call, code, view),
+        }
+    }
+
+    fn note_failure(&mut self, call: &Call, code: u8, view: &View) -> Option<()> {
+        let (process, parent) = Status::family_of(call.thread)?;
+        let started = self.outputs.remove(&process);
+        let output = started.or_else(|| Output::of(call.thread))?;
+        let own = Wording::of(call.thread, view);
+        // A subshell's own status is often that of its last test, and so is that of `which` or `zgrep`.
+        let is_program = started.is_some() && !own.script_path.as_deref().is_some_and(is_systems);
+        let failure = if is_shell(&own.program) && !is_program {
+            self.inherited.remove(&process).filter(|failure| failure.code == code)?
+        } else {
+            let is_answer = ANSWERS.iter().any(|&(name, most)| own.name() == name && code <= most);
+            let given = own.arguments.get(usize::from(own.script_path.is_some())..);
+            let is_question = matches!(given, Some([only]) if QUESTIONS.contains(&&**only));
+            let program = own.script_path.as_ref().unwrap_or(&own.program);
+            let is_expected = output.is_silenced && is_systems(program);
+            (!is_answer && !is_question && !is_expected && !has_no_reader(call)).then_some(())?;
+            Failure { program: program.file_name()?.to_string_lossy().into(), code }
+        };
+        self.pass_on(failure, output.pipe, parent, view);
+        Some(())
+    }
+
+    fn pass_on(&mut self, failure: Failure, pipe: u64, parent: Pid, view: &View) {
+        if pipe_at(parent, 1) == Some(pipe) {
+            self.inherited.insert(parent, failure);
+            return;
+        }
+        let script = Wording::of(parent, view);
+        if is_shell(&script.program) && !script.mentions(&["pipefail", "PIPESTATUS", "pipestatus"])
+        {
+            self.failures.push((pipe, failure));
+        }
+    }
+
+    /// The first failure that a pipeline has hidden. A pipe that nobody has as its input is the shell's
+    /// own, as for `$(solver)`, whose status the script gets.
+    pub(super) fn take(&mut self) -> Option<Failure> {
+        let is_hidden = |(pipe, _): &(u64, Failure)| self.read.get(pipe) == Some(&true);
+        let hidden = self.failures.drain(..).find(is_hidden);
+        self.read.retain(|&pipe, _| self.outputs.values().any(|output| output.pipe == pipe));
+        self.inherited.clear();
+        hidden.map(|(_, failure)| failure)
+    }
+}
+
+impl Output {
+    fn of(process: Pid) -> Option<Self> {
+        let pipe = pipe_at(process, 1)?;
+        let complaints = fs::read_link(format!("/proc/{}/fd/2", process.as_raw_nonzero()));
+        Some(Self {
+            pipe,
+            is_silenced: complaints.is_ok_and(|path| path == Path::new("/dev/null")),
+        })
+    }
+}
+
+fn pipe_at(process: Pid, descriptor: u8) -> Option<u64> {
+    let link = fs::read_link(format!("/proc/{}/fd/{descriptor}", process.as_raw_nonzero())).ok()?;
+    link.to_str()?.strip_prefix("pipe:[")?.strip_suffix(']')?.parse().ok()
+}
+
+/// Python exits with 1 where others die of `SIGPIPE`.
+fn has_no_reader(call: &Call) -> bool {
+    call.descriptor_numbered(1).and_then(|output| output.copy()).is_ok_and(|output| {
+        let mut watched = [PollFd::new(&output, PollFlags::OUT)];
+        poll(&mut watched, Some(&Timespec::default())).is_ok()
+            && watched[0].revents().contains(PollFlags::ERR)
+    })
+}

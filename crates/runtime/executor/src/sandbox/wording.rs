@@ -1,0 +1,78 @@
+//! What a process has been told to do, as far as its command line and its script say. Some calls look
+//! the same whatever they are for, and then only those words tell.
+
+use std::{
+    ffi::OsStr,
+    fs,
+    io::Read,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use rustix::process::Pid;
+
+use super::View;
+
+const SHELLS: [&str; 9] = ["sh", "ash", "dash", "bash", "ksh", "zsh", "busybox", "mksh", "ksh93"];
+const INTERPRETERS: [&str; 6] = ["python", "perl", "ruby", "julia", "tcsh", "csh"];
+const MOST_SCRIPT_BYTES: u64 = 256 << 10;
+
+/// A process's program, its arguments, and the script that they name if it is an interpreter.
+pub(super) struct Wording {
+    pub(super) program: PathBuf,
+    pub(super) arguments: Vec<String>,
+    pub(super) script_path: Option<PathBuf>,
+    script: String,
+}
+
+impl Wording {
+    /// What cannot be read is empty. It blocks.
+    pub(super) fn of(process: Pid, view: &View) -> Self {
+        let own = PathBuf::from(format!("/proc/{}", process.as_raw_nonzero()));
+        let program = own.join("exe").read_link().unwrap_or_default();
+        let line = fs::read(own.join("cmdline")).unwrap_or_default();
+        let words = line.split(|&byte| byte == 0).skip(1).filter(|word| !word.is_empty());
+        let name = name_of(&program);
+        let mut script = Vec::new();
+        let mut script_path = None;
+        if is_shell(&program) || INTERPRETERS.iter().any(|known| name.starts_with(known)) {
+            let folder = own.join("cwd").read_link().unwrap_or_default();
+            let before_inline_code =
+                words.clone().take_while(|word| !matches!(word, [b'-', .., b'c']));
+            let mut paths = before_inline_code.map(|word| folder.join(OsStr::from_bytes(word)));
+            if let Some((file, path)) = paths.find_map(|path| Some((view.open(&path).ok()?, path)))
+            {
+                script_path = Some(path);
+                let _ = file.take(MOST_SCRIPT_BYTES).read_to_end(&mut script);
+            }
+        }
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        Self { arguments: words.map(text).collect(), script: text(&script), script_path, program }
+    }
+
+    /// Whether one of the terms is there as a whole word, outside the script's comments.
+    pub(super) fn mentions(&self, terms: &[&str]) -> bool {
+        let code = self.script.lines().filter(|line| !line.trim_start().starts_with('#'));
+        let is_between = |letter: char| !letter.is_alphanumeric() && !"-_%".contains(letter);
+        let lines = self.arguments.iter().map(String::as_str).chain(code);
+        lines.flat_map(|line| line.split(is_between)).any(|word| terms.contains(&word))
+    }
+
+    pub(super) fn name(&self) -> &str {
+        name_of(&self.program)
+    }
+
+    /// Whether this letter is among its short options.
+    pub(super) fn has_option(&self, letter: char) -> bool {
+        let mut options = self.arguments.iter().filter_map(|word| word.strip_prefix('-'));
+        options.any(|letters| !letters.starts_with('-') && letters.contains(letter))
+    }
+}
+
+fn name_of(program: &Path) -> &str {
+    program.file_name().and_then(OsStr::to_str).unwrap_or_default()
+}
+
+pub(super) fn is_shell(program: &Path) -> bool {
+    SHELLS.contains(&name_of(program))
+}

@@ -1,0 +1,54 @@
+//! A program that fails where a pipeline hides it fails its attempt, and a sound pipeline does not.
+
+use std::process::{Command, Output};
+
+use crate::{BINARY, failure};
+
+const SOLVER: &str = "printf '#!/bin/sh\\necho half; exit 3' >solver; chmod +x solver";
+
+fn run_locally(shell: &str, line: &str) -> Output {
+    let mut command = Command::new(BINARY);
+    command.args("run --local --tasks 1 --software none --reduce concat -o /dev/stdout".split(' '));
+    command.args(["--", shell, "-c", &format!("{SOLVER}\n{line}\necho done")]).output().unwrap()
+}
+
+#[test]
+fn a_failure_before_the_end_of_a_pipeline_fails_the_attempt() {
+    for (line, words) in [
+        ("./solver | cat", "`solver` exited with code 3"),
+        ("./solver 2>&1 | tee log", "`solver` exited with code 3"),
+        ("./solver 2>/dev/null | sort | cat", "`solver` exited with code 3"),
+        ("{ echo header; ./solver; } | cat", "`solver` exited with code 3"),
+        ("./solver | while read row; do echo $row; done", "`solver` exited with code 3"),
+        ("misfit=$(./solver | tail -1)", "`solver` exited with code 3"),
+        ("cat absent | wc -c", "`cat` exited with code 1"),
+        ("seq 9999 | gzip | head -c 999 >cut; gzip -d <cut | wc -l", "`gzip` exited with code 1"),
+        ("/usr/bin/python3 -Sc 'print(1); 1 / 0' | cat", "exited with code 1"),
+    ] {
+        for shell in ["sh", "bash"] {
+            failure(line, &run_locally(shell, line), 1, &[words, "a pipeline hid that"]);
+        }
+    }
+}
+
+#[test]
+fn a_status_that_is_an_answer_or_that_the_script_has_seen_is_no_failure() {
+    let everywhere = [
+        "{ ./solver || true; } | cat",
+        "row=$(./solver) || echo none",
+        "grep absent solver | wc -l; grep -c absent solver | cat; zgrep absent solver | cat",
+        "echo other | diff - solver | tail -1",
+        "ls *.absent | wc -l; find absent | wc -l; which absent | cat",
+        "cat optional 2>/dev/null | wc -c",
+        "./solver --version | tail -1; ./solver | grep -q GPU; ./solver | head -1",
+        "/usr/bin/python3 -Sc 'while True: print(1)' | sed 1q",
+        "seq 3 | while read row; do [ $row = 1 ] && echo $row; done | cat",
+    ];
+    let in_bash =
+        ["set -o pipefail; ./solver | cat || echo again", "./solver | cat; echo ${PIPESTATUS[0]}"];
+    let cases = everywhere.iter().flat_map(|line| [("sh", line), ("bash", line)]);
+    for (shell, line) in cases.chain(in_bash.iter().map(|line| ("bash", line))) {
+        let output = run_locally(shell, line);
+        assert!(output.stdout.ends_with(b"done\n"), "{shell}: {line}: {output:?}");
+    }
+}
