@@ -129,8 +129,15 @@ impl TestLab {
 
     /// Gives the site's nodes a file or a folder of their own at `path`, by mounting `own` there.
     pub fn mount_on_nodes(&self, at: &str, own: &Path, path: &Path) {
+        self.mount_on_each_node(at, |_| own.into(), path);
+    }
+
+    /// The same, with a folder for each of the hosts, which count from 0.
+    pub fn mount_on_each_node(&self, at: &str, own: impl Fn(usize) -> PathBuf, path: &Path) {
         let hosts = self.options().hosts_at(site(at));
-        for host in hosts.iter().filter(|host| host.role == gridspan_model::Role::Node) {
+        for (number, host) in
+            hosts.iter().filter(|host| host.role == gridspan_model::Role::Node).enumerate()
+        {
             let home = self.folder().home(host);
             let is_node = |process: &PathBuf| {
                 let line = fs::read_to_string(process.join("cmdline")).unwrap_or_default();
@@ -144,7 +151,10 @@ impl TestLab {
             let Some(node) = processes.find(is_node) else { continue };
             let mut mount = Command::new("nsenter");
             mount.arg("-t").arg(node.file_name().unwrap());
-            mount.args(["--all", "--preserve-credentials", "mount", "--bind"]).args([own, path]);
+            mount
+                .args(["--all", "--preserve-credentials", "mount", "--bind"])
+                .arg(own(number))
+                .arg(path);
             assert!(mount.status().unwrap().success());
         }
     }

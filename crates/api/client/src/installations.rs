@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_executor::sandbox::is_systems;
+use gridspan_executor::sandbox::{is_software, is_systems};
 use gridspan_model::{
     Digest, Site,
     folder::RawPath,
@@ -167,9 +167,7 @@ fn keep_what_nodes_can_answer(reads: &mut Reads, work: &Mpi) {
 /// The first entries of a job's register: the installed programs that its command and its scripts
 /// name, and the files of data that its arguments name. `own_files` say where its uploads came from.
 pub(crate) async fn own_programs(work: &Divisible, own_files: &[(String, PathBuf)]) -> OwnPrograms {
-    if work.acceptance.allowed.site_builds {
-        return OwnPrograms::new();
-    }
+    let allows_site_builds = work.acceptance.allowed.site_builds;
     let path_of = |name: &str| own_files.iter().find(|file| file.0 == name).map(|file| &file.1);
     let program = match &work.kernel.program {
         Program::Installed(name) => name.into(),
@@ -181,19 +179,34 @@ pub(crate) async fn own_programs(work: &Divisible, own_files: &[(String, PathBuf
     let mut words = Vec::from_iter(given.map(|path| path.display().to_string()));
     words.extend(work.kernel.arguments.iter().cloned());
     let search_path = SearchPath::of_job(&work.kernel.environment);
-    let named =
-        work.kernel.arguments.iter().flat_map(|word| parts(word)).filter(|path| path.is_absolute());
-    let named = BTreeSet::from_iter(named.map(|path| PathBuf::from_iter(path.components())));
+    let named = work.kernel.arguments.iter().flat_map(|word| parts(word));
+    let named = BTreeSet::from_iter(named.filter_map(as_nodes_name_it));
     let hash_all = move || {
         let words = search_path.mentions(&program, words.iter().map(String::as_str)).words;
-        let is_key = |word: &&PathBuf| word.is_absolute() || word.iter().count() == 1;
+        let is_key = |word: &&PathBuf| {
+            !allows_site_builds && (word.is_absolute() || word.iter().count() == 1)
+        };
         let hash =
             |word: &PathBuf| Some((RawPath::new(word), digest_of(&search_path.find(word)?)?));
-        let data =
-            named.iter().filter_map(|path| Some((RawPath::new(path), digest_of_data(path)?)));
+        let data = named.iter().filter(|path| !allows_site_builds || !may_be_built(path));
+        let data = data.filter_map(|path| Some((RawPath::new(path), digest_of_data(path)?)));
         words.iter().filter(is_key).filter_map(hash).chain(data).collect()
     };
     tokio::task::spawn_blocking(hash_all).await.expect("hashing does not panic")
+}
+
+/// `None` unless the word is an absolute path, which may be joined to a short option.
+fn as_nodes_name_it(word: &Path) -> Option<PathBuf> {
+    let joined = word.to_str()?.strip_prefix('-').and_then(|rest| rest.get(1..));
+    let path = Some(joined.map_or(word, Path::new)).filter(|path| path.is_absolute())?;
+    Some(match path.ancestors().find(|part| part.ends_with("..")) {
+        Some(climb) => climb.canonicalize().ok()?.join(path.strip_prefix(climb).ok()?),
+        None => path.components().collect(),
+    })
+}
+
+fn may_be_built(path: &Path) -> bool {
+    is_software(path) || digest_of(path).is_some()
 }
 
 /// `None` for the system's programs, which are not compared, and for data that is marked as executable.

@@ -237,7 +237,7 @@ pub struct JobStatus {
     /// Whether [`Request::Reads`] has anything to tell.
     #[serde(default)]
     pub has_reads: bool,
-    /// Whether that includes files which must be the same everywhere, and which the client has not given.
+    /// Whether that includes files which must be the same everywhere.
     #[serde(default)]
     pub has_compared_reads: bool,
     pub exclusions: Vec<crate::reads::Exclusion>,

@@ -50,7 +50,7 @@ fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<Strin
     }
     if let Some(path) = &mishaps.trespass {
         return Some(format!(
-            "the kernel tried to write {}, which is not its own. This machine allows no user \
+            "the kernel tried to use {}, which is not its own. This machine allows no user \
              namespaces, so kernels share its temporary folders: keep scratch files in $TMPDIR",
             path.display()
         ));
@@ -85,7 +85,11 @@ impl Runner {
         ran: Result<String, Error>,
     ) -> Result<String, Error> {
         let mishaps = sandbox.processes.take();
-        let stderr = ran?;
+        let stderr = match ran {
+            // That is why it has failed.
+            Err(Error::Kernel(fault)) if mishaps.trespass.is_some() => fault,
+            other => other?,
+        };
         if let Some(why) = mishaps.oversight.clone().or_else(|| sandbox.trace.as_ref()?.oversight())
         {
             return Err(io::Error::other(format!("the kernel could not be watched: {why}")).into());

@@ -96,7 +96,9 @@ fn a_second_site_that_is_out_of_touch_for_a_while_is_awaited() {
 fn however_long_it_stays_away() {
     for is_broken in [true, false] {
         let mut world = consortium(&[4, 4, 0], 1);
-        world.alter(0, |machine| machine.kernels_miscompute = is_broken.then_some(7));
+        if is_broken {
+            world.alter(0, write_rubbish);
+        }
         world.kill_all(world.at(1, Role::Gateway), Death::Killed, None, Some(seconds(300.0)));
         verified(100.0, 4, 1.0).follow(&mut world);
         world.run_for(seconds(200.0));

@@ -113,3 +113,20 @@ fn an_attempt_that_could_not_be_watched_for_want_of_descriptors_does_not_count()
     let output = Command::new("sh").args(["-c", job, BINARY, KERNEL]).output().unwrap();
     failure(job, &output, 1, &["could not be watched"]);
 }
+
+#[test]
+fn a_helper_may_ask_to_be_killed_with_its_parent_and_that_excuses_no_earlier_death() {
+    let script = "import ctypes, os, signal, sys
+gone, alive = os.pipe()
+if not os.fork():
+    ready, told = os.pipe()
+    if not os.fork():
+        ctypes.CDLL(None).prctl(1, signal.SIGKILL)
+        if sys.argv[1] == 'early': os.kill(os.getpid(), signal.SIGKILL)
+        os.close(told); signal.pause()
+    os.close(told); os.read(ready, 1); os._exit(0)
+os.close(alive); os.read(gone, 1); print('done')";
+    let output = run_locally(script, "-j1", &["with its parent"]);
+    assert_eq!(output.stdout, b"done\n", "{output:?}");
+    failure("early", &run_locally(script, "-j1", &["early"]), 1, &["SIGKILL"]);
+}

@@ -92,3 +92,18 @@ fn every_folder_is_listed_in_the_order_of_its_names() {
     let job = format!("--tasks 1 --reduce concat -b shots=shots -- sh -ec '{script}'");
     workstation.expect(&job, b"a b c . .. sorted\n");
 }
+
+#[test]
+fn a_cache_keeps_nothing_of_an_attempt_that_verify_has_rejected() {
+    let topology = gridspan_lab::testing::THREE_SITES.replace("nodes = 2", "nodes = 1");
+    let workstation = Workstation::on(&topology);
+    let job = |options: &str| {
+        format!(
+            "gridspan run --tasks 1 --reduce concat -o /dev/stdout {options} -- \
+             sh -c 'cd $GRIDSPAN_CACHE; [ -e table ] || echo ${{RIGHT:-$GRIDSPAN_SITE}} >table; cat table'"
+        )
+    };
+    workstation.fails(&job("--sites north,west --verify all"), 1, &["different outputs"]);
+    workstation.lab.wait_until_nodes_have_no_job();
+    assert_eq!(workstation.run(&job("--sites west -x RIGHT=right")), "right\n");
+}

@@ -6,6 +6,7 @@ mod chains;
 mod crashes;
 mod crop;
 mod faults;
+mod generated;
 mod incremental;
 mod installations;
 mod kept_work;

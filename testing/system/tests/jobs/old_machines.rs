@@ -40,3 +40,14 @@ fn without_namespaces_a_kernel_fails_rather_than_take_anothers_file_in_tmp_for_i
     );
     assert!(printed.contains("$TMPDIR") && printed.ends_with("\ntrial\n"), "{printed}");
 }
+
+#[test]
+fn nor_does_it_read_what_earlier_chunks_have_left_there_although_all_may_add_to_a_log() {
+    let printed = without_namespaces(
+        "four() { run -j 1 --tasks 4 -o out -- sh -ec \"$1\" 2>said && cat out || grep -o '.TMPDIR' said; }
+         four 'echo $GRIDSPAN_CHUNK >>/tmp/rows; cat /tmp/rows'
+         four 'test -e /tmp/shot || echo $GRIDSPAN_CHUNK >/tmp/shot; cat /tmp/shot'
+         four 'date >>/tmp/log; : >/tmp/own; echo $GRIDSPAN_CHUNK >>/tmp/own; cat /tmp/own'",
+    );
+    assert_eq!(printed, "$TMPDIR\n$TMPDIR\n0\n1\n2\n3\n");
+}

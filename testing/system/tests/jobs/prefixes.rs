@@ -49,6 +49,14 @@ fn install(sites: &Sites, site: &str, top: &str) -> String {
     own
 }
 
+/// Puts `apps/SITE/env/bin` on the `PATH` of the site's kernels.
+pub fn use_own_prefix(sites: &Sites, site: &str) {
+    let bin = sites.path(&format!("apps/{site}/env/bin"));
+    let hosts = sites.workstation.lab.folder().logs().with_file_name(format!("sites/{site}/hosts"));
+    let edit = r#"for file in "$0"/*/node*.env; do printf '\nPATH=%s:/usr/bin:/bin\n' "$1" >>"$file"; done"#;
+    assert!(Command::new("sh").args(["-c", edit]).args([hosts, bin]).status().unwrap().success());
+}
+
 /// North and east have equal installations. Returns east's folder too.
 fn two_installations() -> (Sites, String) {
     let sites = Sites::new();
@@ -57,10 +65,7 @@ fn two_installations() -> (Sites, String) {
     compiler.args(["-o", "finder", "finder.c"]).current_dir(sites.path(""));
     assert!(compiler.status().unwrap().success());
     let [_, at_east] = ["north", "east"].map(|site| {
-        let bin = sites.path(&format!("apps/{site}/env/bin"));
-        let hosts = sites.workstation.lab.folder().logs().with_file_name(format!("sites/{site}/hosts"));
-        let edit = r#"for file in "$0"/*/node*.env; do printf '\nPATH=%s:/usr/bin:/bin\n' "$1" >>"$file"; done"#;
-        assert!(Command::new("sh").args(["-c", edit]).args([hosts, bin]).status().unwrap().success());
+        use_own_prefix(&sites, site);
         install(&sites, site, "apps")
     });
     (sites, at_east)

@@ -23,9 +23,12 @@ pub struct Sites {
 
 impl Sites {
     pub fn new() -> Self {
-        let (folder, topology) =
-            (TempDir::new().unwrap(), THREE_SITES.replace("nodes = 2", "nodes = 1"));
-        let lab = TestLab::up_with(BINARY, &topology, |options| {
+        Self::on(&THREE_SITES.replace("nodes = 2", "nodes = 1"))
+    }
+
+    pub fn on(topology: &str) -> Self {
+        let folder = TempDir::new().unwrap();
+        let lab = TestLab::up_with(BINARY, topology, |options| {
             options.readable.push(folder.path().into());
             options.per_site.push(folder.path().join("licences"));
         });

@@ -392,20 +392,33 @@ fn a_file_of_data_that_the_command_names_is_the_submitting_machines() {
     };
     sites.workstation.fails(&run("north"), 1, &["velocity differs between the submitting machine"]);
     assert_eq!(sites.workstation.run(&run("north,east")), "new\n");
+    let climbing = sites.path("apps/../apps/velocity").display().to_string();
+    for command in [
+        format!("--site-builds -- cat {velocity}"),
+        format!("-- cat {climbing}"),
+        format!("-- grep -v -f{velocity} /proc/version"),
+    ] {
+        let run = format!("gridspan run --tasks 1 --sites north --reduce concat -o out {command}");
+        sites.workstation.fails(&run, 1, &["velocity differs between the submitting machine"]);
+    }
 }
 
 #[test]
 fn so_is_one_that_the_kernel_finds_by_itself() {
     let sites = Sites::new();
-    sites.install("apps/table", "new\n");
+    sites.install("apps/lib/table", "new\n");
     sites.install("apps/same", "same\n");
     for site in ["north", "east", "west"] {
-        sites.at(site, "apps", &[("table", "old\n"), ("same", "same\n"), ("theirs", "theirs\n")]);
+        sites.at(
+            site,
+            "apps",
+            &[("lib/table", "old\n"), ("same", "same\n"), ("theirs", "theirs\n")],
+        );
     }
     let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout";
     sites.kernel("cat $apps/apps/$1");
-    let words = ["apps/table on the nodes, and this machine has another version"];
-    sites.workstation.fails(&format!("{run} --id stale -- ./kernel table"), 1, &words);
+    let words = ["apps/lib/table on the nodes, and this machine has another version"];
+    sites.workstation.fails(&format!("{run} --id stale -- ./kernel lib/table"), 1, &words);
     sites.workstation.fails("gridspan wait stale", 1, &words);
     assert_eq!(sites.workstation.run("gridspan fetch stale -o /dev/stdout"), "old\n");
     for name in ["same", "theirs"] {

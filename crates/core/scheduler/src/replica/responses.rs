@@ -60,7 +60,7 @@ impl LeaderView<'_> {
             programs,
             job_record,
             has_reads: !entry.kept.reads.sites.is_empty(),
-            has_compared_reads: entry.kept.reads.has_found_any(),
+            has_compared_reads: catalog.has_compared_reads(&entry.kept),
             exclusions: entry.kept.reads.exclusions.clone(),
             began_as: entry.kept.began_as.unwrap_or(job),
             forerunners: entry.kept.forerunners.clone(),

@@ -358,7 +358,11 @@ async fn runner(
     let compiled = context.compiled_code_of(job.owner);
     let runner =
         Runner::sharing(setup(context, job, files, policy), idle.unwrap_or_default(), compiled);
-    let runner = Arc::new(runner.with_own_files(files.digest));
+    // The node does not hear which outputs `--verify` rejects, so such a job shares its cache with no other.
+    let salt = job.work.acceptance.verify.map(|_| rand::random());
+    let own_files =
+        salt.map_or(files.digest, |salt| blake3::keyed_hash(&salt, files.digest.as_bytes()));
+    let runner = Arc::new(runner.with_own_files(own_files));
     *slot = Some((files.clone(), covered, runner.clone()));
     Ok(runner)
 }

@@ -41,7 +41,7 @@ const MODULES: &str = "modules";
 const INSTALLERS_RECORDS: [&str; 4] = [".dist-info", ".egg-info", ".egg-link", ".pth"];
 
 /// What comes before the name of a file that a program finds under its own prefix, or misses there.
-const PREFIX: &str = "prefix";
+pub const PREFIX: &str = "prefix";
 
 /// Bounds the search for an untraced kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;

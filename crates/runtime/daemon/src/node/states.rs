@@ -8,6 +8,7 @@ use std::{
         ffi::OsStrExt,
         fs::{FileExt, MetadataExt},
     },
+    path::Path,
     sync::Mutex,
     time::UNIX_EPOCH,
 };
@@ -20,7 +21,8 @@ use gridspan_protocol::reads::{Depth, State, Use};
 
 use super::{
     Context,
-    scope::{Scope, may_hold_its_prefix},
+    relocated::without_prefixes,
+    scope::{PREFIX, Scope, may_hold_its_prefix},
 };
 
 /// A larger file is probably a survey, of which each kernel reads a little and which every node would
@@ -163,26 +165,22 @@ pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) ->
     match file.and_then(|file| file.take(MOST_TEXT_BYTES).read_to_end(&mut text)) {
         Err(error) if is_owners_trouble(&error) => Err(error),
         Ok(bytes) if (bytes as u64) < MOST_TEXT_BYTES && !text.contains(&0) => {
-            Ok(State { contents: Some(without_absolute_paths(&text)), ..state })
+            let below_prefix = used
+                .path()
+                .strip_prefix(PREFIX)
+                .unwrap_or(used.path())
+                .iter()
+                .rev()
+                .take_while(|&part| part != "..")
+                .count();
+            let places = [scope.view.resolve(&sighted.path)?, sighted.path.to_path_buf()];
+            let own =
+                Vec::from_iter(places.iter().flat_map(|place| place.ancestors().nth(below_prefix)));
+            let exists = |path: &Path| scope.view.resolve(path).is_ok_and(|real| real.exists());
+            Ok(State { contents: Some(without_prefixes(&text, &own, exists)), ..state })
         }
         _ => Ok(state),
     }
-}
-
-/// To leave out only the host's own prefix would not do: a copy may still hold the original's.
-fn without_absolute_paths(text: &[u8]) -> Digest {
-    let is_in_word =
-        |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"/._+-@~})".contains(byte);
-    let mut hasher = blake3::Hasher::new();
-    for word in text.chunk_by(|one, next| is_in_word(one) == is_in_word(next)) {
-        let is_path =
-            |rest: &[u8]| rest.first().is_some_and(u8::is_ascii_alphabetic) && rest.contains(&b'/');
-        hasher.update(match word {
-            [b'/', rest @ ..] | [b'-', _, b'/', rest @ ..] if is_path(rest) => b"/",
-            _ => word,
-        });
-    }
-    Digest(hasher.finalize().into())
 }
 
 fn names_in(folder: &Sighted, view: &View) -> io::Result<Vec<u8>> {

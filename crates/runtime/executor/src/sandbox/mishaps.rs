@@ -48,7 +48,7 @@ pub(crate) struct Mishaps {
     pub(crate) crash: Option<c_int>,
     /// Of a program before the end of a pipeline.
     pub(crate) hidden_failure: Option<Failure>,
-    /// A file in the machine's temporary folders that is not the kernel's, and that it tried to write.
+    /// A file in the machine's temporary folders that is not the kernel's, and that it tried to use.
     pub(crate) trespass: Option<PathBuf>,
     /// Why the owner could not see all that happened, as for want of descriptors.
     pub(crate) oversight: Option<String>,
@@ -70,7 +70,7 @@ struct Seen {
     is_ending: bool,
     sent: Sent,
     pipelines: Pipelines,
-    /// Lasts until the attempt has been judged.
+    /// Lasts until the kernel has ended and been judged.
     attempt: Arc<()>,
     /// The ends are next looked at when so many are followed.
     next_look: usize,
@@ -79,8 +79,10 @@ struct Seen {
 struct Followed {
     process: OwnedFd,
     status: Status,
-    /// The subreaper may kill it.
+    /// The subreaper may kill it, or Linux will as it has asked.
     is_left_over: bool,
+    /// It has asked to be killed when this parent ends.
+    ends_with: Option<Pid>,
     /// It runs `sleep`. To end that is how a person hurries a script, and loses no work.
     only_waits: bool,
 }
@@ -109,10 +111,8 @@ pub(super) fn calls(is_traced: bool) -> Result<Vec<(c_long, Vec<SeccompRule>)>, 
             let is_not = |signal: c_int| is(place, SeccompCmpOp::Ne, signal as u64);
             calls.push((number, vec![SeccompRule::new(vec![is_not(0)?, is_not(libc::SIGURG)?])?]));
         }
-        let asks_for_signal = SeccompRule::new(vec![
-            is(0, SeccompCmpOp::Eq, libc::PR_SET_PDEATHSIG as u64)?,
-            is(1, SeccompCmpOp::Ne, libc::SIGKILL as u64)?,
-        ])?;
+        let asks_for_signal =
+            SeccompRule::new(vec![is(0, SeccompCmpOp::Eq, libc::PR_SET_PDEATHSIG as u64)?])?;
         calls.extend([(libc::SYS_prctl, vec![asks_for_signal]), (libc::SYS_setsid, vec![])]);
     }
     Ok(calls)
@@ -181,7 +181,9 @@ impl ProcessWatch {
         let mut seen = self.0.lock().unwrap();
         seen.look_at_unreaped(Target::All);
         seen.look_at_ends();
-        seen.attempt = Arc::default();
+        if seen.is_ending {
+            seen.attempt = Arc::default();
+        }
         seen.mishaps.hidden_failure = seen.pipelines.take();
         mem::take(&mut seen.mishaps)
     }
@@ -207,6 +209,7 @@ impl Seen {
                     process,
                     status: Status::of(id)?,
                     is_left_over: self.is_ending,
+                    ends_with: None,
                     only_waits: false,
                 },
             ))
@@ -216,6 +219,12 @@ impl Seen {
 
     /// Returns whether a process that it is for has a handler for it.
     fn note_signal(&mut self, call: &Call, signal: c_int) -> io::Result<bool> {
+        if (call.number, signal) == (libc::SYS_prctl, libc::SIGKILL) {
+            if let Some((id, parent)) = Status::family_of(call.thread) {
+                self.followed.entry(id).and_modify(|known| known.ends_with = Some(parent));
+            }
+            return Ok(false);
+        }
         let sender = Status::of(call.thread)?;
         let target = signals::target_of(call, sender)?;
         // The signal must not excuse a death that has come before it.
@@ -238,11 +247,13 @@ impl Seen {
             let [first, thread] = [first, thread].map(Pid::as_raw_nonzero);
             fs::exists(format!("/proc/{first}/task/{thread}")).unwrap_or(false)
         };
-        if self.first.is_some_and(has_thread) {
+        let is_first = self.first.is_some_and(has_thread);
+        let is_left = |other: &Followed| is_first || other.ends_with.is_some_and(has_thread);
+        if is_first || self.followed.values().any(is_left) {
             self.look_at_unreaped(Target::All);
             self.look_at_ends();
-            self.followed.values_mut().for_each(|left| left.is_left_over = true);
-            self.is_ending = true;
+            self.followed.values_mut().for_each(|other| other.is_left_over |= is_left(other));
+            self.is_ending |= is_first;
         }
     }
 

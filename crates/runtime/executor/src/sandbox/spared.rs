@@ -5,7 +5,7 @@
 //! This is no guard against a program that means harm.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, Weak},
@@ -80,6 +80,8 @@ pub struct Spared {
     temporary: Vec<PathBuf>,
     /// What kernels have made in the temporary folders, each with the attempt that last wrote it.
     made: Arc<Mutex<HashMap<PathBuf, Weak<()>>>>,
+    /// The files there to which an attempt has added after somebody else. Each may be a log, which none reads.
+    shared: Arc<Mutex<HashSet<PathBuf>>>,
 }
 
 impl Spared {
@@ -90,6 +92,7 @@ impl Spared {
             own: Vec::new(),
             temporary: TEMPORARY_FOLDERS.iter().flat_map(fs::canonicalize).collect(),
             made: Arc::default(),
+            shared: Arc::default(),
         }
     }
 
@@ -112,9 +115,7 @@ impl Spared {
                 Change::Opens(flags) => argument(flags) as c_int,
                 _ => libc::O_WRONLY,
             };
-            if flags & libc::O_ACCMODE == libc::O_RDONLY {
-                return Ok(());
-            }
+            let only_reads = flags & libc::O_ACCMODE == libc::O_RDONLY;
             let change = match change {
                 Change::Opens(_) if flags & libc::O_EXCL != 0 => Change::Makes,
                 Change::Opens(_) => Change::Writes,
@@ -123,13 +124,37 @@ impl Spared {
             let folder = folder.map_or(libc::AT_FDCWD, |place| argument(place) as c_int);
             let path = match call.full_path(folder, argument(path)) {
                 Err(Errno::NOENT | Errno::FAULT) => return Ok(()),
+                Err(_) if only_reads => return Ok(()),
                 outcome => outcome?,
             };
+            if flags & libc::O_ACCMODE != libc::O_WRONLY
+                && flags & (libc::O_TRUNC | libc::O_EXCL) == 0
+            {
+                self.judge_reading(&path, processes)?;
+            }
+            if only_reads {
+                return Ok(());
+            }
             let appends = flags & (libc::O_APPEND | libc::O_TRUNC) == libc::O_APPEND;
             real_path(&path, change)
                 .map_or(Ok(()), |real| self.judge(real, change, appends, processes))
         };
         Some(rows.try_for_each(judge).map(|()| Answer::Proceeds))
+    }
+
+    /// On a node, a kernel would find nothing that another has left in a temporary folder.
+    fn judge_reading(&self, path: &Path, processes: &ProcessWatch) -> Result<(), Errno> {
+        if self.writable.iter().chain(&self.own).any(|folder| path.starts_with(folder)) {
+            return Ok(());
+        }
+        let is_anothers = |maker: &Weak<()>| !maker.ptr_eq(&processes.attempt());
+        let is_left = self.made.lock().unwrap().get(path).is_some_and(is_anothers)
+            || self.shared.lock().unwrap().contains(path);
+        if is_left && path.metadata().is_ok_and(|about| about.is_file() && about.len() > 0) {
+            processes.note_trespass(path.into());
+            return Err(Errno::NOENT);
+        }
+        Ok(())
     }
 
     fn judge(
@@ -161,6 +186,12 @@ impl Spared {
         let maker = path.ancestors().find_map(|part| made.get(part));
         let is_free =
             maker.is_some_and(|maker| maker.ptr_eq(&attempt) || maker.strong_count() == 0);
+        let shared = &mut *self.shared.lock().unwrap();
+        if there.is_none() || !appends && is_free && change != Change::Removes {
+            shared.remove(&path);
+        } else if appends && !maker.is_some_and(|maker| maker.ptr_eq(&attempt)) {
+            shared.insert(path.clone());
+        }
         match change {
             // It stays the kernel's, since the call may yet fail.
             Change::Removes if is_free => {}

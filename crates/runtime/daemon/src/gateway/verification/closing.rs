@@ -1,6 +1,10 @@
 //! A site's part in a job's closing check: it holds the job's register against what its nodes have.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    sync::Arc,
+};
 
 use gridspan_protocol::{
     call::{Call, Machine},
@@ -64,34 +68,67 @@ async fn find(context: &Context, job: &GatewayJob) -> Option<Finding> {
     }
 }
 
-/// Those that no host has as the work found them, what is there instead, and a host that says so.
-/// The first host usually has all, and no other then reads anything. `None` if none answers.
+/// Those that the site does not have as the work found them, what is there instead, and a host that says
+/// so. The first host usually has all, and no other then reads anything. `None` if none answers.
 async fn compare(
     context: &Context,
     job: &GatewayJob,
-    mut unmatched: Vec<Expected>,
+    mut expected: Vec<Expected>,
 ) -> Option<(Vec<Expected>, Differences, String)> {
     let mut nodes = Vec::from_iter(programs::nodes(context));
     nodes.shuffle(&mut rand::rng());
-    let (mut found, mut hosts) = (Differences::new(), Vec::new());
+    let mut hosts = BTreeMap::<IpAddr, Differences>::new();
+    let mut unmatched = expected.clone();
+    // Whether one host has all that any has as the work found it.
+    let mut has_one_version = true;
     for node in nodes {
         let Machine::Node(address) = node else { continue };
-        if hosts.contains(&address.ip()) {
+        if hosts.contains_key(&address.ip()) {
             continue;
         }
-        let Some(differences) = ask(context, job, node, &unmatched).await else { continue };
-        hosts.push(address.ip());
+        let Some(mut differences) = ask(context, job, node, &unmatched).await else { continue };
+        // A host vouches for what the others lack only once it has answered for all.
+        let may_vouch = differences.len() < unmatched.len() || !has_one_version;
+        if may_vouch && unmatched.len() < expected.len() {
+            let Some(all) = ask(context, job, node, &expected).await else { continue };
+            differences = all;
+        }
         unmatched.retain(|entry| differences.contains_key(&entry.used));
-        found.extend(differences.into_iter().filter(|(_, state)| state.contents.is_some()));
+        if may_vouch {
+            has_one_version = differences.len() == unmatched.len();
+        }
+        hosts.insert(address.ip(), differences);
         // Another site's own paths are missing on every host, and nothing follows from that.
-        let is_disputed = |entry: &Expected| entry.is_own || found.contains_key(&entry.used);
-        if unmatched.is_empty()
-            || hosts.len() >= HOSTS_FOR_A_MISS && !unmatched.iter().any(is_disputed)
-        {
+        let is_disputed = |entry: &Expected| entry.is_own || rival_of(entry, &hosts).is_some();
+        let is_settled = unmatched.is_empty()
+            || hosts.len() >= HOSTS_FOR_A_MISS && !unmatched.iter().any(is_disputed);
+        if is_settled && has_one_version {
             break;
         }
     }
-    Some((unmatched, found, hosts.pop()?.to_string()))
+    if !has_one_version {
+        // Each has had a part of it. Nothing has changed, but the work may mix their versions.
+        let lacking = BTreeSet::from_iter(unmatched.iter().map(|entry| &entry.used));
+        expected
+            .retain(|entry| !lacking.contains(&entry.used) && rival_of(entry, &hosts).is_some());
+        unmatched.extend(expected.into_iter().map(|entry| Expected { is_own: false, ..entry }));
+    }
+    let mut witness = *hosts.keys().next()?;
+    let mut found = Differences::new();
+    for entry in unmatched.iter().rev() {
+        if let Some((host, state)) = rival_of(entry, &hosts) {
+            witness = host;
+            found.insert(entry.used.clone(), state);
+        }
+    }
+    Some((unmatched, found, witness.to_string()))
+}
+
+/// A host that has something else there, and what.
+fn rival_of(entry: &Expected, hosts: &BTreeMap<IpAddr, Differences>) -> Option<(IpAddr, State)> {
+    hosts.iter().find_map(|(&host, differences)| {
+        Some((host, *differences.get(&entry.used).filter(|state| state.contents.is_some())?))
+    })
 }
 
 async fn ask(

@@ -1,0 +1,95 @@
+//! Makes a script or a setting the same under every prefix that its installer may have written into it.
+//!
+//! Only what is known to be a prefix is left out. Any other path may name another model, and a word
+//! between slashes may be a pattern.
+
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
+
+use gridspan_model::Digest;
+
+/// What comes before one of these is some installation's prefix.
+const OF_CODE: [&str; 5] = ["bin", "include", "lib", "lib64", "libexec"];
+
+/// How the name of a variable ends that is given a prefix alone.
+const VARIABLES: [&str; 4] = ["prefix", "root", "home", "env"];
+
+/// `own` are the names of the prefix under which the text lies. It blocks.
+pub fn without_prefixes(text: &[u8], own: &[&Path], exists: impl Fn(&Path) -> bool) -> Digest {
+    let is_in_word =
+        |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"/._+-@~})".contains(byte);
+    let mut hasher = blake3::Hasher::new();
+    let mut before: &[u8] = &[];
+    for word in text.chunk_by(|one, next| is_in_word(one) == is_in_word(next)) {
+        let (option, rest) = word.split_at(if matches!(word, [b'-', _, b'/', ..]) { 2 } else { 0 });
+        let path = Path::new(OsStr::from_bytes(rest));
+        let is_path = path.is_absolute() && path.iter().count() > 2;
+        // A copy may still hold the original's prefix, which then leads nowhere.
+        let is_prefix = || {
+            let name = String::from_utf8_lossy(before).to_lowercase();
+            own.contains(&path)
+                || VARIABLES.iter().any(|end| name.ends_with(end))
+                    && (own.iter().any(|prefix| prefix.starts_with(path)) || !exists(path))
+        };
+        let tail = || after_prefix(path, own, &exists);
+        match is_path.then(|| is_prefix().then_some(Path::new("")).or_else(tail)).flatten() {
+            Some(tail) => hasher.update(option).update(b"\0").update(tail.as_os_str().as_bytes()),
+            None => hasher.update(word),
+        };
+        before = if is_in_word(&word[0]) { word } else { before };
+    }
+    Digest(hasher.finalize().into())
+}
+
+/// The end of a path that this installation has too, or else the place of another installation's code.
+fn after_prefix<'a>(
+    path: &'a Path,
+    own: &[&Path],
+    exists: impl Fn(&Path) -> bool,
+) -> Option<&'a Path> {
+    let mut tails = path.ancestors().skip(1).filter_map(|start| path.strip_prefix(start).ok());
+    let is_own = |tail: &&Path| {
+        own.iter().any(|prefix| {
+            let here = prefix.join(tail);
+            here == path || tail.iter().count() > 1 && exists(&here)
+        })
+    };
+    // Much lies under `/var/lib` that is no code.
+    let is_code = |tail: &&Path| {
+        OF_CODE.iter().any(|folder| tail.starts_with(folder))
+            && path != Path::new("/var").join(tail)
+    };
+    tails.clone().filter(is_own).last().or_else(|| tails.find(is_code))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_are_the_same_only_if_they_differ_in_nothing_but_prefixes() {
+        let digest = |text: &str, prefix: &str| {
+            let exists = |path: &Path| {
+                path.starts_with("/data") || Path::new(prefix).join("share/table").starts_with(path)
+            };
+            without_prefixes(text.as_bytes(), &[prefix.as_ref()], exists)
+        };
+        for (here, there, are_same) in [
+            ("cd /opt/su", "cd /sw/b/su", true),
+            ("cat /opt/su/share/table", "cat /sw/b/su/share/table", true),
+            ("cat /opt/su/share/table", "cat /opt/su/share/table", true),
+            ("CWPROOT='/opt/su'", "CWPROOT='/opt/su'", true),
+            ("#!/opt/python/bin/python3", "#!/sw/b/python/bin/python3", true),
+            ("cc -I/opt/fftw/include", "cc -I/sw/fftw/include", true),
+            ("model=/data/new/vel", "model=/data/new/vel", true),
+            ("model=/data/new/vel", "model=/data/old/vel", false),
+            ("DATA_ROOT=/data/new", "DATA_ROOT=/data/old", false),
+            ("cat /opt/su/share/new", "cat /sw/b/su/share/old", false),
+            ("/opt/su/bin/new", "/sw/b/su/bin/old", false),
+            ("cc -I/opt/fftw/include", "cc -L/opt/fftw/include", false),
+            ("awk '/new/'", "awk '/old/'", false),
+            ("sed /new/d", "sed /old/d", false),
+        ] {
+            assert_eq!(digest(here, "/opt/su") == digest(there, "/sw/b/su"), are_same, "{here}");
+        }
+    }
+}
