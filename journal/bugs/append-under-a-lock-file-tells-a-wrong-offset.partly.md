@@ -2,12 +2,12 @@
 
 **Found by** an independent test of MPI jobs.
 
-**Seen.** Three nodes appended to an archive under a lock file, and noted `tell()`. The index was 0 0 0 1000 for 0 1000 2000 3000.
+**Seen.** Three nodes appended to an archive under a lock file, and noted `tell()`. The index was 0 0 0 1000 for 0 1000 2000 3000. After a first fix it was still wrong once another node had cut the file short.
 
-**Cause.** A lock did not refresh files that were open only for writing, so Linux kept their old lengths.
+**Cause.** A lock did not refresh files that were open only for writing, and a mount can tell Linux only of a greater length.
 
-**Fix.** A lock refreshes all open files. Two cases remain in which `tell()` is stale, though the bytes land rightly: turns that take no lock, and a file that another node has cut shorter, since a mount can only tell Linux of a greater length.
+**Fix.** A lock or a sync refreshes all open files. Where a length has changed, the node looks the file up in the ranks' own mount, which makes Linux take either. `tell()` is still stale in turns that take no lock, though the bytes land rightly.
 
-**Test.** `any_lock_guards_any_file_however_it_ends` in `testing/system/tests/folder`, habit `random_turns`.
+**Test.** The habit `random_turns`, and `offsets_dates_and_locks_are_right_after_another_nodes_turn` in `testing/system/tests/folder`.
 
-**Cost.** A lock fetches the last block of each open file that another node has made longer. Not measured.
+**Cost.** A lock starts a thread for each open file whose length another node has changed. Not measured.

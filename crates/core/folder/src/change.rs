@@ -104,12 +104,12 @@ pub enum Change {
     },
     /// All the ranks of this site, by its index, have ended and have published what they wrote.
     Ended(u16),
-    /// A rank has looked for this name in one of the user's folders, in vain.
+    /// A rank has looked for this name in vain.
     Missed(Place),
     /// In its copy, a rank has put a new folder in this one's place. It keeps its inode here, since
     /// other ranks return their files into it.
     Renew(InodeId),
-    /// A rank has listed one of the user's folders.
+    /// A rank has listed a folder.
     Browsed(InodeId),
     /// A rank has found one of the user's files, folders or links by its name.
     Seen(InodeId),

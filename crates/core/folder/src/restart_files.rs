@@ -91,7 +91,9 @@ impl RestartFiles {
     pub(crate) fn role_at(&self, tree: &Tree, place: &Place) -> Option<Role> {
         let (whole, top) = self.locate(tree, place).filter(|_| !is_of_mpi_io(&place.name))?;
         let matches = |glob: &Glob, path: &Path| glob.matches(path, path.strip_prefix(&top).ok());
-        if matches(&self.restart, &whole) {
+        // `restart.{step}` is a glob that also matches a draft such as `restart.7.tmp`.
+        let has_step = || self.step_at(tree, place).is_some_and(|name| name.is_known());
+        if matches(&self.restart, &whole) && (!self.is_marked() || has_step()) {
             return Some(Role::Restart);
         }
         let mut paths = whole.ancestors().take_while(|path| !top.starts_with(path));

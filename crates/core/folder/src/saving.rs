@@ -250,7 +250,7 @@ impl Tree {
         let missed = self
             .missed
             .iter()
-            .filter_map(|at| Some(RawPath::new(self.found.get(&at.folder)?.path.join(&*at.name))));
+            .filter_map(|at| Some(RawPath::new(self.users_path(at.folder)?.join(&*at.name))));
         let seen = self.seen.as_ref().map(|seen| {
             let seen = seen.iter().filter_map(|id| self.found.get(id));
             let unread = seen.filter(|found| !self.read.contains(&found.path));
@@ -260,11 +260,17 @@ impl Tree {
         (ChangeSet { changes, inputs, missed: missed.collect(), browsed, seen }, left_out)
     }
 
+    /// Where the same job would find a folder. The next run does not make one that this has left.
+    fn users_path(&self, folder: InodeId) -> Option<PathBuf> {
+        let found = self.found.get(&folder).map(|found| found.path.to_path_buf());
+        found.or_else(|| self.path_of(folder))
+    }
+
     fn browsed(&self) -> Vec<Browsed> {
         let mut folders = BTreeMap::new();
-        for found in self.browsed.iter().filter_map(|id| self.found.get(id)) {
-            let folder = Browsed { path: found.path.clone(), names: BTreeSet::new() };
-            folders.insert(&*found.path, folder);
+        for path in self.browsed.iter().filter_map(|&id| self.users_path(id)) {
+            let folder = Browsed { path: RawPath::new(&path), names: BTreeSet::new() };
+            folders.insert(path, folder);
         }
         for found in self.found.values() {
             if let Some(folder) = found.path.parent().and_then(|parent| folders.get_mut(parent)) {
@@ -308,15 +314,17 @@ impl Tree {
         !gone.is_empty()
     }
 
-    /// Whether a file of the user's is gone, and neither another is in its place nor a new one as long.
+    /// Whether a file of the user's is gone, and no file with bytes has taken its place. One that a
+    /// rank has renamed in its copy of the folder comes back as a new file of its length and date.
     pub fn lacks_an_original(&self) -> bool {
-        let (paths, new_sizes): (BTreeSet<_>, BTreeSet<_>) = (self.paths().into_iter())
-            .map(|(path, id)| {
-                (path, (!self.found.contains_key(&id)).then(|| self.inodes[&id].bytes))
-            })
-            .unzip();
-        self.gone_originals().any(|file| {
-            !paths.contains(&file.path) && !new_sizes.contains(&Some(file.original.bytes))
+        let mut files = self.paths();
+        files.retain(|(_, id)| self.inodes[id].kind == Kind::File && self.inodes[id].bytes > 0);
+        let new = files.iter().filter(|(_, id)| !self.found.contains_key(id));
+        let new = new.map(|(_, id)| &self.inodes[id]).map(|file| (file.bytes, file.modified));
+        let new = BTreeSet::from_iter(new);
+        let paths = BTreeSet::from_iter(files.iter().map(|(path, _)| path));
+        self.gone_originals().any(|Found { path, original }| {
+            !paths.contains(path) && !new.contains(&(original.bytes, original.modified))
         })
     }
 

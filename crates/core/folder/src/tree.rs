@@ -42,7 +42,7 @@ pub struct Tree {
     /// The names that ranks have looked for in vain, and have not given to anything since.
     #[serde(default)]
     pub(crate) missed: BTreeSet<Place>,
-    /// The user's folders that ranks have listed.
+    /// The folders that ranks have listed.
     #[serde(default)]
     pub(crate) browsed: BTreeSet<InodeId>,
     /// All of the user's that they have found by name. `None` if an earlier release began the tree.
@@ -340,10 +340,19 @@ impl Tree {
         {
             self.overrun.insert(id);
         }
-        if let Some(span) = change.span(length)
-            && self.overrun.remove(&id)
-            && span.start >= length
-        {
+        if !self.overrun.contains(&id) {
+            return;
+        }
+        let spans = match change {
+            Change::Write { stretches, .. } => {
+                Vec::from_iter(stretches.iter().map(|(range, _)| range.clone()))
+            }
+            _ => Vec::from_iter(change.span(length)),
+        };
+        if spans.iter().any(|span| span.start < length && length <= span.end) {
+            self.overrun.remove(&id);
+        } else if spans.iter().any(|span| span.end > length) {
+            self.overrun.remove(&id);
             self.repeated.extend(self.path_of(id).map(RawPath::new));
         }
     }

@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_folder::{
-    Calls, Change, Clock, Found, Freed, InodeId, Intent, Lock, Logged, Operation, Packed, PieceId,
-    Place, Refusal, Role, Store, Stretch,
+    Calls, Change, Clock, Found, Freed, InodeId, Intent, Lock, LockOwner, Logged, Operation,
+    Packed, PieceId, Place, Refusal, Role, Store, Stretch,
 };
 use gridspan_model::{
     folder::{Kind, Modified, RawPath},
@@ -92,6 +92,10 @@ pub enum Submission {
         #[serde(default)]
         has_strays: bool,
     },
+    /// As `Record`, for bytes that were written at this time, and have been held since.
+    RecordHeld(Change, Modified),
+    /// A descriptor through which this owner holds a lock has been closed, and may have been the last.
+    MayUnlock(InodeId, LockOwner),
 }
 
 /// The answer to a [`Request`] or a [`Submission`].
@@ -196,13 +200,20 @@ impl Submission {
     /// Whether the site proxy answers at once. Messages then carry its ticket to the other sites.
     pub fn is_certain(&self) -> bool {
         self.record().is_some()
-            || matches!(self, Self::Skip(..) | Self::Lock { lock: Lock { kind: None, .. }, .. })
+            || matches!(
+                self,
+                Self::Skip(..)
+                    | Self::MayUnlock(..)
+                    | Self::Lock { lock: Lock { kind: None, .. }, .. }
+            )
     }
 
     /// The change that it puts in the log as it is.
     pub fn record(&self) -> Option<&Change> {
         match self {
-            Self::Record(change) | Self::RecordJoined(change, _) => Some(change),
+            Self::Record(change) | Self::RecordJoined(change, _) | Self::RecordHeld(change, _) => {
+                Some(change)
+            }
             _ => None,
         }
     }

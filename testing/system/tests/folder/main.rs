@@ -71,6 +71,13 @@ fn a_store_through_a_mapping_outlasts_another_nodes_write() {
     assert_eq!(across_sites(&lab, name, "").differences(&on_one_machine(name)), [""; 0]);
 }
 
+#[test]
+fn offsets_dates_and_locks_are_right_after_another_nodes_turn() {
+    let (lab, name) = (TestLab::up(BINARY, THREE_SITES), "habits/handovers");
+    let ours = across_sites(&lab, name, "--sites north");
+    assert_eq!(ours.differences(&on_one_machine(name)), [""; 0]);
+}
+
 fn lab_of_two_slots_a_node() -> TestLab {
     TestLab::up(BINARY, &THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 2"))
 }

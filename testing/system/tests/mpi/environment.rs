@@ -78,6 +78,8 @@ fn only_folders_that_ranks_may_search_need_a_mount(run: &dyn Fn(&str) -> String)
     let job = "gridspan mpirun --no-shared-folder -n 1 --sites east echo ran";
     let enter = "mkdir -p ~/tool ~/empty; cd ~/empty";
     assert_eq!(run(&format!("{enter}; PYENV_HOOK_PATH=~/tool MANPATH=~/tool {job}")), "ran\n");
-    let said = run(&format!("{enter}; ! HDF5_PLUGIN_PATH=~/tool {job} 2>&1"));
-    assert!(said.contains("cannot see without a shared folder"), "{said}");
+    for name in ["HDF5_PLUGIN_PATH", "SOLVER_HOOK_PATH"] {
+        let said = run(&format!("{enter}; ! {name}=~/tool {job} 2>&1"));
+        assert!(said.contains("cannot see without a shared folder"), "{said}");
+    }
 }

@@ -177,6 +177,26 @@ fn an_id_does_not_attach_once_a_folder_that_its_ranks_listed_has_other_names() {
 }
 
 #[test]
+fn an_id_knows_exports_linked_files_and_the_folders_that_its_job_made() {
+    let user = User::at("north");
+    user.run("mkdir work shots; echo 1 | tee shots/1 model >work/twin; ln work/twin work/other");
+    let keep_date = "cp -p twin was; echo 2 >twin; touch -r was twin";
+    for (id, script, change) in [
+        ("listed", "ls ../sho*", "touch ../shots/2"),
+        ("read", "cat ../mo$(echo del)", "rm ../model"),
+        ("made", "mkdir -p out; touch out/own; ls out", "touch out/new"),
+        ("missed", "mkdir -p in; ! cat in/go", "touch in/go"),
+        ("linked", "cat tw$(echo in)", keep_date),
+        ("mode", "[ ! -x tw$(echo in) ]", "chmod +x twin"),
+    ] {
+        let job = format!("gridspan mpirun --id {id} -n 1 sh -c '{script}'");
+        user.run(&format!("cd work && {job} && {job} && {change}"));
+        let output = user.lab.attempt("north", &format!("cd work && {job}"));
+        assert_eq!(output.status.code(), Some(2), "{id}: {output:?}");
+    }
+}
+
+#[test]
 fn an_id_does_not_attach_once_a_file_that_its_job_wrote_has_changed_again() {
     let user = User::at("north");
     user.run("echo 1 >state; echo 1 >inbox; echo 1 >rows; echo 1 >dated");

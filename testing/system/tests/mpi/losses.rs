@@ -50,6 +50,17 @@ fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
         user.run("echo shots >survey");
         user.fails(&format!("{options} -n 1 sh -c 'mv survey $TMPDIR'"), 5, "survey");
         assert_eq!(user.read("survey"), "shots\n");
+        for (id, then, kept) in [
+            ("as-long", "tr s t <$TMPDIR/survey >filtered", "survey"),
+            ("link", "ln -s $TMPDIR/survey .", "survey.before-link*"),
+        ] {
+            let script = format!("mv survey $TMPDIR; {then}");
+            user.fails(&format!("--id {id}{options} {options} -n 1 sh -c '{script}'"), 5, "survey");
+            let look = format!("cat {kept}; rm -f survey* filtered; echo shots >survey");
+            assert_eq!(user.run(&look), "shots\n");
+        }
+        user.mpirun(&format!("{options} -n 1 sh -c 'cp survey $TMPDIR; mv survey used'"));
+        user.run("[ ! -e survey ] && mv used survey");
         // A job that succeeds has meant to replace a file, or to remove its copy too.
         user.mpirun(&format!(
             "{options} -n 1 sh -c 'mv survey $TMPDIR; wc <$TMPDIR/survey >survey'"

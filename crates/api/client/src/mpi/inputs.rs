@@ -72,9 +72,23 @@ impl Client {
         let origins = changes.clone().filter_map(|change| Some(&change.origin.as_ref()?.path));
         let own = changes.map(|change| &change.path).chain(origins);
         let own = BTreeSet::from_iter(own.map(|path| work.directory.join(&**path)));
-        let is_users = |path: &Path| {
-            path.starts_with(&work.directory)
-                || folder.shares.iter().any(|share| path.starts_with(&*share.path))
+        // An export need not be mounted on this machine.
+        let is_empty = |top: &&PathBuf| top.read_dir().is_ok_and(|mut all| all.next().is_none());
+        let hidden = folder.exports.iter().filter(|top| !top.exists() || is_empty(top));
+        let hidden = Vec::from_iter(hidden.filter(|top| !work.directory.starts_with(top)));
+        let looked_at = (saved.inputs.iter().chain(saved.seen.iter().flatten()))
+            .map(|(path, _)| path)
+            .chain(&saved.missed)
+            .chain(saved.browsed.iter().map(|folder| &folder.path));
+        for path in looked_at {
+            if let Some(top) = hidden.iter().find(|top| path.starts_with(top)) {
+                return Err(unconfirmed(id, &format!("{} cannot be seen here", top.display())));
+            }
+        }
+        // A delivery that moves or removes one of a file's names moves the stamp of the others.
+        let is_relinked = |file: &Original| {
+            let mut changed = saved.changes.iter().filter_map(|change| change.was.as_ref());
+            file.is_linked && changed.any(|other| other.is_linked && is_alike(other, file))
         };
         let logs = Vec::from_iter(own_outputs());
         let counts = |path: &Path| {
@@ -84,14 +98,12 @@ impl Client {
         let seen = saved.seen.iter().flatten().filter(|(path, _)| counts(path));
         let looks = read.map(|file| (file, true)).chain(seen.map(|file| (file, false)));
         for ((path, was), is_read) in looks {
-            let is_same = match original(path) {
-                // `cp -p` keeps a size and a date. A delivery moves the stamps of a file's other names.
-                Ok(Some(now)) => {
-                    is_alike(&now, was) && (!is_read || was.is_linked || now.stamp == was.stamp)
-                }
-                // An export need not be visible on this machine.
-                _ => !is_users(path),
-            };
+            // `cp -p` keeps a size and a date.
+            let is_same = original(path).ok().flatten().is_some_and(|now| {
+                is_alike(&now, was)
+                    && (now.kind != Kind::File || now.mode == was.mode)
+                    && (!is_read || now.stamp == was.stamp || is_relinked(was))
+            });
             if !is_same {
                 let how = if is_read { "read" } else { "looked at" };
                 let what = format!("{}, which its ranks have {how}, has changed", path.display());
@@ -113,7 +125,7 @@ impl Client {
             .browsed
             .iter()
             .flat_map(come_or_gone)
-            .find(|path| is_users(path) && counts(path))
+            .find(|path| counts(path))
             .map_or(Ok(()), |path| {
                 Err(outdated(id, &path, "has come or gone, in a folder that its ranks listed"))
             })

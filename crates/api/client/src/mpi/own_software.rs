@@ -19,11 +19,11 @@ const PROGRAM_FOLDERS: [&str; 3] = ["bin", "sbin", "shims"];
 
 /// Only a user's shell and its helpers search these: for manuals, for completions, or for the hooks of
 /// a version manager such as pyenv, whose programs are found through `PATH`.
-const SHELLS_PATHS: [&str; 5] = ["MANPATH", "INFOPATH", "FPATH", "CDPATH", "_HOOK_PATH"];
+const SHELLS_PATHS: [&str; 5] = ["MANPATH", "INFOPATH", "FPATH", "CDPATH", "ENV_HOOK_PATH"];
 
 /// Whether the folders that a variable of this name lists are of no use to a rank.
 pub fn is_for_the_shell(name: &str) -> bool {
-    SHELLS_PATHS.iter().any(|it| name == *it || it.starts_with('_') && name.ends_with(it))
+    SHELLS_PATHS.iter().any(|it| name == *it || it.contains('_') && name.ends_with(it))
 }
 
 /// Of a larger environment, ranks read sooner what they use than all of it would arrive.

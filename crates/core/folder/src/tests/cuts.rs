@@ -166,6 +166,8 @@ fn only_a_file_that_grew_after_the_restart_file_and_is_appended_to_again_is_name
         (true, vec![append.clone(), Act::Remove("1/a".into())], true),
         (true, vec![copy(GIVEN.len() + 3), replace.clone(), append.clone()], true),
         (true, vec![copy(GIVEN.len()), replace, append.clone()], false),
+        (true, vec![write("1/a", Some(0)), append.clone()], true),
+        (true, vec![write("1/a", Some(0))], false),
         (true, vec![rewrite, append.clone()], false),
         (true, vec![cut_back, append.clone()], false),
     ] {
@@ -288,6 +290,16 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
         assert_eq!(found.join(" "), steps, "{pattern}");
         let unmarked = job.arming.as_mut().unwrap().take_unmarked();
         assert_eq!(unmarked.is_some(), is_explained, "{pattern}: {steps}");
+    }
+}
+
+#[test]
+fn a_draft_that_has_no_step_is_no_restart_file() {
+    let files = RestartFiles::new(&Trigger::On("r.{step}".into()), &[]).unwrap().unwrap();
+    let mut job = Job::new();
+    for (name, role) in [("r.7", Some(Role::Restart)), ("r.7.tmp", None)] {
+        let place = job.place(name).unwrap();
+        assert_eq!(files.role_at(job.mirror.head(), &place), role, "{name}");
     }
 }
 

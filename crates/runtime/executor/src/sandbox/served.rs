@@ -51,9 +51,10 @@ impl Programs {
         self.processes().flat_map(links).filter_map(held).collect()
     }
 
-    /// Starts a thread that looks up a folder as the programs would.
-    pub fn look_up(&self, path: PathBuf) -> io::Result<thread::JoinHandle<()>> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    /// Starts a thread that looks up a path as the programs would, and returns the length that Linux
+    /// then has for it.
+    pub fn look_up(&self, path: PathBuf) -> io::Result<thread::JoinHandle<Option<u64>>> {
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
         let roots = Vec::from_iter(self.processes().map(|process| process.join("root")));
         let kept = self.0.as_raw_fd();
         let walk = move || {
@@ -62,9 +63,11 @@ impl Programs {
             for name in path.iter().skip(1) {
                 folder = openat(folder, name, flags | OFlags::NOFOLLOW, Mode::empty()).ok()?;
             }
-            fstat(folder).ok()
+            fstat(&folder).ok()?;
+            let known = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            Some(statx(folder, "", known, StatxFlags::SIZE).ok()?.stx_size)
         };
-        thread::Builder::new().name("lookup".into()).spawn(move || _ = walk())
+        thread::Builder::new().name("lookup".into()).spawn(walk)
     }
 
     fn processes(&self) -> impl Iterator<Item = PathBuf> {

@@ -237,7 +237,7 @@ impl Folder {
             file.drop_pages().await;
             lock(&self.cached).insert(file.id, version);
         }
-        file.push_length(self).await
+        file.correct_length(self).await
     }
 
     /// Returns once no rank here can see what another node has changed as it was before.

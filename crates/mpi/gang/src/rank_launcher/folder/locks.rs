@@ -23,12 +23,17 @@ impl Folder {
         waiting: Option<CancellationToken>,
     ) -> Outcome<()> {
         let id = self.handle(number)?.file.id;
-        if wanted.kind.is_some()
-            && let Some(lockers) = lock(&self.handles).lockers(id)
-        {
-            lockers.insert(wanted.owner, number);
-        }
-        self.set_lock(wanted, waiting).await
+        let owner = wanted.kind.map(|_| wanted.owner);
+        let note_owner = || {
+            if let Some((lockers, owner)) = lock(&self.handles).lockers(id).zip(owner) {
+                lockers.insert(owner, number);
+            }
+        };
+        note_owner();
+        let outcome = self.set_lock(wanted, waiting).await;
+        // Another thread's close has made the node forget the owner, if it came during the wait.
+        note_owner();
+        outcome
     }
 
     /// With a token, it waits for the lock until that is cancelled.
@@ -75,6 +80,13 @@ impl Folder {
         if self.has_locker(inode, |owner, through| through == number || is_ended(owner, through)) {
             self.unlock_where(inode, is_ended).await;
         }
+        let notices = lock(&self.handles).lockers(inode).map(|lockers| {
+            let own =
+                lockers.iter().filter(|&(owner, &through)| through == number && !owner.is_flock);
+            let notices = own.map(|(&owner, _)| Submission::MayUnlock(inode, owner));
+            Vec::from_iter(notices.map(|notice| self.proxy.ask(Request::Submit(0, notice))))
+        });
+        join_all(notices.unwrap_or_default()).await;
     }
 
     pub(super) async fn unlock_at_release(&self, inode: InodeId, number: u64) {

@@ -30,6 +30,8 @@ use crate::{
 /// this long before the node checks whether any rank needs it.
 const LOOKUP_TIME: Duration = Duration::from_millis(20);
 
+const LENGTH_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Two nodes that move each other's working folders at once hold the locks that the other needs.
 /// Attempts are counted, and not seconds, so that a node which was paused does not give up.
 const MAX_ATTEMPTS: usize = 1000;
@@ -84,6 +86,12 @@ impl Folder {
             path.display()
         );
         self.halt(io::Error::other(why), false).await
+    }
+
+    /// `None` if the file has no name, or a call that may wait for this one keeps its folder locked.
+    pub(super) async fn length_after_lookup(&self, file: InodeId) -> Option<u64> {
+        let thread = self.programs.get()?.look_up(self.path_of(file).await?).ok()?;
+        timeout(LENGTH_PATIENCE, spawn_blocking(|| thread.join())).await.ok()?.ok()?.ok()?
     }
 
     /// A folder within this one that a process works in or has open, and that Linux has elsewhere.

@@ -40,6 +40,9 @@ const LEAST_PART_BYTES: usize = 124 << 10;
 /// The next part is waited for so many turns of the regular publishing.
 const PART_PATIENCE_TURNS: u8 = 10;
 
+/// A file that keeps changing while its length is looked up is not guarded by the lock in hand.
+const MOST_LOOKUPS: usize = 4;
+
 const REMOVED: &str = "a file that is open here was removed on another node, and as on NFS it can \
                        no longer be read: close it on all ranks before one removes it";
 
@@ -80,6 +83,8 @@ struct State {
     unended_turns: u8,
     /// Linux surely knows that the file is at least this long.
     known_bytes: u64,
+    /// Another node has cut it short, and Linux may not know.
+    has_shrunk: bool,
 }
 
 /// A piece that is still being written.
@@ -396,6 +401,26 @@ impl OpenFile {
         Ok(())
     }
 
+    /// Makes Linux learn the length that other nodes have given the file, from which it takes the
+    /// position after an append. A lookup does that without touching a page that ranks may store to.
+    pub async fn correct_length(&self, folder: &Folder) -> Outcome<()> {
+        for _ in 0..MOST_LOOKUPS {
+            let state = self.state.lock().await;
+            let may_differ = state.has_shrunk || state.bytes > state.known_bytes;
+            if !may_differ || folder.is_alone || state.attributes()?.version == 0 {
+                return Ok(());
+            }
+            drop(state);
+            let Some(bytes) = folder.length_after_lookup(self.id).await else { break };
+            let mut state = self.state.lock().await;
+            // Linux ignores the answer if the file was written or its pages were dropped meanwhile.
+            if bytes == state.bytes {
+                (state.known_bytes, state.has_shrunk) = (bytes, false);
+            }
+        }
+        self.push_length(folder).await
+    }
+
     /// Makes Linux learn that the file has grown. Linux asks for the length before a read, but
     /// ignores the answer if pages are dropped meanwhile, and then ends the read early. Storing the
     /// last byte in its cache always sets the length.
@@ -568,6 +593,7 @@ impl State {
     }
 
     fn adopt(&mut self, attributes: Attributes, stretches: Vec<Stretch>) {
+        let earlier_bytes = self.bytes;
         if self.attributes.as_ref().is_none_or(|it| it.version != attributes.version) {
             (self.bytes, self.layout) = (attributes.bytes, Layout::from_iter(stretches));
             for draft in self.drafts.values_mut() {
@@ -583,6 +609,7 @@ impl State {
             }
         }
         self.known_bytes = self.known_bytes.min(self.bytes);
+        self.has_shrunk |= self.bytes < earlier_bytes;
         self.attributes = Some(attributes);
     }
 
@@ -704,14 +731,18 @@ impl State {
         for (rank, draft) in self.drafts.extract_if(.., |&it, _| rank.is_none_or(|rank| rank == it))
         {
             let Draft { piece, bytes, extents, is_append, .. } = draft;
+            let record = |change| {
+                let held = Submission::RecordHeld(change, self.drafted);
+                drop(folder.proxy.ask(Request::Submit(rank, held)));
+            };
             if is_append {
-                folder.record(rank, Change::Append { inode, piece, bytes });
+                record(Change::Append { inode, piece, bytes });
                 continue;
             }
             let stretches =
                 Vec::from_iter(extents.into_iter().map(|(range, it)| (range, Some(it))));
             for page in stretches.chunks(PAGE) {
-                folder.record(rank, Change::Write { inode, stretches: page.to_vec() });
+                record(Change::Write { inode, stretches: page.to_vec() });
             }
         }
     }

@@ -25,23 +25,21 @@ impl Folder {
         if self.state().looks.missed.len() >= MOST_MISSED {
             return self.note_listing(at.folder);
         }
-        self.note_look(at.folder, Change::Missed(at.clone()), |looks| {
-            looks.missed.insert(at.clone())
-        });
+        self.note_look(Change::Missed(at.clone()), |looks| looks.missed.insert(at.clone()));
     }
 
     pub(super) fn note_listing(&self, folder: InodeId) {
-        self.note_look(folder, Change::Browsed(folder), |looks| looks.browsed.insert(folder));
+        self.note_look(Change::Browsed(folder), |looks| looks.browsed.insert(folder));
     }
 
     pub(super) fn note_find(&self, inode: InodeId) {
-        self.note_look(inode, Change::Seen(inode), |looks| looks.seen.insert(inode));
+        if self.state().mirror.head().found(inode).is_some() {
+            self.note_look(Change::Seen(inode), |looks| looks.seen.insert(inode));
+        }
     }
 
-    fn note_look(&self, inode: InodeId, look: Change, is_news: impl FnOnce(&mut Looks) -> bool) {
-        let mut state = self.state();
-        if state.mirror.head().found(inode).is_some() && is_news(&mut state.looks) {
-            drop(state);
+    fn note_look(&self, look: Change, is_news: impl FnOnce(&mut Looks) -> bool) {
+        if is_news(&mut self.state().looks) {
             self.submit(0, Submission::Record(look));
         }
     }

@@ -20,7 +20,9 @@ use std::{
 };
 
 use gridspan_folder::{Arming, Change, Clock, Freed, InodeId, Logged, Mirror, RestartFiles, Tree};
-use gridspan_model::{NodeId, Peer, Priority, Route, mpi::Rank, version::Requires};
+use gridspan_model::{
+    NodeId, Peer, Priority, Route, folder::Modified, mpi::Rank, version::Requires,
+};
 use gridspan_protocol::{
     call::Call,
     gang::{GangCall, Launch},
@@ -124,10 +126,13 @@ impl Folder {
     fn submit(&self, rank: Rank, submission: Submission) -> oneshot::Receiver<Answer> {
         let ((answering, answer), mut state) = (oneshot::channel(), self.state());
         state.tickets += 1;
-        let (number, time) = (state.tickets, nanoseconds(SystemTime::now()));
+        let (number, mut time) = (state.tickets, nanoseconds(SystemTime::now()));
         if let Some(change) = submission.record()
             && let (Some(inode), ..) = change.touches()
         {
+            if let Submission::RecordHeld(_, written) = submission {
+                time = state.date_after_write(inode, written, time);
+            }
             let logged = Logged { rank, time, change: change.clone() };
             state.pending.entry(inode).or_default().push_back((number, logged));
         }
@@ -173,6 +178,14 @@ impl Folder {
 }
 
 impl State {
+    /// A write bears the date at which it was made, unless another has been made since.
+    fn date_after_write(&self, inode: InodeId, written: Modified, now: Modified) -> Modified {
+        let pending = self.pending.get(&inode).and_then(VecDeque::back);
+        let logged = self.mirror.head().inode(inode).map(|file| file.modified);
+        let others = pending.map(|(_, latest)| latest.time).into_iter().chain(logged);
+        others.filter(|&date| date <= now).fold(written.min(now), Modified::max)
+    }
+
     /// Tells the nodes of this site which of their bytes they may drop.
     fn free(&self, proxy: &SiteProxy, freed: Vec<Freed>) {
         let mut by_node = BTreeMap::<NodeId, Vec<Freed>>::new();

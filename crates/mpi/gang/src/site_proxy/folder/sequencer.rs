@@ -88,7 +88,13 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
     let mut turn = Turn::take(proxy);
     let logged = |change| Some(Logged { rank, time, change });
     let answer = match submission {
-        Submission::Record(change) => return turn.append(site, number, logged(change)),
+        Submission::Record(change) | Submission::RecordHeld(change, _) => {
+            return turn.append(site, number, logged(change));
+        }
+        Submission::MayUnlock(inode, owner) => {
+            turn.order.locks.note_close(inode, owner);
+            return turn.append(site, number, None);
+        }
         Submission::RecordJoined(change, read) => {
             if let Change::Write { inode, .. } = change {
                 turn.judge_joins(|joins, tree| joins.admit(tree, inode, &read));
@@ -105,7 +111,7 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
         }
         Submission::Lock { lock, waits } => match turn.set_lock(&lock) {
             true => Ok(Reply::Done),
-            false if waits => {
+            false if waits || turn.order.locks.may_soon_admit(&lock) => {
                 turn.order.queue.push((site, number, lock));
                 return proxy.spawn(end_wait(proxy.clone(), site, number));
             }

@@ -1,0 +1,77 @@
+"""Two ranks hand files and locks over to each other, and note what they find."""
+
+import fcntl
+import os
+import struct
+import threading
+import time
+
+from mpi4py import MPI
+
+world = MPI.COMM_WORLD
+
+
+def offsets_after_a_cut() -> list[int]:
+    ends = []
+    with open("spool", "ab", 0) as spool, open("spool.lock", "a") as guard:
+        for turn in range(8):
+            world.Barrier()
+            if turn % 2 == world.rank:
+                fcntl.flock(guard, fcntl.LOCK_EX)
+                if turn == 4:
+                    spool.truncate(0)
+                spool.write(b"record\n")
+                ends.append(spool.tell())
+                fcntl.flock(guard, fcntl.LOCK_UN)
+    return ends
+
+
+def a_close_moves_a_date() -> bool:
+    with open(f"model.{world.rank}", "wb", 0) as model:
+        model.write(b"model")
+        with open(f"table.{world.rank}", "wb") as table:
+            table.write(b"table")
+    return os.stat(model.name).st_mtime_ns > os.stat(table.name).st_mtime_ns
+
+
+def locks_refused_after_a_close() -> int:
+    refused = 0
+    for turn in range(100):
+        with open("ledger", "a") as ledger:
+            if turn % 2 != world.rank:
+                world.Barrier()
+            try:
+                fcntl.fcntl(ledger, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0))
+            except BlockingIOError:
+                refused += 1
+        if turn % 2 == world.rank:
+            world.Barrier()
+        world.Barrier()
+    return refused
+
+
+def a_close_during_the_wait_for_a_lock() -> None:
+    with open("shared", "a") as shared:
+        if world.rank == 0:
+            fcntl.lockf(shared, fcntl.LOCK_EX)
+        world.Barrier()
+        waiter = threading.Thread(target=fcntl.lockf, args=(shared, fcntl.LOCK_EX))
+        waiter.start()
+        for _ in range(20 * world.rank):
+            time.sleep(0.01)
+            open("shared").close()
+        world.Barrier()
+        waiter.join()
+    world.Barrier()
+    if world.rank == 0:
+        with open("shared", "a") as shared:
+            fcntl.lockf(shared, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+for habit in offsets_after_a_cut, a_close_moves_a_date, locks_refused_after_a_close, a_close_during_the_wait_for_a_lock:
+    try:
+        found = repr(habit())
+    except BlockingIOError:
+        found = "refused"
+    with open(f"{habit.__name__}.{world.rank}", "w") as seen:
+        print(found, file=seen)
