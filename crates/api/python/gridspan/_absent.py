@@ -3,7 +3,7 @@
 A function that never uses the value gives what a direct call gives. One that does is refused, by the value's name.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from types import CodeType, FunctionType
 from typing import Any, NoReturn
@@ -86,7 +86,21 @@ class AbsentCallableValue(AbsentValue, AbsentCallable):
     """Stands for a callable that others may be equal to."""
 
 
+@Sequence.register
+class AbsentSequence(AbsentValue):
+    """A pattern of `match` asks an object's class before it asks the object."""
+
+
+@Mapping.register
+class AbsentMapping(AbsentValue):
+    """Likewise, for a pattern of keys."""
+
+
 def kind_for(value: object, *, is_only_itself: bool = False) -> type[Absent]:
+    if not is_only_itself and not callable(value) and not issubclass(type(value), (str, bytes, bytearray)):
+        for shape, kind in (Sequence, AbsentSequence), (Mapping, AbsentMapping):
+            if issubclass(type(value), shape):
+                return kind
     if is_only_itself:
         return AbsentCallable if callable(value) else Absent
     return AbsentCallableValue if callable(value) else AbsentValue

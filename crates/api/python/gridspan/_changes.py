@@ -6,13 +6,15 @@ pairs are chosen, the nodes then have the same objects, referring to each other 
 
 Two kinds of object cannot be paired or sent, and are absent on the nodes. One hides its state, so it may have
 changed. The other differs at every import, as a process id does: the function may mean the program's or its own.
+A time of day is sent, unless that would make each retry of the job another one.
 """
 
 import os
 import sys
+import time
 import weakref
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from types import ModuleType
 from typing import Any
@@ -24,6 +26,11 @@ from ._absent import ADVICE, UNSTEADY
 from ._expected import Edit
 from ._fresh import Import
 from ._graph import HIDDEN, WEAK, Atom, Reader, Vertex, Way, in_order, is_another_at, name_of
+
+NamedAtoms = dict[int, tuple[str, str, Any]]
+"""By their ids, the numbers and strings that `is` may ask for, each after its module and its name, if it has those."""
+
+_YEAR_S = 365 * 24 * 3600
 
 
 @dataclass
@@ -40,10 +47,12 @@ class Changes:
     """By their ids, the arrays that are sent along with views of them."""
     unsteady_atoms: dict[int, tuple[Any, Any]] = field(default_factory=dict)
     """By their ids, the numbers and strings that are left out, each with what takes its place."""
+    named_atoms: NamedAtoms = field(default_factory=dict)
 
     def leave_out_atom(self, value: Any, why: str) -> Any:
         """Names of one value get one stand-in."""
-        return self.leave_out(self.unsteady_atoms.setdefault(id(value), (value, _Unsteady()))[1], why)
+        token = _UnsteadyTuple() if type(value) is tuple else _Unsteady()
+        return self.leave_out(self.unsteady_atoms.setdefault(id(value), (value, token))[1], why)
 
     def leave_out(self, value: Any, why: str) -> Any:
         self.absent.setdefault(id(value), (value, why))
@@ -55,6 +64,11 @@ class _Unsteady:
 
     def __eq__(self, other: object) -> bool:
         return self is other
+
+
+@Sequence.register
+class _UnsteadyTuple(_Unsteady):
+    pass
 
 
 @dataclass
@@ -71,9 +85,9 @@ class _Pair:
     vertex: Vertex
 
 
-def find(reader: Reader, fresh: Import, names: Collection[str]) -> Changes:
+def find(reader: Reader, fresh: Import, names: Collection[str], may_be_retried: bool) -> Changes:
     """Of installed modules only the settings count whose names are in capitals, or among `names`."""
-    comparison = _Comparison(reader, _pair(reader, fresh.vertices))
+    comparison = _Comparison(reader, _pair(reader, fresh.vertices), may_be_retried)
     comparison.unpair()
     changes = comparison.changes
     for pair in comparison.pairs.values():
@@ -118,6 +132,7 @@ def _taken_from_import(comparison: "_Comparison", fresh: Import) -> _expected.Ex
 class _Comparison:
     reader: Reader
     pairs: dict[int, _Pair]
+    may_be_retried: bool
     changes: Changes = field(default_factory=Changes)
 
     def differs(self, pair: _Pair, key: Any) -> bool:
@@ -191,7 +206,7 @@ class _Comparison:
             if str(key).startswith("__"):
                 # Python takes no stand-in for such as a function's defaults.
                 self.changes.unsteady.append(way)
-            else:
+            elif self.may_be_retried or not _is_time_of_day(new[key]):
                 new[key] = self.changes.leave_out_atom(new[key], f"{name_of((*way, key))} {UNSTEADY}")
         return Edit(way, form, new, gone, keys if form == "items" and keys != list(theirs) else None)
 
@@ -199,6 +214,12 @@ class _Comparison:
 def _is_unsteady_atom(part: Any, theirs: Atom | int | None) -> bool:
     """A value of another type than the import gives is the program's own doing."""
     return isinstance(theirs, Atom) and theirs.value is None and theirs.type == type(part).__qualname__
+
+
+def _is_time_of_day(value: Any) -> bool:
+    """Any other number may mean nothing on a node, as an address or a reading of `perf_counter` does."""
+    now, units = time.time(), (1, 10**3, 10**6, 10**9)
+    return type(value) in (int, float) and any((now - _YEAR_S) * unit < value < (now + _YEAR_S) * unit for unit in units)
 
 
 def _is_unsteady(vertex: Vertex) -> bool:

@@ -213,7 +213,7 @@ def _callers() -> Iterator[str]:
     """Their packages, from the nearest."""
     frame: FrameType | None = sys._getframe()
     while frame:
-        if (module := str(frame.f_globals.get("__name__"))) != __name__:
+        if (module := str(frame.f_globals.get("__name__"))) not in (__name__, "gridspan._read_only"):
             yield module.partition(".")[0]
         frame = frame.f_back
 

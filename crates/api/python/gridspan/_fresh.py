@@ -20,7 +20,7 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from . import _read_only, _restore
+from . import _read_only, _restore, _settings
 from ._errors import InvalidJob
 from ._graph import Atom, Reader, Vertex, Way
 
@@ -41,6 +41,8 @@ class Import:
     """Otherwise the modules needed the user's variables or files, and may hold other values on a node."""
     has_missed: bool
     """Whether they asked for a variable or a file that was hidden. Some kernels have it, as those of a local job do."""
+    settings: _settings.Values
+    """The plain values of installed packages. One that differs at every import is `None`."""
     unsteady_arrays: Collection[Way] = ()
 
 
@@ -91,13 +93,13 @@ def _import_twice(
         code = "import sys, gridspan._fresh as fresh; fresh._report(sys.argv.pop())"
         for output in outputs:
             output.write_bytes(pickle.dumps((modules, own, str(copies), is_like_a_node, hidden)))
-        # Numba fails an import for which it can write no cache.
-        variables.update(NUMBA_CACHE_DIR=folder, **({"HOME": folder} if has_own_home else {}))
+        variables.update({"HOME": folder} if has_own_home else {})
         children = (
             subprocess.Popen(
                 [sys.executable, "-B", "-c", code, output],
                 cwd=folder,
-                env={**variables, "TMPDIR": folder, FRESH: "1"},
+                # Numba fails an import for which it can write no cache. One folder for both would seem its default.
+                env={**variables, "TMPDIR": folder, "NUMBA_CACHE_DIR": f"{output}-numba", FRESH: "1"},
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
@@ -111,6 +113,7 @@ def _import_twice(
         first, second = (pickle.loads(output.read_bytes()) for output in outputs)
     if not (isinstance(first, Import) and isinstance(second, Import)):
         return None
+    first.settings.update({place: None for place, value in second.settings.items() if first.settings.get(place) != value})
     return replace(first, unsteady_arrays=_mark_differences(first.vertices, second.vertices))
 
 
@@ -157,7 +160,7 @@ def _report(output: str) -> None:
     """In a new interpreter: writes what the modules hold."""
     modules, own, copies, is_like_a_node, hidden = pickle.loads(Path(output).read_bytes())
     missed: list[str] = []
-    _read_only.outside([os.getcwd(), copies])
+    _read_only.outside(os.getcwd(), copies)
     if is_like_a_node:
         _hide_files(copies, missed)
         _watch_variables(copies, hidden, missed)
@@ -174,7 +177,8 @@ def _report(output: str) -> None:
     reasons = {name: f"{type(it).__name__}: {it}" for name, it in failures.items() if reader.is_own(name)}
     # With a temporary path in it, a retry would be another job.
     reasons = {name: it.replace(copies, ".").replace(os.getcwd(), ".") for name, it in reasons.items()}
-    report = Import(list(vertices.values()), reasons, is_like_a_node, bool(missed))
+    settings = _settings.held({name.partition(".")[0] for name in modules} - own)
+    report = Import(list(vertices.values()), reasons, is_like_a_node, bool(missed), settings)
     Path(output).write_bytes(pickle.dumps(report))
 
 

@@ -55,6 +55,7 @@ _INSTALLED_DEPTH = 3
 REGISTERED = "__registered__"
 # The encoding of an open file follows the process's locale.
 _ENCODING = re.compile(r" encoding='[^']*'")
+PICKLING_HOOKS = {"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__getnewargs__", "__getnewargs_ex__"}
 _HEAP_TYPE = 1 << 9
 _BASE = vars(numpy.ndarray)["base"]
 # The key of a part that says that an object has more state than it shows.
@@ -210,7 +211,8 @@ class Reader:
         if kind is tuple:
             return "tuple", "tuple", dict(enumerate(value))
         if kind in (set, frozenset):
-            return kind.__name__, "whole", dict(enumerate(in_order(value)))
+            members = value if all(map(has_steady_hash, value)) else in_order(value)
+            return kind.__name__, "whole", dict(enumerate(members))
         if kind in (numpy.ndarray, numpy.memmap) and not value.dtype.hasobject:
             layout = "array", repr(value.dtype), value.shape, value.flags.writeable
             if (offset := offset_in_base(value)) is not None:
@@ -378,9 +380,8 @@ def left_out_of_pickle(array: Any) -> dict[str, Any]:
 
 def pickling_parent(kind: type) -> type | None:
     """Its nearest parent in the standard library, if that alone decides how its objects are pickled."""
-    hooks = {"__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__getnewargs__", "__getnewargs_ex__"}
     standard = [parent for parent in kind.__mro__ if str(parent.__module__).partition(".")[0] in sys.stdlib_module_names]
-    owner = next(parent for parent in kind.__mro__ if hooks & vars(parent).keys())
+    owner = next(parent for parent in kind.__mro__ if PICKLING_HOOKS & vars(parent).keys())
     if owner is object or owner not in standard or issubclass(kind, enum.Enum):
         return None
     return next(parent for parent in standard if owner in parent.__mro__)

@@ -127,10 +127,8 @@ def submit(
     layout = Layout.of(dtype, shape, output)
     if not _takes_bytes(reduce):
         layout = layout.of_reduction()
-    if "TZ" in os.environ:
-        # The C library reads it for every local time, where no guard can refuse that.
-        with argument("env", "give a dictionary of names and values"):
-            env = {"TZ": os.environ["TZ"], **(env or {})}
+    with argument("env", "give a dictionary of names and values"):
+        env = {**_unguarded_variables(), **(env or {})}
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
@@ -161,8 +159,7 @@ def submit(
         *(["--long-lived"] if nodes == 1 else []),
         *(["--warm"] if warm else []),
     ]
-    with argument("env", "give a dictionary of names and values"):
-        options += [f"--env={name}={value}" for name, value in (env or {}).items()]
+    options += [f"--env={name}={value}" for name, value in env.items()]
 
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gridspan-")))
@@ -170,7 +167,7 @@ def submit(
         options += crop_options
         files, arrays, whole = _broadcast_files(values, cropped, folder)
         task = Task(function, arrays_out, windows, whole, cropped, _takes_bytes(reduce), initializer)
-        code, changed = _code_files(task, _words("modules", modules), env or {}, folder, id is not None)
+        code, changed = _code_files(task, _words("modules", modules), env, folder, bool(id or incremental))
         temporary = {**arrays, **code}
         files.update(temporary)
         if costs is not None:
@@ -278,6 +275,12 @@ def remove(id: str, *more: str, home: PathName | Lab | None = None) -> None:
     connect(home).remove([_id(each) for each in (id, *more)])
 
 
+def _unguarded_variables() -> dict[str, str]:
+    """The C library and Python read these for local times and for the order of sets, where no guard can refuse that."""
+    values = {name: os.environ.get(name) for name in ("TZ", "PYTHONHASHSEED")}
+    return {name: value for name, value in values.items() if value is not None and (name == "TZ" or value.isdigit())}
+
+
 def _id(id: object) -> str:
     if not isinstance(id, str):
         raise InvalidJob(f"id={id!r}: give a job's id as a string, such as `future.id`")
@@ -340,7 +343,7 @@ def _broadcast_files(
 
 
 def _code_files(
-    task: Task, modules: list[str], env: Mapping[str, str], folder: Path, has_id: bool
+    task: Task, modules: list[str], env: Mapping[str, str], folder: Path, may_be_retried: bool
 ) -> tuple[dict[str, str], list[str]]:
     """Writes the function and the user's own modules to `folder`. Returns those files, and what has changed."""
     if task.initializer is not None and not callable(task.initializer):
@@ -348,7 +351,7 @@ def _code_files(
     with argument("function", "give a function that refers to no open file, lock or connection"):
         if not callable(task.function):
             raise TypeError(f"{type(task.function).__name__} cannot be called")
-    changed = _pickling.write(task, modules, env, folder, has_id)
+    changed = _pickling.write(task, modules, env, folder, may_be_retried)
     return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}, changed
 
 

@@ -18,6 +18,7 @@ import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _absent, _boxes, _cells, _chunk_file, _crop, _environ, _native, _restore, _subclasses, _warm
+from ._modes import Modes
 
 # The names under which `submit` broadcasts the function and the user's own modules.
 TASK, MODULES = "gridspan-task", "gridspan-modules"
@@ -169,10 +170,13 @@ class Task:
     script_names: tuple[str, ...] = ()
     """The names of the script's globals, if the user's code can look at `__main__`."""
     subclasses: _subclasses.Families = ()
+    modes: Modes = field(default_factory=Modes.here)
 
     def serve(self, files: Mapping[str, Path], is_warm: bool) -> bool:
         """Returns false, without having asked for a chunk, if the job needs a new kernel."""
         sys.argv[:] = self.argv or sys.argv[:1]
+        if not self.modes.adopt():
+            return False
         _environ.start_job()
         _subclasses.arrange(self.subclasses)
         _restore.script_names[:] = self.script_names

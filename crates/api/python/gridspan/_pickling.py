@@ -35,6 +35,8 @@ from . import (
     _installed,
     _reducers,
     _restore,
+    _sets,
+    _settings,
     _sources,
     _subclasses,
     _views,
@@ -60,7 +62,11 @@ class _Call:
 
 
 def _set_in_order(members: Any) -> _Call:
-    """In the order of this process's hashes, a retry would be another job."""
+    """In the order of this process's own hashes, a retry would be another job."""
+    is_seeded = os.environ.get("PYTHONHASHSEED", "").isdigit()
+    is_steady = all(is_seeded and type(member) is str or _graph.has_steady_hash(member) for member in members)
+    if is_steady and (recipe := _sets.recipe(members)):
+        return _Call(*recipe)
     ordered = tuple(_graph.in_order(members))
     if type(members) is frozenset:
         return _Call(frozenset, ordered)
@@ -116,16 +122,18 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.strings.add(value)
         if type(value) is float and id(value) in _NANS:
             return _Call(_restore.attribute, _NANS[id(value)], "nan")
-        if type(value) in (str, bytes, int, float):
+        if type(value) in (str, bytes, int, float) and id(value) not in self.changes.named_atoms:
             return None
         if id(value) not in self.calls:
-            if id(value) in self.changes.absent:
+            if id(value) in self.changes.named_atoms:
+                call = _Call(_restore.named_atom, pickle.dumps(self.changes.named_atoms[id(value)]))
+            elif id(value) in self.changes.absent:
                 call = _in_place_of(*self.changes.absent[id(value)])
             elif type(value) is tuple:
                 return None
             elif id(value) in self.changes.ways:
                 call = _Call(_restore.at, self.changes.ways[id(value)][1])
-            elif type(value) in (set, frozenset) and not all(map(_graph.has_steady_hash, value)):
+            elif type(value) in (set, frozenset):
                 call = _set_in_order(value)
             elif type(value) is dict and (name := _graph.name_in_process(value)) and self.reader.is_own(name[0]):
                 call = _Call(_restore.attribute, *name)
@@ -167,7 +175,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _reducers.of_record(value)
         if kind is io.TextIOWrapper:
             return _reducers.of_text_file(value, self.dispatch_table[kind](value))
-        if not self.is_users(kind) or kind in self.dispatch_table:
+        if not (self.is_users(kind) or _reducers.has_cause(value)) or kind in self.dispatch_table:
             return _reducers.of_view(value)
         if issubclass(kind, enum.Enum) and id(kind) not in self.changes.ways:
             return _reducers.of_member(value)
@@ -384,7 +392,7 @@ def _lacks_arguments(value: Any) -> bool:
     return False
 
 
-def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path, has_id: bool) -> list[str]:
+def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path, may_be_retried: bool) -> list[str]:
     """Writes the task and the user's own modules to `folder`. Returns the names of the changed values that it sends.
 
     The edits go beside the modules, so that kernels are not kept warm for a job with other values.
@@ -395,28 +403,34 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
     loaded: list[str] = []
     names: set[str] = set()
     unknown: dict[str, str] = {}
+    installed: _settings.Values = {}
+    numbers: _changes.NamedAtoms = {}
     # An edit may refer to further modules, which may have been changed too.
     while True:
+        changes.named_atoms = {**numbers, **_atoms_of(filter(reader.is_own, loaded))}
         edits, pickler = _pickle(task, reader, changes)
+        new_numbers = {} if numbers else _numbers_of(pickler)
+        numbers.update(new_numbers)
         with argument("modules", "make its files readable"):
             has_grown = copies.add(pickler.modules)
         if lacking := _lacking(task, pickler, copies):
             task = dataclasses.replace(task, **lacking)
-        elif not has_grown and (pickler.names <= names or not loaded):
+        elif not (has_grown or new_numbers) and (pickler.names <= names or not loaded):
             break
         names |= pickler.names
         reader = _graph.Reader(set(copies.own), sorted(copies.roots, key=len, reverse=True))
         loaded = [name for name, it in list(sys.modules.items()) if _has_state(name, it, reader, copies.installed)]
         if loaded:
             fresh = _fresh.imported(loaded, copies.own, copies.folder, env)
-            changes, unknown = _changes.find(reader, fresh, names), fresh.failures
+            changes = _changes.find(reader, fresh, names, may_be_retried)
+            unknown, installed = fresh.failures, fresh.settings
     if pair := _views.parted(pickler.arrays.values(), (value for value, _ in changes.ways.values())):
         one, other = (f"a {type(array).__name__} of the shape {array.shape}" for array in pair)
         raise InvalidJob(
             f"{one} shares cells with {other}, which cannot be sent unless a plain array owns them: "
             "pass a copy as an argument, or make the view in an `initializer=`"
         )
-    for way in dict.fromkeys(changes.unsteady) if has_id else ():
+    for way in dict.fromkeys(changes.unsteady) if may_be_retried else ():
         warnings.warn(
             f"{_graph.name_of(way)} differs at every import and is sent, so this program cannot attach to its job "
             "if it is run again: use `zeros` in place of `empty`, a seed, or an `initializer=`",
@@ -438,16 +452,36 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
         _write_undated(copies.folder / _INITIALIZER, _compiled.digest(alone.file.getvalue()))
     edited = {edit.way[0] for edit in changes.edits}
     imported = [name for name in loaded if reader.is_own(name) or name in edited]
-    if imported or copies.own:
+    settings = _settings.changed(installed)
+    if imported or copies.own or settings:
         copies.folder.mkdir(exist_ok=True)
         finds_files = copies.unsent or {"__file__", "__path__", "__spec__"} & (copies.names | pickler.names)
         unsent_files = sorted(copies.unsent) if finds_files else None
         files = unsent_files, copies.nonexistent() if finds_files else []
-        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected, *files)
+        modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected, settings, *files)
         _write_undated(copies.folder / CHANGES, pickle.dumps(modules))
     changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]
+    changed += [(_settings.name_of(place),) for place in settings]
     changed += [("os.environ", name) for name in variables.changed]
     return [*dict.fromkeys(map(_graph.name_of, changed)), *(["sys.argv"] if task.argv else [])]
+
+
+def _atoms_of(modules: Iterable[str]) -> _changes.NamedAtoms:
+    named = ((module, name, value) for module in modules for name, value in vars(sys.modules[module]).copy().items())
+    return {id(atom[2]): atom for atom in named if atom[1][:2] != "__" and (type(atom[2]) is str or _has_identity(atom[2]))}
+
+
+def _numbers_of(pickler: _Pickler) -> _changes.NamedAtoms:
+    """Those that the pickled functions have as defaults, or use among the script's globals."""
+    functions = [code for code in pickler.code if type(code) is FunctionType]
+    values = [value for each in functions for value in (*(each.__defaults__ or ()), *(each.__kwdefaults__ or {}).values())]
+    values += map(vars(sys.modules["__main__"]).get, pickler.names)
+    return {id(value): ("", "", value) for value in values if _has_identity(value)}
+
+
+def _has_identity(value: Any) -> bool:
+    """Whether it is a number of which Python may have several."""
+    return type(value) is float or type(value) is int and not -5 <= value <= 256
 
 
 def _lacking(task: Task, pickler: _Pickler, copies: _sources.Copies) -> dict[str, Any]:
@@ -472,7 +506,7 @@ def _write_undated(file: Path, contents: bytes) -> None:
 def _has_state(name: str, module: Any, reader: _graph.Reader, installed: set[str]) -> bool:
     if not (reader.is_own(name) or name.partition(".")[0] in installed) or not isinstance(module, ModuleType):
         return False
-    return module.__name__ == name and bool(reader.is_own(name) or reader.open(module)[2])
+    return module.__name__ == name
 
 
 def _pickle(task: Task, reader: _graph.Reader, changes: _changes.Changes) -> tuple[bytes, _Pickler]:

@@ -1,18 +1,22 @@
 """Keeps the imports that Gridspan repeats from changing the user's files.
 
 Linux's Landlock binds compiled code and child processes too. An audit hook covers what Landlock leaves out, such as
-modes and dates, and all that Python itself writes on a machine that has no Landlock.
+modes and dates, and all that Python itself writes on a machine that has no Landlock. There it lets no module of
+the user's start a process.
 """
 
 import builtins
 import ctypes
 import errno
+import functools
 import io
 import os
 import struct
+import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from types import FrameType
 from typing import Any
@@ -25,7 +29,7 @@ _ASK_FOR_VERSION = _PATH_BENEATH = 1
 _NO_NEW_PRIVILEGES = 38
 # By Landlock's version, the rights to write, remove and make files; then to move them; then to truncate them.
 _WRITES = {1: 0x1FF2, 2: 0x3FF2, 3: 0x7FF2}
-
+_STARTS = "os.exec", "os.posix_spawn", "os.system", "subprocess.Popen"
 # For each event that changes files, which of its arguments are a path and the descriptor of that path's folder.
 _CHANGES: dict[str, list[tuple[int, int | None]]] = {
     "os.chmod": [(0, 2)],
@@ -42,10 +46,11 @@ _CHANGES: dict[str, list[tuple[int, int | None]]] = {
 }
 
 
-def outside(folders: Sequence[str]) -> None:
+def outside(scratch: str, copies: str) -> None:
     """From now on this process changes no file but in these folders. It may still write to devices."""
-    _restrict([*filter(os.path.isdir, folders), "/dev"])
-    _watch(folders, lambda *_: True)
+    folders = scratch, copies
+    _restrict(folders)
+    _watch(folders, copies, lambda *_: True)
     _divert_writes(folders)
 
 
@@ -63,7 +68,20 @@ def while_importing(copies: str) -> Iterator[None]:
         adds_to_a_log = event == "open" and arguments[2] & os.O_APPEND
         return is_importing and not adds_to_a_log and is_asked_by_the_user(copies)
 
-    _watch(folders, applies)
+    def restricting(start: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(start)
+        def restricted(*arguments: Any, **options: Any) -> Any:
+            if not (is_importing and _rights() and is_asked_by_the_user(copies)):
+                return start(*arguments, **options)
+            # Landlock cannot be lifted, but binds only one thread and the processes that it starts.
+            with ThreadPoolExecutor(1, initializer=_restrict, initargs=(folders,)) as thread:
+                return thread.submit(start, *arguments, **options).result()
+
+        return restricted
+
+    for holder, name in (os, "system"), (os, "posix_spawn"), (os, "posix_spawnp"), (subprocess.Popen, "_execute_child"):
+        setattr(holder, name, restricting(getattr(holder, name)))
+    _watch(folders, copies, applies)
     yield
     is_importing = False
 
@@ -101,11 +119,14 @@ def _divert_writes(folders: Sequence[str]) -> None:
         setattr(module, "open", open_private)
 
 
-def _watch(folders: Sequence[str], applies: Callable[[str, tuple[Any, ...]], bool]) -> None:
+def _watch(folders: Sequence[str], copies: str, applies: Callable[[str, tuple[Any, ...]], bool]) -> None:
     own = _prefixes(folders)
     shared_memory: set[str] = set()
 
     def check(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in _STARTS and not _rights() and applies(event, arguments) and is_asked_by_the_user(copies):
+            why = "without Landlock, a module may not start a process as it is imported: do that in a function"
+            raise PermissionError(errno.EACCES, why)
         if event != "open" and event not in _CHANGES or not applies(event, arguments):
             return
         for path in _changed_by(event, arguments):
@@ -120,26 +141,33 @@ def _watch(folders: Sequence[str], applies: Callable[[str, tuple[Any, ...]], boo
     sys.addaudithook(check)
 
 
-def _restrict(folders: Sequence[str]) -> None:
-    libc = ctypes.CDLL(None, use_errno=True)
+def _call(function: str, *arguments: int | bytes) -> int:
+    call = getattr(ctypes.CDLL(None, use_errno=True), function)
+    result: int = call(*(ctypes.c_long(given) if isinstance(given, int) else given for given in arguments))
+    if result < 0:
+        raise OSError(ctypes.get_errno(), "Landlock")
+    return result
 
-    def call(function: Any, *arguments: int | bytes) -> int:
-        result: int = function(*(ctypes.c_long(given) if isinstance(given, int) else given for given in arguments))
-        if result < 0:
-            raise OSError(ctypes.get_errno(), "Landlock")
-        return result
 
+@functools.cache
+def _rights() -> int:
+    """Those that this machine's Landlock can take away. 0 if it has none."""
     try:
-        rights = _WRITES[min(call(libc.syscall, _CREATE_RULESET, 0, 0, _ASK_FOR_VERSION), max(_WRITES))]
+        return _WRITES[min(_call("syscall", _CREATE_RULESET, 0, 0, _ASK_FOR_VERSION), max(_WRITES))]
     except OSError:
+        return 0
+
+
+def _restrict(folders: Sequence[str]) -> None:
+    if not (rights := _rights()):
         return
-    rules = call(libc.syscall, _CREATE_RULESET, struct.pack("=Q", rights), 8, 0)
-    for folder in folders:
+    rules = _call("syscall", _CREATE_RULESET, struct.pack("=Q", rights), 8, 0)
+    for folder in *filter(os.path.isdir, folders), "/dev":
         descriptor = os.open(folder, os.O_PATH)
-        call(libc.syscall, _ADD_RULE, rules, _PATH_BENEATH, struct.pack("=Qi", rights, descriptor), 0)
+        _call("syscall", _ADD_RULE, rules, _PATH_BENEATH, struct.pack("=Qi", rights, descriptor), 0)
         os.close(descriptor)
-    call(libc.prctl, _NO_NEW_PRIVILEGES, 1, 0, 0, 0)
-    call(libc.syscall, _RESTRICT_SELF, rules, 0)
+    _call("prctl", _NO_NEW_PRIVILEGES, 1, 0, 0, 0)
+    _call("syscall", _RESTRICT_SELF, rules, 0)
     os.close(rules)
 
 

@@ -16,6 +16,11 @@ from . import _graph, _restore
 Reduced = tuple[Any, ...]
 
 _VIEWS = {type(getattr(table, name)()): name for table in ({0: 0}, OrderedDict()) for name in ("keys", "values", "items")}
+# How to read an object's value as its built-in parent has it.
+_BUILT_IN: dict[type, Any] = {
+    **dict.fromkeys([object, list, dict], lambda _: ()),
+    **{kind: getattr(kind, "__getnewargs__") for kind in (bytes, complex, float, int, str, tuple)},
+}
 
 
 def of_view(value: Any) -> Reduced | None:
@@ -94,18 +99,44 @@ def of_heir(value: Any, protocol: int) -> Reduced | None:
 
     That way knows nothing of the subclass's attributes, nor of what its constructor takes.
     """
-    parent = _graph.pickling_parent(type(value))
+    if built_in := _built_in_parent(type(value)):
+        items = list.copy(value) if built_in is list else []
+        pairs = list(dict.items(value)) if built_in is dict else []
+        making = type(value), built_in, *_BUILT_IN[built_in](value)
+        return _restore.bare, making, (built_in, items, pairs, None, _attributes(value)), None, None, _restore.fill_container
+    parent: Any = _graph.pickling_parent(type(value))
     if parent is None:
         return None
     reduced = value.__reduce_ex__(protocol)
     if not isinstance(reduced, tuple) or reduced[0] is not type(value):
         return None
-    state, items, pairs = (*reduced[2:], None, None, None)[:3]
-    is_own_dict = type(value).__dictoffset__ and object.__getattribute__(value, "__dict__") is value
-    attributes = {"__dict__": value} if is_own_dict else _graph.own_attributes(value)
-    own_state = state if hasattr(parent, "__setstate__") else None
-    contents = parent, list(items or ()), list(pairs or ()), own_state, attributes
+    state, has_items, has_pairs = (*reduced[2:], None, None, None)[:3]
+    items, pairs = list(parent.__iter__(value) if has_items else ()), list(parent.items(value) if has_pairs else ())
+    contents = parent, items, pairs, state if hasattr(parent, "__setstate__") else None, _attributes(value)
     return _restore.heir, (type(value), parent, *reduced[1]), contents, None, None, _restore.fill_container
+
+
+def _built_in_parent(kind: Any) -> type | None:
+    """For a class that says nothing of pickling, and whose own methods would run again as an object is unpickled."""
+    parent = next(parent for parent in kind.__mro__ if _graph.is_compiled(parent))
+    if parent not in _BUILT_IN:
+        return None
+    methods = {name: method for own in kind.__mro__[::-1] if own not in _BUILT_IN for name, method in vars(own).items()}
+    # `namedtuple` gives its classes a hook of its own.
+    if any(getattr(methods[name], "__module__", None) != "collections" for name in _graph.PICKLING_HOOKS & methods.keys()):
+        return None
+    is_plain = parent is object and not methods.keys() & {"__new__", "__setattr__", "__getattr__", "__getattribute__"}
+    return None if is_plain else parent
+
+
+def _attributes(value: Any) -> dict[str, Any]:
+    if type(value).__dictoffset__ and object.__getattribute__(value, "__dict__") is value:
+        return {"__dict__": value}
+    return {**_graph.own_attributes(value), **({"__cause__": value.__cause__} if has_cause(value) else {})}
+
+
+def has_cause(value: Any) -> bool:
+    return issubclass(type(value), BaseException) and value.__cause__ is not None
 
 
 def of_function(function: FunctionType, reduced: Reduced) -> Reduced:

@@ -5,6 +5,7 @@ import importlib
 import io
 import pickle
 import sys
+import threading
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import ExitStack, suppress
@@ -23,7 +24,7 @@ from typing import Any, BinaryIO, NamedTuple
 
 import numpy
 
-from . import _absent, _caches, _expected, _read_only, _unsent_files
+from . import _absent, _caches, _expected, _read_only, _settings, _unsent_files
 from ._expected import Edit
 from ._graph import REGISTERED, Reader, Way, name_of
 
@@ -38,6 +39,7 @@ class Modules(NamedTuple):
     edits: bytes
     """A pickle that makes the edits as it is loaded, and to whose objects the job's task may refer."""
     expected: _expected.Expected
+    settings: _settings.Values
     unsent_files: list[str] | None
     """Those that the user's packages lack. `None` if no code of theirs can look for any file among the modules."""
     nonexistent: list[str]
@@ -91,6 +93,7 @@ def start(modules: Modules, folder: Path) -> None:
         _objects.update({(*vertex.way, key): found[it][0] for key, it in vertex.parts.items() if isinstance(it, int)})
     absent = _expected.meet(modules.expected, found, apply)
     _objects.update({way: absent[id(value)] for way, value in _objects.items() if id(value) in absent})
+    _settings.apply(modules.settings)
     unpickler = _Unpickler(io.BytesIO(modules.edits))
     unpickler.load()
     _sent.update(getattr(unpickler, "memo").copy())
@@ -160,9 +163,14 @@ def _set(holder: Any, key: str, value: Any) -> None:
         for kind in value:
             abc.ABCMeta.register(holder, kind)
     elif _is_in_dict(holder, key):
-        vars(holder)[key] = value
+        _own_dict(holder)[key] = value
     else:
         (type if isinstance(holder, type) else object).__setattr__(holder, key, value)
+
+
+def _own_dict(holder: Any) -> Any:
+    has_hook = type(type(holder).__getattribute__) is FunctionType and not issubclass(type(holder), threading.local)
+    return object.__getattribute__(holder, "__dict__") if has_hook else vars(holder)
 
 
 def _delete(holder: Any, key: str) -> None:
@@ -192,6 +200,13 @@ def sent(number: int) -> Any:
 
 def attribute(module: str, name: str) -> Any:
     return getattr(importlib.import_module(module), name)
+
+
+def named_atom(pickled: bytes) -> Any:
+    """A number or a string that a module has a name for, as that module's own object if it has this one too."""
+    module, name, copy = pickle.loads(pickled)
+    own = vars(sys.modules[module]).get(name) if module in sys.modules else None
+    return own if type(own) is type(copy) and pickle.dumps(own) == pickle.dumps(copy) else copy
 
 
 def function(code: CodeType, module: str, closure: tuple[CellType, ...] | None) -> FunctionType:
@@ -302,6 +317,10 @@ def heir(kind: type, parent: Any, *arguments: Any) -> Any:
     elif parent.__init__ is not object.__init__:
         parent.__init__(made, *arguments)
     return made
+
+
+def bare(kind: type, parent: Any, *arguments: Any) -> Any:
+    return parent.__new__(kind, *arguments)
 
 
 def fill_container(value: Any, contents: tuple[Any, list[Any], list[Any], Any, dict[str, Any]]) -> None:

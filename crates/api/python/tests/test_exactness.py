@@ -78,6 +78,13 @@ VALUES = {
         "x = Last(), Bag()\nx[0].gain, x[1].__dict__ = 2, x[1]\nx[0]['a'] = x[1]['a'] = 1",
         "x[0], x[1].update(a=5), x[1].a",
     ),
+    "a number that stands for no data": ("NONE = float('-999.25')\nx = lambda pick=NONE: pick is NONE", "x()"),
+    "a set that has lost members": ("x = set(range(0, 900, 8))\nx -= set(range(0, 900, 24))\nx |= {1 << 20}", "list(x)"),
+    "an object whose class rescales what is set": (
+        "class Depth:\n    __slots__ = ('v',)\n"
+        "    def __setattr__(self, name, feet): object.__setattr__(self, name, feet * 0.3)\nx = Depth()\nx.v = 10",
+        "x.v",
+    ),
     "a record": ("rows = numpy.zeros(3, 'i4,f4')\nx = rows, rows[1]", "x[0]['f0'].fill(7), x[1].tolist()"),
     "memory with a format": ("x = memoryview(numpy.ones(2, 'f4').tobytes()).cast('f')", "x.tolist(), x.readonly"),
     "memory that can be written": ("raw = bytearray(2)\nx = raw, memoryview(raw)", "x[0].__setitem__(0, 7), x[1][0]"),
@@ -129,6 +136,26 @@ PACKAGE = {
     "model/salt.bin": "0" * (2 << 20),
     "model/.settings": "",
 }
+CONFIGURABLE = """
+import types
+_settings, _halo, _loaded, _count, _tables = {"order": 2}, 1, False, 0, set()
+options, modes = types.SimpleNamespace(cells=float), {"safe-math": False}
+def reset():
+    for name in modes: modes[name] = False
+def configure(**settings): _settings.update(settings)
+def use(halo):
+    global _halo
+    _halo = int(halo)
+def load():
+    global _loaded
+    if not _loaded: _tables.add(7)
+    _loaded = True
+def number():
+    global _count
+    _count += 1
+    _tables.add(7 * _count)
+def describe(): return load(), _settings, _halo, options, modes, _tables
+"""
 BESIDE = {"solver.py": "import pathlib\nDATA = pathlib.Path(__file__).parent / 'statics'", "statics/a.txt": "5"}
 # A local job would inherit the variable, and a node does not.
 UNSET = "import os\nos.unsetenv('fwi_order'.upper())\n"
@@ -166,6 +193,41 @@ PROGRAMS = {
         "import decimal\ncontext = decimal.getcontext()\nlook = lambda: (setattr(context, 'prec', 3), decimal.Decimal(1) / 3)",
         {},
         None,
+    ),
+    "the modes of decimal and NumPy": (
+        "import decimal, numpy\ndecimal.getcontext().prec = 3\nnumpy.seterr(divide='raise')\n"
+        "numpy.set_printoptions(precision=2)\nlook = lambda: (decimal.Decimal(1) / 3, numpy.geterr(), numpy.ones(1) / 3)",
+        {},
+        None,
+    ),
+    "the settings of an installed package": (
+        "import numpy, rocks\nrocks.configure(order=8, taper='cos'), rocks.use(3), rocks.load(), rocks.number()\n"
+        "rocks.options.cells, rocks.modes['safe-math'] = numpy.float64, True\nloaded = count = 0\nlook = lambda: rocks.describe()",
+        {"site-packages/rocks.py": CONFIGURABLE},
+        None,
+    ),
+    "a cached call that has set up an installed package": (
+        "import common\ncommon.set_up()\nlook = lambda: (common.set_up(), common.rocks.describe())",
+        {
+            "site-packages/rocks.py": CONFIGURABLE,
+            "common.py": "import functools, rocks\n@functools.cache\ndef set_up(): return [rocks.configure(order=8)]",
+        },
+        None,
+    ),
+    "a module's names for a number and a string": (
+        "import solver\nheld = solver.NONE, solver.FAST\nlook = lambda: (held[0] is solver.NONE, held[1] is solver.FAST)",
+        {"solver.py": "NONE, FAST = -999.25, 'fast'"},
+        None,
+    ),
+    "the time of a module's import": (
+        "from solver import look",
+        {"solver.py": "import time\nSEED, BEGAN = time.time_ns(), time.time()\nlook = lambda seed=SEED: (seed is SEED, BEGAN)"},
+        None,
+    ),
+    "a pattern for a value that is not sent": (
+        "from solver import look",
+        {"solver.py": "import os\nIDS = 0, os.getpid()\ndef look():\n    match IDS:\n        case [_, _]: return 1"},
+        "solver.IDS differs at every import",
     ),
     "an installed package's table": (
         "from rocks import SPEEDS, speeds\nSPEEDS['salt'] = 4500\nlook = lambda: (SPEEDS.update(water=1480), speeds())",
@@ -294,10 +356,16 @@ def test_a_submission_spares_the_files_that_a_module_prepares_as_it_is_imported(
     assert (tmp_path / "run/misfit").read_text() == "work"
 
 
-def test_a_local_kernel_s_import_spares_the_user_s_files(tmp_path):
+def test_a_set_of_strings_has_the_order_of_a_program_whose_hashes_are_seeded(tmp_path):
+    done = run(tmp_path, "wells = {f'well{n}' for n in range(12)}\nlook = lambda: list(wells)", {}, PYTHONHASHSEED="5")
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("wipe", ["os.truncate({!r}, 0)", "os.system(': > {}')", "os.popen(': > {}').read()"])
+def test_a_local_kernel_s_import_spares_the_user_s_files(wipe, tmp_path):
     # Local kernels have a /tmp of their own.
     with tempfile.NamedTemporaryFile(dir=Path.home()) as log:
-        project = f"import contextlib, os\nwith contextlib.suppress(OSError): os.truncate({log.name!r}, 0)"
+        project = f"import contextlib, os\nwith contextlib.suppress(OSError): {wipe.format(log.name)}"
         script = f"import pathlib, project\npathlib.Path({log.name!r}).write_text('work')\nlook = lambda: bool(project)"
         done = run(tmp_path, script, {"project.py": project})
         assert (done.returncode, log.read()) == (0, b"work"), done.stderr

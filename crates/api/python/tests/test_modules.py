@@ -611,7 +611,7 @@ def test_an_enumeration_has_the_program_s_values(parent, tmp_path):
 
 def test_type_refuses_a_value_that_was_not_sent_and_is_otherwise_itself(tmp_path):
     solver = (
-        "import time\nBEGAN = time.time()\ndef is_float(): return type(BEGAN) is float\n"
+        "import time\nBEGAN = time.perf_counter()\ndef is_float(): return type(BEGAN) is float\n"
         "def others():\n    class Meta(type): pass\n    made = Meta('Made', (), {}), type('Plain', (), {})\n"
         "    return [(type(kind) is type, isinstance(kind, type), type(kind()).__name__) for kind in (*made, int)]"
     )

@@ -137,7 +137,7 @@ def test_state_is_sent_exactly_or_is_refused_by_name(name, place, is_changed, tm
 
 def test_a_stand_in_answers_is_and_callable_as_its_value_would(tmp_path):
     (tmp_path / "solver.py").write_text(
-        "import time\nSTARTED = time.time()\nLAST = STARTED\n"
+        "import time\nSTARTED = time.perf_counter()\nLAST = STARTED\n"
         "def look(_): return [int(it) for it in (LAST is STARTED, callable(STARTED), STARTED is None)]"
     )
     (tmp_path / "main.py").write_text(

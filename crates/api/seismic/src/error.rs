@@ -64,6 +64,12 @@ pub enum Error {
          {trace}. Choose the key that tells its shots apart, or use --split file if it is one shot"
     )]
     KeyNeverSet { other: &'static str, trace: u64 },
+    #[error(
+        "its traces differ in scalco or scalel, so the key's value {value} at trace {trace} would \
+         join two positions into one gather, or part one. Write the file with one scalar, or give \
+         the key as a byte and a width, such as 73:4, to go by its bare number"
+    )]
+    ScalarsDiffer { value: crate::Value, trace: u64 },
     #[error("its chunks change size more than {0} times; split it into larger ones")]
     TooManyRuns(usize),
     #[error("only IBM and IEEE 4-byte floats can be summed, and its sample format is {0}")]

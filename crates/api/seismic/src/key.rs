@@ -36,6 +36,13 @@ impl Key {
         let is_within = self.0.iter().flatten().all(|word| word.field.range().end <= headers.len());
         is_within.then(|| Value(self.0.map(|word| Some(word?.whole(order, headers)))))
     }
+
+    /// As `value`, with the bits of each scaled word's position. `None` if no word has a scalar.
+    pub(crate) fn meaning(self, order: ByteOrder, headers: &[u8]) -> Option<Value> {
+        let position = |word: Word| Some(word.position(order, headers)?.to_bits().cast_signed());
+        self.0.into_iter().flatten().find_map(position)?;
+        Some(Value(self.0.map(|word| position(word?).or(Some(word?.whole(order, headers))))))
+    }
 }
 
 impl FromStr for Key {
@@ -44,8 +51,11 @@ impl FromStr for Key {
     fn from_str(text: &str) -> Result<Self, Error> {
         let mut words = [None; MAX_WORDS];
         for (place, name) in text.split(',').map(str::trim).enumerate() {
-            let word = named(name).map(Word::counter).or_else(|| positioned(name).map(Word::bare));
+            let word = named(name).map(Word::standard).or_else(|| positioned(name).map(Word::bare));
             let word = word.ok_or_else(|| Error::UnknownKey(name.to_owned()))?;
+            // These lie where SEG-Y has a bin's coordinates.
+            let is_su_grid = ["d1", "f1"].iter().any(|grid| grid.eq_ignore_ascii_case(name));
+            let word = if is_su_grid { Word::bare(word.field) } else { word };
             *words.get_mut(place).ok_or_else(|| Error::UnknownKey(text.to_owned()))? = Some(word);
         }
         Ok(Self(words))

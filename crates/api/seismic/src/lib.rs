@@ -16,6 +16,7 @@ mod meaning;
 mod order;
 mod reading;
 mod samples;
+mod scalars;
 mod scan;
 mod segy;
 mod su;

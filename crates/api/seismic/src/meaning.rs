@@ -9,21 +9,35 @@ pub(crate) struct Word {
     pub field: Field,
     /// The first of its eight bytes in the extension. Zero there leaves the standard word standing.
     extended: Option<usize>,
+    /// Set for a key's word that is a coordinate, an elevation or a depth.
+    scalar: Option<Field>,
 }
 
 impl Word {
     pub const fn bare(field: Field) -> Self {
-        Self { field, extended: None }
+        Self { field, extended: None, scalar: None }
     }
 
     const fn extended(byte: usize, extended: usize) -> Self {
-        Self { field: Field::at(byte, 4), extended: Some(extended) }
+        Self { field: Field::at(byte, 4), extended: Some(extended), scalar: None }
     }
 
-    /// The standard's word in this field, if it is a whole number in the extension too.
-    pub fn counter(field: Field) -> Self {
+    /// The standard's word in this field, with its scalar or its whole number in the extension.
+    pub fn standard(field: Field) -> Self {
+        let scalar = match field.range().start + 1 {
+            41..69 => Some(ELEVATION_SCALAR),
+            73..89 | 181..189 => Some(COORDINATE_SCALAR),
+            _ => None,
+        };
         let counters = [Self::extended(1, 1), Self::extended(5, 9), Self::extended(9, 17), CDP];
-        counters.into_iter().find(|word| word.field == field).unwrap_or(Self::bare(field))
+        let counter = counters.into_iter().find(|word| word.field == field);
+        counter.unwrap_or(Self { scalar, ..Self::bare(field) })
+    }
+
+    /// `None` if it has no scalar.
+    pub fn position(self, order: ByteOrder, headers: &[u8]) -> Option<f64> {
+        let scalar = order.signed(headers, self.scalar?);
+        Some(apply_scalar(order.signed(headers, self.field), scalar))
     }
 
     pub fn whole(self, order: ByteOrder, headers: &[u8]) -> i64 {
@@ -34,6 +48,14 @@ impl Word {
     fn extended_bits(self, order: ByteOrder, headers: &[u8]) -> Option<u64> {
         let field = Field::at(self.extended?, 8);
         Some(order.unsigned(extension(headers)?, field)).filter(|bits| *bits != 0)
+    }
+}
+
+/// A division is rounded correctly, so equal fractions give the same bits.
+fn apply_scalar(value: i64, scalar: i64) -> f64 {
+    match scalar {
+        ..0 => value as f64 / -scalar as f64,
+        _ => value as f64 * scalar.max(1) as f64,
     }
 }
 
@@ -48,7 +70,7 @@ const LINES: [Field; 2] = [Field::at(189, 4), Field::at(193, 4)];
 /// d1, f1, d2 and f2, which SU keeps where SEG-Y has a bin's coordinates and lines.
 const SU_GRID: [Field; 4] = [BIN[0].field, BIN[1].field, LINES[0], LINES[1]];
 const DELAY: Word = Word::bare(Field::at(109, 2));
-const INTERVAL: Word = Word { field: TRACE_INTERVAL, extended: Some(145) };
+const INTERVAL: Word = Word { field: TRACE_INTERVAL, extended: Some(145), scalar: None };
 
 const ELEVATION_SCALAR: Field = Field::at(69, 2);
 const COORDINATE_SCALAR: Field = Field::at(71, 2);
@@ -137,13 +159,8 @@ impl<'a> Meaning<'a> {
         words.map(|word| self.scaled(word, self.signed(COORDINATE_SCALAR)))
     }
 
-    /// A division is rounded correctly, so equal fractions give the same bits.
     fn scaled(&self, word: Word, scalar: i64) -> f64 {
-        let value = self.signed(word.field) as f64;
-        self.exact(word).unwrap_or(match scalar {
-            ..0 => value / -scalar as f64,
-            _ => value * scalar.max(1) as f64,
-        })
+        self.exact(word).unwrap_or(apply_scalar(self.signed(word.field), scalar))
     }
 
     fn exact(&self, word: Word) -> Option<f64> {

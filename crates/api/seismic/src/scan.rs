@@ -2,6 +2,7 @@
 
 use crate::key::SHOT_WORDS;
 use crate::order::ByteOrder;
+use crate::scalars::Scalars;
 use crate::traces::{Trace, Traces};
 use crate::{Error, Format, Key, Value};
 use std::collections::HashSet;
@@ -79,8 +80,9 @@ pub fn each_trace(
         let mut traces = Traces::open(file, format)?;
         let order = traces.shape.order;
         let mut bytes = Vec::new();
+        let mut scalars = Scalars::default();
         while let Some(trace) = traces.next()? {
-            let value = value_in(&trace, key, order)?;
+            let value = scalars.value(&trace, key, order)?;
             trace.headers.clone_into(&mut bytes);
             traces.body().read_to_end(&mut bytes)?;
             visit(value, &bytes)?;
@@ -91,11 +93,6 @@ pub fn each_trace(
         Err(Error::NoTraces) => Ok(()),
         walked => walked,
     }
-}
-
-fn value_in(trace: &Trace, key: Key, order: ByteOrder) -> Result<Value, Error> {
-    let beyond = Error::KeyBeyondHeaders { trace: trace.number, header_bytes: trace.headers.len() };
-    key.value(order, trace.headers).ok_or(beyond)
 }
 
 /// Finds a file's chunks in one pass over its trace headers. The file needs no buffer of its own.
@@ -113,6 +110,7 @@ pub fn scan_with_keys(
     let mut layout = Layout { header_bytes: traces.shape.first_trace, chunks: Vec::new() };
     let order = traces.shape.order;
     let mut gather = None;
+    let mut scalars = Scalars::default();
     let mut seen = HashSet::new();
     let mut values = Vec::new();
     let mut chunk_bytes = 0;
@@ -121,7 +119,7 @@ pub fn scan_with_keys(
         let starts_chunk = match by {
             By::Traces(count) => (trace.number - 1) % count == 0,
             By::Key(key) | By::UnsortedKey(key) => {
-                let value = value_in(&trace, key, order)?;
+                let value = scalars.value(&trace, key, order)?;
                 unset_key.take_if(|_| value.numbers().any(|number| number != 0));
                 unset_key.iter_mut().for_each(|watch| watch.note(order, &trace));
                 let changed = gather.replace(value) != Some(value);

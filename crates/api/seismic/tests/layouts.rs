@@ -231,3 +231,20 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_key_is_refused_only_where_its_scalars_would_join_two_positions_or_part_one() {
+    let file = |shots: [(i64, i64); 2]| {
+        let add = |file: File, (scalar, x)| file.trace(1, 10).set(71, 2, scalar).set(73, 4, x);
+        shots.into_iter().fold(File::segy(true, [1, 0], 5), add).bytes
+    };
+    for shots in [[(-10, 125), (1, 125)], [(-10, 1250), (1, 125)]] {
+        let refusal = gathers(&file(shots), "sx");
+        assert!(matches!(refusal, Err(Error::ScalarsDiffer { trace: 2, .. })), "{refusal:?}");
+        gathers(&file(shots), "73:4").unwrap();
+    }
+    let apart = gathers(&file([(-10, 125), (1, 126)]), "sx").unwrap();
+    assert_eq!(apart, layout(3600, &[(280, 2)]));
+    let together = gathers(&file([(0, 125), (1, 125)]), "sx").unwrap();
+    assert_eq!(together, layout(3600, &[(560, 1)]));
+}

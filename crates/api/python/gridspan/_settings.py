@@ -1,0 +1,237 @@
+"""Finds the settings that a program has given to installed packages, which nodes import afresh.
+
+A package's plain values differ from a fresh import's also by its own doing: it counts, and notes what it has loaded.
+To send those would mislead it on a node. So a value is a setting only if the user's code names it, or names a function
+that stores an argument there, and the package never gives it a value of its own making.
+"""
+
+import ast
+import functools
+import importlib.util
+import re
+import sys
+import threading
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import suppress
+from contextvars import ContextVar
+from pathlib import Path
+from types import FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+import numpy
+
+Step = tuple[bool, str]
+"""Whether it leads to an item and not to an attribute, and its key."""
+Place = tuple[str, tuple[Step, ...]]
+"""A module's name, and the steps from there."""
+Values = dict[Place, object]
+
+# As deep as `package.config._options["mode"]["order"]`.
+_MOST_STEPS = 4
+# A larger dictionary is data or a cache.
+_LARGEST_TABLE = 1000
+_PLAIN = frozenset({type(None), bool, int, float, complex, str})
+_STANDARD = {"gridspan", *sys.stdlib_module_names}
+_CASTS = frozenset({"bool", "float", "int", "str", "tuple", "list", "dtype"})
+# Among the values, it marks an object to which the program may have added some.
+_HOLDER = ...
+
+
+def held(packages: Collection[str]) -> Values:
+    """The plain values that these packages hold now."""
+    values: Values = {}
+    modules = sorted(item for item in sys.modules.copy().items() if item[0].partition(".")[0] in packages)
+    level: list[tuple[Place, Any]] = [((name, ()), module) for name, module in modules]
+    seen: set[int] = set()
+    for _ in range(_MOST_STEPS):
+        holders, level = level, []
+        for (module, steps), holder in holders:
+            values[module, steps] = _HOLDER
+            for step, part in _parts(holder).items():
+                if _is_plain(part):
+                    values[module, (*steps, step)] = repr(part)
+                elif id(part) not in seen and _may_hold_settings(part, packages):
+                    seen.add(id(part))
+                    level.append(((module, (*steps, step)), part))
+    return values
+
+
+def changed(imported: Values) -> Values:
+    """The settings that differ here from what `held` gave after a fresh import, with this program's values."""
+    settings: Values = {}
+    words = _users_words() if imported else frozenset()
+    for module, steps in (place for place, value in imported.items() if value is _HOLDER):
+        for step, part in _parts(_at((module, steps))).items():
+            place = module, (*steps, step)
+            differs = _is_plain(part) and imported.get(place, "") not in (None, repr(part))
+            if differs and _is_setting(place, words, place not in imported):
+                settings[place] = part
+    return settings
+
+
+def apply(settings: Values) -> None:
+    """On a node. A package that it lacks matters only if it is used, and then fails."""
+    for (module, (*steps, (is_item, key))), value in settings.items():
+        with suppress(ImportError):
+            importlib.import_module(module)
+        holder = _at((module, tuple(steps)))
+        if type(holder) is ContextVar:
+            holder.set(value)
+        elif issubclass(type(holder), type):
+            setattr(holder, key, value)
+        elif holder is not None:
+            (holder if is_item else _attributes(holder))[key] = value
+
+
+def name_of(place: Place) -> str:
+    return ".".join([place[0], *(key for _, key in place[1])])
+
+
+def _is_plain(value: Any) -> bool:
+    if type(value) in (tuple, list):
+        return len(value) <= _LARGEST_TABLE and all(type(part) in _PLAIN and _is_plain(part) for part in value)
+    is_cell_type = type(value) is type and value.__module__ in ("builtins", "numpy") and value in numpy.ScalarType
+    if type(value) is int:
+        # Python refuses to print a very long one.
+        return value.bit_length() <= 64
+    return type(value) in _PLAIN or is_cell_type or issubclass(type(value), (numpy.dtype, numpy.number))
+
+
+def _may_hold_settings(value: Any, packages: Collection[str]) -> bool:
+    kind = type(value)
+    if issubclass(kind, (dict, ContextVar, threading.local)) or kind.__name__ in ("SimpleNamespace", "Namespace"):
+        return True
+    module = vars(value if issubclass(kind, type) else kind).get("__module__")
+    return not issubclass(kind, (ModuleType, FunctionType)) and str(module).partition(".")[0] in packages
+
+
+def _attributes(holder: Any) -> Any:
+    with suppress(AttributeError, TypeError):
+        return (threading.local if issubclass(type(holder), threading.local) else object).__getattribute__(holder, "__dict__")
+    return {}
+
+
+def _parts(holder: Any) -> dict[Step, Any]:
+    """Without running any of the package's code."""
+    if type(holder) is ContextVar:
+        with suppress(LookupError):
+            return {(False, "value"): holder.get()}
+    is_table = issubclass(type(holder), dict) and dict.__len__(holder) <= _LARGEST_TABLE
+    tables = (False, list(_attributes(holder).items())), (True, list(dict.items(holder)) if is_table else [])
+    return {
+        (is_item, key): part for is_item, pairs in tables for key, part in pairs if type(key) is str and key[:2] != "__"
+    }
+
+
+def _at(place: Place) -> Any:
+    found: Any = sys.modules.get(place[0])
+    for is_item, key in place[1]:
+        if type(found) is ContextVar:
+            found = _parts(found).get((is_item, key))
+        elif is_item:
+            found = dict.get(found, key) if issubclass(type(found), dict) else None
+        else:
+            found = _attributes(found).get(key)
+    return found
+
+
+def _is_setting(place: Place, words: Collection[str], is_new: bool) -> bool:
+    module, steps = place
+    holder, keys = _at((module, steps[:-1])), [key for _, key in steps]
+    if type(holder) is ContextVar:
+        keys.pop()
+    # A public table is there to be set, though the package also fills it from its defaults and its files.
+    targets = [keys[-1], *(f"{table}[]" for table in keys[-2:-1] if table.startswith("_") or is_new)]
+    package = module.partition(".")[0]
+
+    def stores(modules: Collection[str]) -> list[_Store]:
+        return [store for name in modules for target in targets for store in _stores(name, target)]
+
+    near = {module, str((holder if isinstance(holder, type) else type(holder)).__module__)}
+    names = keys[-1], keys[-1].lstrip("_"), f"set_{keys[-1].lstrip('_')}"
+    if not any(name in words for name in (*names, *(store.setter for store in stores(near)))):
+        return False
+    # A module's global is stored only by that module, but any may store into an object that it has imported.
+    modules = [name for name in list(sys.modules) if name.partition(".")[0] == package] if steps[1:] else [module]
+    return all(store.setter for store in stores(modules))
+
+
+class _Store(NamedTuple):
+    """An assignment within one of a package's functions."""
+
+    setter: str | None
+    """The function's name, if it stores what it was given and returns nothing, which a cache would."""
+
+
+def _stores(module: str, target: str) -> list[_Store]:
+    source = _source(_attributes(sys.modules.get(module)).get("__file__"))
+    return _stores_in(source).get(target, []) if target.removesuffix("[]") in source else []
+
+
+@functools.lru_cache(256)
+def _stores_in(source: str) -> Mapping[str, list[_Store]]:
+    """By the name of a global, an attribute or an item. `table[]` stands for any item of `table`."""
+    stores = defaultdict(list)
+    for function in ast.walk(ast.parse(source)):
+        if not isinstance(function, (ast.FunctionDef, ast.AsyncFunctionDef)) or function.name == "__init__":
+            continue
+        nodes = list(ast.walk(function))
+        given = {node.arg for node in nodes if isinstance(node, ast.arg)}
+        loops = (ast.walk(node.target) for node in nodes if isinstance(node, ast.For))
+        given.update(name.id for names in loops for name in names if isinstance(name, ast.Name))
+        shared = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
+        returns = any(isinstance(node, ast.Return) and node.value for node in nodes)
+        for node in nodes:
+            if isinstance(node, (ast.Assign, ast.AnnAssign, ast.AugAssign)):
+                is_given = not returns and not isinstance(node, ast.AugAssign) and _bare_name(node.value) in given
+                for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
+                    for name in _names_stored(target, shared):
+                        stores[name].append(_Store(function.name if is_given else None))
+    return stores
+
+
+def _bare_name(value: ast.expr | None) -> str | None:
+    match value:
+        case ast.Name(id=name):
+            return name
+        case ast.Call(func=ast.Name(id=cast) | ast.Attribute(attr=cast), args=[argument]) if cast in _CASTS:
+            return _bare_name(argument)
+    return None
+
+
+def _names_stored(target: ast.expr, shared: Collection[str]) -> Iterator[str]:
+    match target:
+        case ast.Name(id=name) if name in shared:
+            yield name
+        case ast.Attribute(attr=name) | ast.Subscript(slice=ast.Constant(value=str(name))):
+            yield name
+        case ast.Subscript(value=ast.Name(id=name) | ast.Attribute(attr=name)):
+            yield f"{name}[]"
+        case ast.Tuple(elts=parts) | ast.List(elts=parts):
+            for part in parts:
+                yield from _names_stored(part, shared)
+
+
+def _users_words() -> frozenset[str]:
+    """Those of the script, of a notebook's cells, and of the user's loaded modules."""
+    script = vars(sys.modules["__main__"])
+    cells = script["In"] if "get_ipython" in script and type(script.get("In")) is list else []
+    others = [module for name, module in sys.modules.copy().items() if name.partition(".")[0] not in _STANDARD]
+    paths = [str(_attributes(module).get("__file__")) for module in others]
+    files = [script.get("__file__"), *(path for path in paths if "-packages/" not in path)]
+    texts = [*map(_source, files), *cells, *(sys.orig_argv if "-c" in sys.orig_argv else ())]
+    return frozenset().union(*map(_words, texts))
+
+
+@functools.lru_cache(4096)
+def _words(text: str) -> frozenset[str]:
+    return frozenset([*re.findall(r"\w+", text), *re.findall(r"\w[\w.-]*", text)])
+
+
+@functools.lru_cache(4096)
+def _source(file: object) -> str:
+    with suppress(OSError, SyntaxError, ValueError):
+        if isinstance(file, str) and not file.endswith(".so"):
+            return importlib.util.decode_source(Path(file).read_bytes())
+    return ""
