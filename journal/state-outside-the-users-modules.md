@@ -1,18 +1,35 @@
-# State outside the user's modules is neither sent nor refused
+# State outside the user's modules
 
-**The problem.** A Python job can differ from a direct call, with no refusal, in two ways that are still open.
-A program calls `stencils.configure(order=8)` of an installed package, and the job gives 3 for 9. And a shell exports `TZ`, the function starts `date`, and the job gives 0 for 9.
+**The problem.** A Python job could differ from a direct call, with no refusal, in three ways.
+A program calls `stencils.configure(order=8)` of an installed package, and the job gave 3 for 9. A shell exports `TIME_STYLE`, the function starts `ls`, and its output differs.
+And a set of strings has another order on a node.
 
-**What was mended.** A package's public table that the function refers to now [arrives as the package's own, with the program's entries](bugs/python-imported-random-function-ignores-the-seed.md).
-A variable is refused [whatever its name is made from](bugs/python-variable-with-a-computed-name-falls-back-to-its-default.md), and [to packages too](bugs/python-installed-package-lacks-a-variable-that-the-script-set.partly.md) if the script set it.
+## Installed packages
 
-**Options for the rest.** None was built.
+A package's values differ from a fresh import's for two reasons: the program has set them, or the package has counted, cached or noted what it has loaded.
+`{"order": 8}` must be sent. `{"is_loaded": True}` must not, or the node skips its own loading.
+
+| option | outcome |
+| --- | --- |
+| Send every difference, or refuse the job for any | Not built. A package that has been used always differs. |
+| Compute a first chunk, and then send what the package has not changed by itself | Not built. It computes that chunk twice in every kernel. |
+| Send a plain value if the user's code names it or its setter, and the package's source only ever stores an argument there | Built. It carried `pandas.set_option` and `rcParams`, and neither a counter nor a flag. It missed Devito, which also fills its `configuration` from defaults. |
+| The same, but ignore stores under computed keys in a public table, and any store where the import had a string | Chosen. |
+
+**What has no fix.** A compiled library does not show its state. And an object that the program has put into a package looks like one that the package has made for this process, such as a handle.
+Devito's `autotuning` and scikit-learn's `set_config` were tried, and are still dropped. An `initializer=` gives the right answer.
+
+## Variables of a child process
 
 | option | why not |
 | --- | --- |
-| Send a package's private values that differ from a fresh import's | `_state = {"order": 8}` must be sent, and `_state = {"handle": 8}` or `{"is_loaded": True}` must not, or the node skips its own loading. They look the same. A compiled library shows neither. |
-| Refuse such a job | Any package that the program has used has caches and counters that differ, so nearly every sound job would be refused. |
-| Send every inherited variable to a child process | Variables hold secrets and this machine's paths, and a job is stored on every replica. |
-| Refuse a kernel that starts a process without them | Nothing shows which variables another program reads. `date` with `TZ` and `cat` with `EDITOR` look the same, and every shell has some. |
+| Send every inherited variable | Variables hold secrets and this machine's paths, and a job is stored on every replica. |
+| Refuse a kernel that starts a process without them | Nothing shows which variables another program reads. `ls` with `TIME_STYLE` and `cat` with `EDITOR` look the same, and every shell has some. |
 
-**The choice.** Both stay among the known issues. An `initializer=` and `env=` give the right answer.
+Neither was built. `TZ` is sent, and a variable is refused if the command names it or the program has set it. `env=` gives the right answer.
+
+## Sets of strings
+
+Their order follows from a secret that Python draws at each start. `zip(FIELDS, result)` needs the program's order on the nodes.
+`name in FIELDS` and `sorted(FIELDS)` need that order left out of the job, or no retry could attach to it. When the job is submitted the two look the same, and on a node `sorted` loops over the set as any other use does.
+So such a set is sent in sorted order. Sets of numbers, and sets of strings under a `PYTHONHASHSEED`, [keep their order](bugs/python-set-has-another-order-on-nodes.partly.md).

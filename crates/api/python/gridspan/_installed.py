@@ -12,6 +12,8 @@ from collections.abc import MutableMapping
 from contextlib import suppress
 from typing import Any
 
+from . import _words
+
 Place = tuple[str, ...]
 """A module's name, and then those of attributes."""
 
@@ -25,7 +27,10 @@ def generators() -> dict[int, Place]:
 
 
 def seeded_state(generator: Any) -> Any:
-    """`None` if it shows that it was never given a seed. Each kernel then draws numbers of its own."""
+    """`None` if it was never given a seed. Each kernel then draws numbers of its own."""
+    if generator is _at(_GENERATORS[0]) and (words := _words.of_the_user()):
+        # Python's own does not show that.
+        return generator.getstate() if any("seed" in word or word == "setstate" for word in words) else None
     is_unseeded = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None) is not None
     return None if is_unseeded else generator.__getstate__()
 

@@ -43,7 +43,7 @@ class Modules(NamedTuple):
     unsent_files: list[str] | None
     """Those that the user's packages lack. `None` if no code of theirs can look for any file among the modules."""
     nonexistent: list[str]
-    """The names that their code may ask for beside itself, and that the user's folders lack too."""
+    """The paths that their code may ask for beside itself, and that the user's folders lack too."""
 
 
 _METACLASS_HOOKS = "__prepare__", "__new__", "__init__"

@@ -7,19 +7,19 @@ that stores an argument there, and the package never gives it a value of its own
 
 import ast
 import functools
-import importlib.util
-import re
+import importlib
 import sys
 import threading
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from contextvars import ContextVar
-from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy
+
+from . import _words
 
 Step = tuple[bool, str]
 """Whether it leads to an item and not to an attribute, and its key."""
@@ -32,7 +32,6 @@ _MOST_STEPS = 4
 # A larger dictionary is data or a cache.
 _LARGEST_TABLE = 1000
 _PLAIN = frozenset({type(None), bool, int, float, complex, str})
-_STANDARD = {"gridspan", *sys.stdlib_module_names}
 _CASTS = frozenset({"bool", "float", "int", "str", "tuple", "list", "dtype"})
 # Among the values, it marks an object to which the program may have added some.
 _HOLDER = ...
@@ -60,12 +59,12 @@ def held(packages: Collection[str]) -> Values:
 def changed(imported: Values) -> Values:
     """The settings that differ here from what `held` gave after a fresh import, with this program's values."""
     settings: Values = {}
-    words = _users_words() if imported else frozenset()
+    words = _words.of_the_user() if imported else frozenset()
     for module, steps in (place for place, value in imported.items() if value is _HOLDER):
         for step, part in _parts(_at((module, steps))).items():
             place = module, (*steps, step)
             differs = _is_plain(part) and imported.get(place, "") not in (None, repr(part))
-            if differs and _is_setting(place, words, place not in imported):
+            if differs and _is_setting(place, words, imported.get(place)):
                 settings[place] = part
     return settings
 
@@ -136,13 +135,17 @@ def _at(place: Place) -> Any:
     return found
 
 
-def _is_setting(place: Place, words: Collection[str], is_new: bool) -> bool:
+def _is_setting(place: Place, words: Collection[str], imported: object) -> bool:
     module, steps = place
     holder, keys = _at((module, steps[:-1])), [key for _, key in steps]
     if type(holder) is ContextVar:
         keys.pop()
     # A public table is there to be set, though the package also fills it from its defaults and its files.
-    targets = [keys[-1], *(f"{table}[]" for table in keys[-2:-1] if table.startswith("_") or is_new)]
+    is_public = imported is not None and steps[-1][0] and not keys[-2].startswith("_")
+    if is_public and str(imported).startswith("'"):
+        # What began as a string is neither a count nor a flag.
+        return keys[-1] in words
+    targets = [keys[-1], *(f"{table}[]" for table in keys[-2:-1] if not is_public)]
     package = module.partition(".")[0]
 
     def stores(modules: Collection[str]) -> list[_Store]:
@@ -165,7 +168,7 @@ class _Store(NamedTuple):
 
 
 def _stores(module: str, target: str) -> list[_Store]:
-    source = _source(_attributes(sys.modules.get(module)).get("__file__"))
+    source = _words.source(_attributes(sys.modules.get(module)).get("__file__"))
     return _stores_in(source).get(target, []) if target.removesuffix("[]") in source else []
 
 
@@ -211,27 +214,3 @@ def _names_stored(target: ast.expr, shared: Collection[str]) -> Iterator[str]:
         case ast.Tuple(elts=parts) | ast.List(elts=parts):
             for part in parts:
                 yield from _names_stored(part, shared)
-
-
-def _users_words() -> frozenset[str]:
-    """Those of the script, of a notebook's cells, and of the user's loaded modules."""
-    script = vars(sys.modules["__main__"])
-    cells = script["In"] if "get_ipython" in script and type(script.get("In")) is list else []
-    others = [module for name, module in sys.modules.copy().items() if name.partition(".")[0] not in _STANDARD]
-    paths = [str(_attributes(module).get("__file__")) for module in others]
-    files = [script.get("__file__"), *(path for path in paths if "-packages/" not in path)]
-    texts = [*map(_source, files), *cells, *(sys.orig_argv if "-c" in sys.orig_argv else ())]
-    return frozenset().union(*map(_words, texts))
-
-
-@functools.lru_cache(4096)
-def _words(text: str) -> frozenset[str]:
-    return frozenset([*re.findall(r"\w+", text), *re.findall(r"\w[\w.-]*", text)])
-
-
-@functools.lru_cache(4096)
-def _source(file: object) -> str:
-    with suppress(OSError, SyntaxError, ValueError):
-        if isinstance(file, str) and not file.endswith(".so"):
-            return importlib.util.decode_source(Path(file).read_bytes())
-    return ""

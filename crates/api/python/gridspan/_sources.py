@@ -37,8 +37,8 @@ class Copies:
         self.roots: set[str] = set()
         self.unsent: set[str] = set()
         """The files that are left out of the user's own packages, but for hidden ones."""
-        self._exists: dict[str, bool] = {}
-        """For each name that the user's own files put into a path, whether it lies beside one of them."""
+        self._asked_for: set[Path] = set()
+        """The paths among the modules that the names in the user's own files may lead to."""
         self.reads_any_variable = False
         self.names: set[str] = set()
         """The attributes, imports and special names that the user's own files mention."""
@@ -79,8 +79,10 @@ class Copies:
 
     def nonexistent(self) -> list[str]:
         """The optional files that the user lacks. They are part of the job, so only code that can ask gets them."""
-        lacking = [name for name, exists in self._exists.items() if not exists and self.names & _ASKS_FOR_FILES]
-        return sorted(name for name in lacking if not any(os.path.lexists(f"{root}/{name}") for root in self.roots))
+        return sorted(str(path) for path in self._asked_for if self.names & _ASKS_FOR_FILES and not self._exists(path))
+
+    def _exists(self, path: Path) -> bool:
+        return any(os.path.lexists(root / path) for root in self.roots)
 
     def _in_place_of_the_nodes_own(self) -> list[str]:
         """The loaded modules that hide one of the environment's. An installed package may import any of them."""
@@ -106,10 +108,10 @@ class Copies:
                 nodes = list(_syntax(copy))
                 if relative.parts[0].removesuffix(".py") in self.own:
                     self.names.update(map(_name_in, nodes))
-                    for name in _names_in_paths(nodes):
-                        folders = source.parents[: len(relative.parts)]
-                        is_there = any(os.path.lexists(folder / name) for folder in folders)
-                        self._exists[name] = is_there or self._exists.get(name, False)
+                    names = {name for name in _names_in_paths(nodes) if name and not name.startswith("/")}
+                    paths = [folder / name for folder in (*relative.parents, Path(".."), Path("../..")) for name in names]
+                    within = [path / name for path in filter(self._exists, paths) if not path.suffix for name in names]
+                    self._asked_for.update(paths, within)
                     with suppress(SyntaxError, ValueError):
                         self.reads_any_variable |= bool(nodes) and may_read_any(_compiled(copy.read_bytes()))
                     constants = (node.value for node in nodes if isinstance(node, ast.Constant))
@@ -181,7 +183,7 @@ def _names_in_paths(nodes: Iterable[ast.AST]) -> Iterator[str]:
             parts = node.args
         for part in parts:
             if isinstance(part, ast.Constant) and isinstance(part.value, str):
-                yield part.value.partition("/")[0]
+                yield part.value
 
 
 def _name_in(node: ast.AST) -> str:

@@ -4,6 +4,7 @@ import fnmatch
 import functools
 import os
 import sys
+import tempfile
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from types import FrameType
@@ -23,12 +24,30 @@ def guard(copies: Path, unsent: Collection[str], nonexistent: Collection[str], o
     """
     roots = {f"{copies}/", f"{copies.resolve()}/"}
     access = os.access
+    lacking_at_home = tuple(f"{path}/" for path in nonexistent)
+
+    # A project's own files lie there, as seen from a package in `src/`.
+    above = {
+        f"{folder}/": "../" * steps
+        for root in roots
+        for steps, folder in enumerate(Path(root).parents[:2], 1)
+        if str(folder) not in ("/", "/tmp", tempfile.gettempdir(), os.getcwd())
+    }
+
+    def lacking_above(full: str) -> str | None:
+        for folder, steps in above.items():
+            rest = full.removeprefix(folder)
+            if full.startswith(folder) and not access(folder + rest.partition("/")[0], os.F_OK):
+                return steps + rest[:-1]
+        return None
 
     def check(path: Any, is_listing: bool) -> None:
         if not isinstance(path, (str, bytes, os.PathLike)):
             return
         full = f"{os.path.abspath(os.fsdecode(path))}/"
         name = next((full[len(root) : -1] for root in roots if full.startswith(root)), None)
+        if name is None:
+            name = lacking_above(full)
         if name is None or "__pycache__" in name:
             return
         callers = list(_callers())
@@ -42,8 +61,8 @@ def guard(copies: Path, unsent: Collection[str], nonexistent: Collection[str], o
             return
         if is_listing and not name:
             _refuse("the files beside your modules are not sent to the nodes")
-        is_unknown = not access(copies / name.partition("/")[0], os.F_OK) or "/." in name
-        if is_unknown and not access(path, os.F_OK) and not any(part in nonexistent for part in name.split("/")):
+        is_unknown = not access(copies / name.partition("/")[0], os.F_OK) or "/." in f"/{name}"
+        if is_unknown and not access(path, os.F_OK) and not f"{name}/".startswith(lacking_at_home):
             _refuse(f"{name}, which your code looks for beside its modules, is not sent to the nodes")
         for lacking in unsent if is_listing else ():
             folder, file = os.path.split(lacking)

@@ -157,6 +157,11 @@ def number():
 def describe(): return load(), _settings, _halo, options, modes, _tables
 """
 BESIDE = {"solver.py": "import pathlib\nDATA = pathlib.Path(__file__).parent / 'statics'", "statics/a.txt": "5"}
+OPTIONAL = {
+    "solver.py": "import pathlib\nHERE = pathlib.Path(__file__).parent\n"
+    "def has_a(): return (HERE / 'statics' / 'a.txt').exists()\ndef has_b(): return (HERE / 'statics' / 'b.txt').exists()",
+    "statics/a.txt": "5",
+}
 # A local job would inherit the variable, and a node does not.
 UNSET = "import os\nos.unsetenv('fwi_order'.upper())\n"
 
@@ -177,6 +182,23 @@ PROGRAMS = {
         "from solver import look",
         {"solver.py": "import pathlib\ndef look(): return (pathlib.Path(__file__).parent / 'override.cfg').exists()"},
         None,
+    ),
+    "an optional file in a folder": ("import solver\nlook = solver.has_a", OPTIONAL, "statics/a.txt, which"),
+    "an optional file above a package": (
+        "import sys\nsys.path.insert(0, sys.path[0] + '/src')\nfrom solver import look",
+        {"src/solver.py": "import pathlib\ndef look(): return (pathlib.Path(__file__).parents[1] / 'gain').exists()", "gain": ""},
+        "../gain, which",
+    ),
+    "an optional file that a folder lacks": ("import solver\nlook = solver.has_b", OPTIONAL, None),
+    "variables that are picked from a listing": (
+        UNSET + "look = lambda: [int(value) for name, value in os.environ.items() if name.lower().endswith('order')]",
+        {},
+        "FWI_ORDER is not sent",
+    ),
+    "a variable that names a package's settings": (
+        "import os\nos.environ['ROCKS_CONFIG_DIR'] = '/a'\nos.unsetenv('ROCKS_CONFIG_DIR')\nfrom rocks import look",
+        {"site-packages/rocks.py": "import os\ndef look(): return os.getenv('ROCKS_CONFIG_DIR')"},
+        "ROCKS_CONFIG_DIR is not sent",
     ),
     "variables that are saved and put back": (
         UNSET + "def look():\n    old = {name: str(value) for name, value in os.environ.items()}\n"
@@ -354,6 +376,11 @@ def test_a_submission_spares_the_files_that_a_module_prepares_as_it_is_imported(
     done = run(tmp_path, script, {"project.py": project + "def shot(_): return [1]"}, HOME=str(tmp_path))
     assert done.returncode == 0, done.stderr
     assert (tmp_path / "run/misfit").read_text() == "work"
+
+
+def test_kernels_do_not_share_the_numbers_of_a_generator_that_was_given_none_to_start_from(tmp_path):
+    script = "from random import random\nlook = lambda: random()"
+    assert "and the call" in run(tmp_path, script, {}).stderr
 
 
 def test_a_set_of_strings_has_the_order_of_a_program_whose_hashes_are_seeded(tmp_path):
