@@ -244,10 +244,19 @@ impl FromStr for SiteSecret {
     }
 }
 
+const HEADING: &str = "# Keep this secret.";
+
+impl SiteSecret {
+    /// Whether a file with these bytes is an earlier secret, or what a crash has left of one.
+    pub fn may_replace(bytes: &[u8]) -> bool {
+        bytes.iter().zip(HEADING.as_bytes()).all(|(found, wanted)| found == wanted)
+    }
+}
+
 impl fmt::Display for SiteSecret {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let text = toml::to_string(self).map_err(|_| fmt::Error)?;
-        write!(f, "# Keep this secret. On each of the site's hosts: gridspan up THIS-FILE\n{text}")
+        write!(f, "{HEADING} On each of the site's hosts: gridspan up THIS-FILE\n{text}")
     }
 }
 

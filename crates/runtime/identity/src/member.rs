@@ -48,6 +48,7 @@ pub async fn join(
     let trial = folder.join(format!(".trial-{:x}", rand::random::<u64>()));
     let writable = fs::create_dir_all(&trial).and_then(|()| fs::remove_dir(&trial));
     writable.with_context(|| format!("cannot write in {}", folder.display()))?;
+    Home::claim(folder)?;
     let home = match invitation.ticket.as_ref().zip(invitation.charter.as_ref()) {
         Some((ticket, charter)) => {
             Home { config, credentials: become_gateway(invitation, ticket, charter).await? }

@@ -50,6 +50,7 @@ pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration
 
 impl Root {
     pub(crate) fn found(folder: &Path, charter: Membership) -> Result<Self> {
+        Authority::claim(folder)?;
         check_placement(&charter)?;
         Self::create(folder, charter, "")
     }

@@ -13,6 +13,7 @@ mod invitations;
 mod keys;
 mod links;
 mod names;
+mod planted;
 mod policy;
 mod queue;
 mod services;

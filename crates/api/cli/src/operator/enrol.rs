@@ -140,9 +140,12 @@ impl Init {
         let secrets = folder.join("secrets");
         fs::create_dir_all(&secrets)?;
         for (site, secret) in consortium.secrets(&mut root, self.expires)? {
+            let path = secrets.join(format!("{site}.secret"));
+            let is_free = !path.exists() || SiteSecret::may_replace(&fs::read(&path)?);
+            ensure!(is_free, "{} is no secret, and would be replaced: move it", path.display());
             let mut options = fs::File::options();
             options.create(true).write(true).truncate(true).mode(0o600);
-            let mut file = options.open(secrets.join(format!("{site}.secret")))?;
+            let mut file = options.open(path)?;
             write!(file, "{secret}")?;
             file.sync_all()?;
         }

@@ -127,6 +127,8 @@ impl JobOptions {
             return Err(Error::in_file(path, "not a .toml job file; a kernel goes after `--`"));
         }
         let text = std::fs::read_to_string(path).map_err(|error| Error::in_file(path, error))?;
+        // A string of several lines would keep the file's line ends.
+        let text = text.replace("\r\n", "\n");
         let refusal = |offset: usize, why: &str| {
             let line = text.get(..offset).unwrap_or_default().matches('\n').count() + 1;
             Error::Invalid(format!("{}:{line}: {why}", path.display()))
@@ -168,6 +170,8 @@ fn misplaced_key(text: &str) -> Option<(usize, String)> {
 impl JobFile {
     fn options(mut self, folder: &Path) -> JobOptions {
         let home = std::env::home_dir();
+        let seems_a_site = values::site_prefix(&folder.to_string_lossy()).is_some();
+        let folder = &Path::new(if seems_a_site { "." } else { "" }).join(folder);
         let place = |path: &Path| folder.join(from_home(path, home.as_deref()));
         let beside = |path: String| match values::site_prefix(&path) {
             Some(_) => path,
@@ -240,5 +244,23 @@ impl JobFile {
             },
             kernel: self.kernel,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_script_in_a_file_from_windows_has_no_returns() {
+        let file = tempfile::NamedTempFile::with_suffix(".toml").unwrap();
+        std::fs::write(&file, "kernel = ['sh', '-c', '''\r\ngrep -v dead\r\n''']\r\n").unwrap();
+        assert_eq!(JobOptions::from_file(file.path()).unwrap().kernel[2], "grep -v dead\n");
+    }
+
+    #[test]
+    fn a_folder_with_a_colon_is_not_taken_for_a_site() {
+        let file: JobFile = toml::from_str("input = ['*.sgy', 'oslo:*.sgy']").unwrap();
+        assert_eq!(file.options("at-22:00".as_ref()).input, ["./at-22:00/*.sgy", "oslo:*.sgy"]);
     }
 }

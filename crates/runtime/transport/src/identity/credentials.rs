@@ -29,7 +29,7 @@ use super::{
 use crate::tls::Protocol;
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
-const KEY_FILE: &str = "key.pem";
+pub(super) const KEY_FILE: &str = "key.pem";
 
 /// A member's key and certificate, and the latest membership that it knows.
 #[derive(Clone)]

@@ -2,6 +2,7 @@
 
 mod authority;
 mod certificate;
+mod claim;
 mod connections;
 mod credentials;
 mod home;
