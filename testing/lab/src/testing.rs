@@ -134,10 +134,18 @@ impl TestLab {
 
     /// The same, with a folder for each of the hosts, which count from 0.
     pub fn mount_on_each_node(&self, at: &str, own: impl Fn(usize) -> PathBuf, path: &Path) {
+        for (number, node) in self.node_processes(at).into_iter().enumerate() {
+            let mut mount = Command::new("nsenter");
+            mount.args(["-t", &node, "--all", "--preserve-credentials", "mount", "--bind"]);
+            assert!(mount.arg(own(number)).arg(path).status().unwrap().success());
+        }
+    }
+
+    /// The process id of a node on each of the site's hosts.
+    pub fn node_processes(&self, at: &str) -> Vec<String> {
+        let mut found = Vec::new();
         let hosts = self.options().hosts_at(site(at));
-        for (number, host) in
-            hosts.iter().filter(|host| host.role == gridspan_model::Role::Node).enumerate()
-        {
+        for host in hosts.iter().filter(|host| host.role == gridspan_model::Role::Node) {
             let home = self.folder().home(host);
             let is_node = |process: &PathBuf| {
                 let line = fs::read_to_string(process.join("cmdline")).unwrap_or_default();
@@ -149,14 +157,9 @@ impl TestLab {
             let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|it| it.path());
             // A site may have more hosts than nodes.
             let Some(node) = processes.find(is_node) else { continue };
-            let mut mount = Command::new("nsenter");
-            mount.arg("-t").arg(node.file_name().unwrap());
-            mount
-                .args(["--all", "--preserve-credentials", "mount", "--bind"])
-                .arg(own(number))
-                .arg(path);
-            assert!(mount.status().unwrap().success());
+            found.push(node.file_name().unwrap().to_string_lossy().into());
         }
+        found
     }
 
     /// The sum over a site's gateways, and over the metric's labels.

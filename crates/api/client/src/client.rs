@@ -226,8 +226,10 @@ impl Client {
         observe: impl FnMut(Result<&JobStatus, &Error>),
     ) -> Result<(JobStatus, Result<crate::Delivery, Error>), Error> {
         let status = self.watch_and_serve(id, observe).await?;
-        self.require_own_versions(&status).await?;
+        // A delivery may replace what is compared, and is made in any case.
+        let comparison = self.require_own_versions(&status).await;
         let delivery = self.deliver_once(&status).await;
+        comparison?;
         Ok((status, delivery))
     }
 

@@ -95,14 +95,17 @@ impl Client {
 }
 
 impl Client {
-    /// Fails if a job that has just been saved has read other bytes on the nodes than `--local` would
+    /// Fails if a job that has just been saved has read other bytes on the nodes than it would
     /// have read here. Which files those are is known only once they have been read.
-    pub(crate) async fn require_own_versions(&self, status: &JobStatus) -> Result<(), Error> {
+    pub async fn require_own_versions(&self, status: &JobStatus) -> Result<(), Error> {
         let spec = &status.spec;
         // A job that is sent to other sites may be meant for the files that they have.
         let is_for_here = spec.owner.site == self.site
             && !spec.name.contains('/')
-            && spec.work.divisible().is_some_and(|work| work.needs.allows_site(self.site));
+            && match &spec.work {
+                Work::Divisible(work) => work.needs.allows_site(self.site),
+                Work::Mpi(work) => work.sites.is_empty() || work.sites.contains(&self.site),
+            };
         let is_saved = status.outcome.as_ref().is_some_and(|outcome| outcome.result().is_some());
         if !(status.has_compared_reads && is_for_here && is_saved) {
             return Ok(());
@@ -124,7 +127,7 @@ impl Client {
             None => Ok(()),
             Some(used) => Err(Error::Failed(format!(
                 "job {0} has read {used} on the nodes, and this machine has another version of that \
-                 file. Make them the same, or send yours with --broadcast or --software, and run the \
+                 file. Make them the same, or send yours with the job, and run the \
                  job under another id. If theirs is the right one, `gridspan fetch {0}` gives the result",
                 spec.name
             ))),

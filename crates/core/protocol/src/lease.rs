@@ -1,7 +1,11 @@
 //! A lease keeps slots for its user's loop. Its unsaved steps go from the client to the sites' leaders,
 //! and their partials come straight back, so the log hears nothing of them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{
     ChunkSet, FileId, JobId, PartialId, Site, codec,
@@ -52,6 +56,8 @@ pub struct Compared {
     /// A hash of each use, and one of what was there.
     uses: BTreeMap<u128, u128>,
     modules: Modules,
+    /// Those of the uses that are files of data, and that only one of the sites has read.
+    lone: BTreeSet<u128>,
 }
 
 pub fn is_step(job: JobId) -> bool {
@@ -82,7 +88,24 @@ impl Compared {
     pub fn of(reads: &Reads) -> Self {
         let uses = reads.sites.values().flat_map(|table| table.keys());
         let entry = |used| Some((short_hash(used), short_hash(&reads.compared(used).next()?.1)));
-        Self { uses: uses.filter_map(entry).collect(), modules: Modules::of(reads) }
+        // Software is known by its name too, and every site reads much the same of it.
+        let is_data = |used: &&Use| {
+            used.depth == Depth::Opened
+                && !used.path().extension().is_some_and(|end| end == "py" || end == "so")
+                && reads.compared(used).any(|(_, contents)| contents.is_some())
+        };
+        let lone = uses.clone().filter(is_data).map(short_hash).collect();
+        Self { uses: uses.filter_map(entry).collect(), modules: Modules::of(reads), lone }
+    }
+
+    /// What no second site has confirmed, as hashes of each use and of what was there.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = (u128, u128)> {
+        self.lone.iter().filter_map(|used| Some((*used, *self.uses.get(used)?)))
+    }
+
+    /// Whether it has something else for one of those.
+    pub fn contradicts(&self, (used, found): (u128, u128)) -> bool {
+        self.uses.get(&used).is_some_and(|&own| own != found)
     }
 
     /// Whether a kernel has read the file at this path.
@@ -93,6 +116,8 @@ impl Compared {
 
     /// Adds another site's. Returns whether the two agree.
     pub fn merge(&mut self, other: Self) -> bool {
+        self.lone.retain(|used| !other.uses.contains_key(used));
+        self.lone.extend(other.lone.iter().filter(|used| !self.uses.contains_key(used)));
         other.uses.into_iter().all(|(used, found)| *self.uses.entry(used).or_insert(found) == found)
             && self.modules.merge(other.modules)
     }

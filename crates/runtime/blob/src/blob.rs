@@ -5,7 +5,9 @@ use std::{
     fs::File,
     io,
     ops::Range,
+    os::fd::AsRawFd,
     os::unix::fs::FileExt,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     sync::{Arc, Mutex},
 };
 
@@ -33,8 +35,9 @@ pub struct Blob {
 
 /// A blob's place in a file.
 pub(crate) struct OnDisk {
+    /// One that has a name is open only for reading. A job may have a thousand, and one may be run.
     pub reader: Arc<File>,
-    pub writer: Mutex<Option<Arc<File>>>,
+    pub is_closed: AtomicBool,
     /// Where the blob begins in the file.
     pub offset: u64,
     /// `None` for a file that has a name.
@@ -43,8 +46,7 @@ pub(crate) struct OnDisk {
 
 impl OnDisk {
     pub(crate) fn unnamed((file, offset): (Arc<File>, u64), charge: Charge) -> Self {
-        let writer = Mutex::new(Some(file.clone()));
-        Self { reader: file, writer, offset, charge: Some(Mutex::new(charge)) }
+        Self { reader: file, is_closed: false.into(), offset, charge: Some(Mutex::new(charge)) }
     }
 }
 
@@ -166,7 +168,7 @@ impl Blob {
             Slot::InMemory(_) | Slot::InFile { .. } => return Ok(()),
             Slot::Absent if self.takes_memory(bytes.len() as u64) => Slot::InMemory(bytes),
             before => {
-                let OnDisk { writer, offset, charge, .. } = self.place_on_disk().await?;
+                let OnDisk { reader, is_closed, offset, charge } = self.place_on_disk().await?;
                 let checksum = crc32fast::hash(&bytes);
                 if matches!(before, Slot::Lost { checksum: old } if old != checksum) {
                     return Err(invalid("a block differs from its earlier copy"));
@@ -174,10 +176,20 @@ impl Blob {
                 if let Some(charge) = charge {
                     charge.lock().unwrap().pay(block, bytes.len() as u64)?;
                 }
-                let writer = writer.lock().unwrap().clone();
-                let writer = writer.ok_or_else(|| io::Error::other("the file is closed"))?;
+                if is_closed.load(Relaxed) {
+                    return Err(io::Error::other("the file is closed"));
+                }
+                let file = reader.clone();
+                let has_name = charge.is_none();
                 let start = offset + range.start;
-                self.store.io(move || writer.write_all_at(&bytes, start)).await?;
+                let write = move || match has_name {
+                    true => File::options()
+                        .write(true)
+                        .open(format!("/proc/self/fd/{}", file.as_raw_fd()))?
+                        .write_all_at(&bytes, start),
+                    false => file.write_all_at(&bytes, start),
+                };
+                self.store.io(write).await?;
                 Slot::InFile { checksum }
             }
         };
@@ -313,8 +325,8 @@ impl Blob {
 
     /// A file with no name stays open, so that a damaged block can be replaced.
     fn close(&self) {
-        if let Some(OnDisk { writer, charge: None, .. }) = self.file.get() {
-            *writer.lock().unwrap() = None;
+        if let Some(OnDisk { is_closed, charge: None, .. }) = self.file.get() {
+            is_closed.store(true, Relaxed);
         }
     }
 }

@@ -13,7 +13,7 @@ use std::{
     fs::File,
     io,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -108,10 +108,10 @@ impl Store {
     /// room, and removes the file. The file is closed for writing once the blob is whole, since
     /// Linux runs no program that is open for writing.
     pub async fn create_at(&self, path: PathBuf, blocks: Blocks) -> io::Result<Arc<Blob>> {
-        let open = move || io::Result::Ok((File::create(&path)?, File::open(&path)?));
-        let (writer, reader) = self.io(open).await?;
-        let writer = Mutex::new(Some(Arc::new(writer)));
-        let place = OnDisk { reader: Arc::new(reader), writer, offset: 0, charge: None };
+        let open = move || File::create(&path).and_then(|_| File::open(&path));
+        let reader = self.io(open).await?;
+        let place =
+            OnDisk { reader: Arc::new(reader), is_closed: false.into(), offset: 0, charge: None };
         Ok(Blob::on_disk(self, blocks, place))
     }
 

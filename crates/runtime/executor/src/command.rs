@@ -3,7 +3,7 @@
 use std::{
     env,
     ffi::{OsStr, OsString},
-    fs,
+    io,
     path::{Path, PathBuf},
 };
 
@@ -12,6 +12,7 @@ use gridspan_model::{job::Program, software};
 use crate::{
     Error, Setup, Slot,
     sandbox::{Command, Sandbox},
+    site_variables,
 };
 
 type Files = [(String, PathBuf)];
@@ -58,7 +59,11 @@ impl Setup {
         let temporary = if is_in_image { folder.to_owned() } else { sandbox.temporary() };
         command.env("HOME", folder).env("TMPDIR", temporary);
         if let Some(file) = &self.environment_file {
-            command.envs(fs::read_to_string(file)?.lines().filter_map(|line| line.split_once('=')));
+            command.envs(site_variables(file).map_err(|error| match error.kind() {
+                // To try this node again would not help.
+                io::ErrorKind::InvalidData => Error::Kernel(error.to_string()),
+                _ => error.into(),
+            })?);
         }
         self.require_expected(&command)?;
         command.envs(self.kernel.environment.iter().cloned());

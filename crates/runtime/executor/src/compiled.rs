@@ -52,15 +52,16 @@ struct Makers {
 /// Every name in a folder, with a file's digest. Empty if it holds only empty folders.
 type Contents = BTreeMap<PathBuf, Option<blake3::Hash>>;
 
-/// The variables by which compilers are told where their caches are, each with a folder's name.
+/// The variables by which compilers are told where their caches are, each with a name that no kernel
+/// would give a folder of its own.
 const VARIABLES: [(&str, &str); 7] = [
     ("GRIDSPAN_CACHE", ""),
     ("XDG_CACHE_HOME", ""),
-    ("NUMBA_CACHE_DIR", "numba"),
-    ("CUDA_CACHE_PATH", "cuda"),
-    ("CUPY_CACHE_DIR", "cupy"),
-    ("TRITON_CACHE_DIR", "triton"),
-    ("TORCHINDUCTOR_CACHE_DIR", "torch"),
+    ("NUMBA_CACHE_DIR", ".gridspan-numba"),
+    ("CUDA_CACHE_PATH", ".gridspan-cuda"),
+    ("CUPY_CACHE_DIR", ".gridspan-cupy"),
+    ("TRITON_CACHE_DIR", ".gridspan-triton"),
+    ("TORCHINDUCTOR_CACHE_DIR", ".gridspan-torch"),
 ];
 
 /// Devito has no such variable. It uses these in `$TMPDIR`, followed by the account's number.

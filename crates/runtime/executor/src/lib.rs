@@ -10,6 +10,7 @@ mod long_lived;
 mod process;
 mod removal;
 pub mod sandbox;
+mod site_variables;
 mod slots;
 mod stopwatch;
 mod task;
@@ -45,6 +46,7 @@ pub use self::{
     long_lived::IdleKernels,
     process::Printed,
     removal::{ScratchFolder, remove_tree},
+    site_variables::site_variables,
     slots::{Slot, Slots},
     stopwatch::{Lap, Stopwatch},
     task::{Standing, Task},
@@ -245,7 +247,7 @@ impl Runner {
         let process = start(&sandbox, &command, stdin, Some(stdout), extra).await;
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         process.printed = printed;
-        let stderr = process.run_to_end(self.setup.kernel.timeout);
+        let stderr = process.run_to_end(&sandbox, self.setup.kernel.timeout);
         let stderr = self.activity.during(&sandbox, stderr).await;
         drop(lap);
         if let Some(seen) = self.sightings(&sandbox, &mut compiled).await {

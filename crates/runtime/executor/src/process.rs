@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     Error,
-    sandbox::{Child, Ending},
+    sandbox::{Child, Ending, Sandbox},
     with_stderr,
 };
 
@@ -82,9 +82,14 @@ impl Process {
         std::mem::take(&mut self.messages.stdout)
     }
 
-    pub(crate) async fn run_to_end(&mut self, timeout: Option<Duration>) -> Result<String, Error> {
+    pub(crate) async fn run_to_end(
+        &mut self,
+        sandbox: &Sandbox,
+        timeout: Option<Duration>,
+    ) -> Result<String, Error> {
         let end = async {
             let ending = self.child.wait().await?;
+            sandbox.processes.note_ending(ending);
             let is_sound = ending.status().success() && ending.excess.is_none();
             if is_sound { Ok(()) } else { Err(Error::Kernel(describe(ending))) }
         };

@@ -130,3 +130,29 @@ os.close(alive); os.read(gone, 1); print('done')";
     assert_eq!(output.stdout, b"done\n", "{output:?}");
     failure("early", &run_locally(script, "-j1", &["early"]), 1, &["SIGKILL"]);
 }
+
+#[test]
+fn a_death_is_seen_after_tidying_up_and_after_the_first_process_has_ended() {
+    let tidy = "import os, signal
+if not os.fork(): signal.raise_signal(signal.SIGTERM)
+os.wait(); print('half')";
+    failure(tidy, &run_locally(tidy, "-j1", &[]), 1, &["SIGTERM"]);
+    let late = "import os, signal, subprocess, sys
+subprocess.Popen('while :; do sleep .001; done >/dev/null', shell=True, stdout=subprocess.DEVNULL)
+gone, alive = os.pipe()
+if not os.fork():
+    os.close(alive); os.read(gone, 1); os.write(1, b'row')
+    if sys.argv[1:]: os.kill(os.getpid(), signal.SIGKILL)";
+    failure(late, &run_locally(late, "-j1", &["killed"]), 1, &["SIGKILL"]);
+    assert_eq!(run_locally(late, "-j1", &[]).stdout, b"row");
+}
+
+#[test]
+fn a_program_that_find_or_perl_cannot_start_is_missed() {
+    let script = "import os, sys; os.system(sys.argv[1]); print('done')";
+    for line in [r"find . -maxdepth 0 -exec NAME {} \;", r#"perl -e 'system("NAME shot")'"#] {
+        let run = |name| run_locally(script, "-j1", &[&line.replace("NAME", name)]);
+        failure(line, &run("no-solver"), 1, &["`no-solver`", "--allow-missing-programs"]);
+        assert_eq!(run("false").stdout, b"done\n", "{line}");
+    }
+}

@@ -20,7 +20,7 @@ fn a_cache_keeps_only_what_attempts_that_counted_have_made_from_the_same_files()
     let job = |options: &str| {
         format!(
             "gridspan run --tasks 1 --sites north --reduce concat -b model=model -o /dev/stdout {options} -- \
-             sh -c 'cd $GRIDSPAN_CACHE; [ -e table ] && echo kept || cat $0 >table; cat table' {{model}}"
+             sh -c 'cd $GRIDSPAN_CACHE; mkdir -p cuda; cd cuda; [ -e table ] && echo kept || cat $0 >table; cat table' {{model}}"
         )
     };
     let run = || {

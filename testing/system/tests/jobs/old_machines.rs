@@ -51,3 +51,11 @@ fn nor_does_it_read_what_earlier_chunks_have_left_there_although_all_may_add_to_
     );
     assert_eq!(printed, "$TMPDIR\n$TMPDIR\n0\n1\n2\n3\n");
 }
+
+#[test]
+fn it_may_read_a_file_there_that_it_has_first_tried_to_open_for_update_as_fortran_does() {
+    let printed = without_namespaces(
+        "echo fast >/tmp/model; run --tasks 1 -o /dev/stdout -- sh -c 'cat <>$0 || cat $0' /tmp/model",
+    );
+    assert_eq!(printed, "fast\n");
+}

@@ -18,7 +18,13 @@ int main() {
 }"#;
 
 /// Each way's command, and the file of the installation that it leads to.
-const WAYS: [(&str, &str); 8] = [
+const WAYS: [(&str, &str); 14] = [
+    ("launch data/table", "env/data/table"),
+    ("launch at-the-top", "env/at-the-top"),
+    ("launch etc/namesake", "env/etc/namesake"),
+    ("launch libexec/openmpi/solver", "env/libexec/openmpi/solver"),
+    ("[ -e $(prefix)/etc/marker-optional ] && echo new || echo old", "env/etc/marker-optional"),
+    ("ls $(prefix)/etc/optional | grep -q . && echo new || echo old", "env/etc/optional/optional"),
     ("launch libexec/solver/core", "env/libexec/solver/core"),
     ("launch lib/solver/step", "env/lib/solver/step"),
     ("launch lib/libpsmig.so", "env/lib/libpsmig.so"),
@@ -39,6 +45,8 @@ fn install(sites: &Sites, site: &str, top: &str) -> String {
     }
     let launch = "#!/bin/sh\npart=${0%/bin/*}/$1\n[ -e $part ] && exec $part; echo old\n";
     sites.install(&format!("{own}/env/bin/launch"), launch);
+    sites.install(&format!("{own}/env/bin/prefix"), "#!/bin/sh\necho ${0%/bin/*}\n");
+    sites.install(&format!("{own}/earlier/etc/namesake"), "");
     sites
         .install(&format!("{own}/tool/run"), "#!/bin/sh\nexec $(dirname $(readlink -f $0))/core\n");
     fs::create_dir(sites.path(&own).join("release/bin")).unwrap();
@@ -51,10 +59,10 @@ fn install(sites: &Sites, site: &str, top: &str) -> String {
 
 /// Puts `apps/SITE/env/bin` on the `PATH` of the site's kernels.
 pub fn use_own_prefix(sites: &Sites, site: &str) {
-    let bin = sites.path(&format!("apps/{site}/env/bin"));
+    let own = sites.path(&format!("apps/{site}"));
     let hosts = sites.workstation.lab.folder().logs().with_file_name(format!("sites/{site}/hosts"));
-    let edit = r#"for file in "$0"/*/node*.env; do printf '\nPATH=%s:/usr/bin:/bin\n' "$1" >>"$file"; done"#;
-    assert!(Command::new("sh").args(["-c", edit]).args([hosts, bin]).status().unwrap().success());
+    let edit = r#"for file in "$0"/*/node*.env; do printf '\nPATH=%s:/usr/bin:/bin\n' "$1/earlier/bin:$1/env/bin" >>"$file"; done"#;
+    assert!(Command::new("sh").args(["-c", edit]).args([hosts, own]).status().unwrap().success());
 }
 
 /// North and east have equal installations. Returns east's folder too.

@@ -464,3 +464,32 @@ fn modes_and_dates_are_compared_for_a_kernel_that_asks_for_them_and_for_no_other
         assert!(!job.expect("new").contains("left out"), "{id}");
     }
 }
+
+#[test]
+fn a_file_that_only_one_rank_reads_is_held_against_the_users() {
+    let sites = Sites::new();
+    (0..2).for_each(|rank| sites.install(&format!("parts/{rank}"), "new\n"));
+    sites.at("east", "parts", &[("0", "old\n"), ("1", "old\n")]);
+    let run = |other: &str| {
+        let parts = sites.path("parts").display().to_string();
+        format!("gridspan mpirun --sites north,{other} -n 2 -- sh -c 'cat {parts}/$GRIDSPAN_RANK'")
+    };
+    sites.workstation.fails(&run("east"), 1, &["parts/1 on the nodes"]);
+    assert_eq!(sites.workstation.run(&run("west")), "new\nnew\n");
+}
+
+#[test]
+fn the_closing_check_waits_for_the_users_nodes_while_they_restart() {
+    let sites = Sites::new();
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    for (site, text) in [("north", "new\n"), ("east", "old\n")] {
+        sites.at(site, "tables", &Vec::from_iter(names.iter().map(|name| (&**name, text))));
+    }
+    let job = sites.submit("job", "--sites north,east", "cat $apps/tables/$GRIDSPAN_CHUNK");
+    job.compute_at(&["north", "east"]);
+    sites
+        .workstation
+        .lab
+        .event(r#"{ do = "kill", what = "nodes", site = "north", fraction = 1, for_s = 6 }"#);
+    job.expect("new");
+}

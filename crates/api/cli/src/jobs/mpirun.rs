@@ -97,10 +97,11 @@ impl Command {
                  after that file may be in the output twice"
             );
         }
+        let comparison = client.require_own_versions(&status).await;
         let delivery = client.deliver(&status).await;
         mark.is_in_use = delivery.is_err();
         let mut exit_code = 0;
-        for error in [delivery, printed].into_iter().filter_map(Result::err) {
+        for error in [delivery, printed, comparison].into_iter().filter_map(Result::err) {
             exit_code = report_error(&error);
         }
         if let Err(error) = Client::result_of(&status) {

@@ -3,7 +3,9 @@
 mod step;
 
 use std::{
+    collections::HashSet,
     sync::Arc,
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -35,6 +37,8 @@ pub struct Lease {
     job: JobId,
     /// Where its slots are and when that was last confirmed, or why it has ended.
     state: watch::Sender<Result<(Grant, Instant), Error>>,
+    /// What only one site has read in a step, and a job's closing check has since confirmed.
+    confirmed: Mutex<HashSet<(u128, u128)>>,
 }
 
 impl Lease {
@@ -60,7 +64,8 @@ impl Client {
         let spec = JobSpec { is_lease: true, priority: job.priority, ..spec };
         let status = job_in(self.change(Request::Submit(spec.into())).await?, &job.id)?;
         let state = watch::Sender::new(Ok((Grant::new(), Instant::now())));
-        let lease = Lease { id: job.id.clone(), job: status.job, state };
+        let lease =
+            Lease { id: job.id.clone(), job: status.job, state, confirmed: Mutex::default() };
         while !self.renew(&lease).await? {
             sleep(ASK_EVERY).await;
         }

@@ -21,7 +21,7 @@ use gridspan_protocol::{
     carried::Carried,
     client_api::ApiRequest,
     lease::{Compared, Grant, MOST_STEP_BYTES, News, Part, can_be_step},
-    request::Request,
+    request::{Request, Response},
 };
 use gridspan_storage::partial::Partials;
 use tempfile::TempDir;
@@ -62,6 +62,8 @@ pub struct Step {
 struct Harvest {
     partials: Partials,
     arrived: Mutex<BTreeMap<Chunk, PartialId>>,
+    /// What only one of several sites has read. Only a job's closing check can compare that.
+    unconfirmed: Vec<(u128, u128)>,
     _folder: TempDir,
 }
 
@@ -152,13 +154,18 @@ impl Client {
         step: &Step,
         sink: &mut impl Write,
     ) -> Result<(), Error> {
-        if let Ok(Harvest { partials, arrived, _folder }) = self.harvest(lease, step).await {
+        let harvest = self.harvest(lease, step).await.ok();
+        let unconfirmed =
+            Vec::from_iter(harvest.iter().flat_map(|harvest| harvest.unconfirmed.clone()));
+        if let Some(Harvest { partials, arrived, _folder, .. }) =
+            harvest.filter(|_| unconfirmed.is_empty())
+        {
             let parts = Vec::from_iter(arrived.into_inner().unwrap().into_values());
             let failed = |error| Error::Failed(format!("job {} failed: {error}", step.id()));
             return partials.finish(&parts, sink).map(drop).map_err(failed);
         }
         self.renew(lease).await?;
-        self.run_as_job(step, sink).await
+        self.run_as_job(lease, step, unconfirmed, sink).await
     }
 
     /// Stops and removes the job that the step has become, if it has.
@@ -170,6 +177,7 @@ impl Client {
 
     async fn harvest(&self, lease: &Lease, step: &Step) -> Result<Harvest, Error> {
         let shares = step.shares(lease.grant()?)?;
+        let has_one_site = shares.values().filter(|share| !share.is_empty()).count() == 1;
         let work = &step.work;
         let carried =
             work.file_ids().filter(|&id| step.carried_bytes(&work.file(id).origin).is_some());
@@ -184,7 +192,12 @@ impl Client {
         let partials =
             Partials::new(folder.path().into(), blank.job(), work.tree(), work.output.clone());
         let partials = partials.map_err(Error::in_scratch)?;
-        let harvest = Harvest { partials, arrived: Mutex::default(), _folder: folder };
+        let harvest = Harvest {
+            partials,
+            arrived: Mutex::default(),
+            unconfirmed: Vec::new(),
+            _folder: folder,
+        };
         let run =
             |(site, share)| self.run_part(site, Part { share, ..blank.clone() }, step, &harvest);
         let mut parts = FuturesUnordered::from_iter(shares.into_iter().map(run));
@@ -212,7 +225,10 @@ impl Client {
             }
         }
         drop(parts);
-        Ok(harvest)
+        let confirmed = lease.confirmed.lock().unwrap();
+        let unconfirmed =
+            register.unconfirmed().filter(|entry| !has_one_site && !confirmed.contains(entry));
+        Ok(Harvest { unconfirmed: unconfirmed.collect(), ..harvest })
     }
 
     async fn run_part(
@@ -249,7 +265,13 @@ impl Client {
     }
 
     /// A job that fails is kept, with its kernels' messages.
-    async fn run_as_job(&self, step: &Step, sink: &mut impl Write) -> Result<(), Error> {
+    async fn run_as_job(
+        &self,
+        lease: &Lease,
+        step: &Step,
+        mut unconfirmed: Vec<(u128, u128)>,
+        sink: &mut impl Write,
+    ) -> Result<(), Error> {
         self.upload_carried(&step.carried, step.carried.blobs()).await?;
         *step.may_be_a_job.lock().unwrap() = true;
         job_in(self.change(Request::Submit(step.spec.clone())).await?, step.id())?;
@@ -261,6 +283,14 @@ impl Client {
         let result = Self::output_of(&status)?;
         self.spare_reads(&status, &step.replaced).await?;
         self.collect(step.id(), result, sink).await?;
+        if !unconfirmed.is_empty()
+            && status.exclusions.is_empty()
+            && let Ok(Response::Reads(_, reads)) = self.read(Request::Reads(step.id().into())).await
+        {
+            let checked = Compared::of(&reads);
+            unconfirmed.retain(|&entry| !checked.contradicts(entry));
+            lease.confirmed.lock().unwrap().extend(unconfirmed);
+        }
         let _ = self.change(Request::remove(&status)).await;
         Self::result_of(&status).map(drop)
     }

@@ -30,7 +30,7 @@ pub struct Comparison {
     pub expected: Vec<Expected>,
 }
 
-/// What a node has instead. Its site's own files are left out, since they rightly differ.
+/// What a node has instead. Its site's own files count as missing, since they rightly differ.
 pub type Differences = BTreeMap<Use, State>;
 
 /// What a site has found, once the log has ruled on all that differs there.
@@ -39,7 +39,8 @@ pub enum Finding {
     HasAll,
     /// It cannot speak for what it lacks, so the sites that have read that are asked too.
     LacksSome,
-    NoNodeAnswers,
+    /// No node has answered, or the site has another version of what the submitter's site has read.
+    CannotVouch,
 }
 
 impl Reads {

@@ -73,10 +73,14 @@ impl ScheduledJob {
         let has_found = |finding| closing.findings.values().any(|&found| found == finding);
         let witnesses = home.into_iter().chain(reads.sites.keys().copied());
         let unasked = Vec::from_iter(witnesses.filter(|site| !closing.findings.contains_key(site)));
-        // A new scheduler has yet to hear of the sites' nodes.
-        let is_unheard =
-            |site: &Site| sites.node_kinds(*site).is_none() && sites.age(now) < REPORT_TIMEOUT;
-        let next = unasked.into_iter().find(|site| can_answer(site) || is_unheard(site));
+        // A new scheduler has yet to hear of the sites' nodes, and those may be restarting.
+        let may_answer_soon = |&site: &Site| {
+            sites.node_kinds(site).is_none() && sites.age(now) < REPORT_TIMEOUT
+                || in_touch.contains_key(&site)
+                    && reads.has_found_any()
+                    && sites.may_fit_soon(now, view, site, &self.work.needs)
+        };
+        let next = unasked.into_iter().find(|site| can_answer(site) || may_answer_soon(site));
         closing.has_passed = has_found(Finding::HasAll)
             || next.is_none() && (has_found(Finding::LacksSome) || !reads.has_found_any());
         if next.is_none() {

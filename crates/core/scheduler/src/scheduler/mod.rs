@@ -184,6 +184,10 @@ impl Scheduler {
         }
     }
 
+    pub fn closing_check_lacks_a_node(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|run| run.closing.waiting_for().is_some())
+    }
+
     pub fn has_asked_for_closing_check(&self, job: JobId, site: Site) -> bool {
         self.jobs.get(&job).is_some_and(|run| run.closing.question_for(site).is_some())
     }

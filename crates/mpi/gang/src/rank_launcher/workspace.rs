@@ -250,9 +250,7 @@ fn environment(launcher: &RankLauncher) -> Result<Vec<(String, String)>> {
     let mut environment: Vec<_> = inherited.collect();
     environment.push(("TMPDIR".into(), launcher.scratch.temporary().display().to_string()));
     if let Some(file) = &launcher.node.kernel_environment {
-        let text = fs::read_to_string(file)?;
-        let lines = text.lines().filter_map(|line| line.split_once('='));
-        environment.extend(lines.map(|(name, value)| (name.to_owned(), value.to_owned())));
+        environment.extend(gridspan_executor::site_variables(file)?);
     }
     for (name, users) in &launcher.spec.work.inherited.0 {
         let nodes = environment.iter().rfind(|(known, _)| known == name).map(|(_, value)| value);

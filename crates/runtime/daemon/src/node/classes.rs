@@ -38,15 +38,19 @@ impl Class {
     pub fn of(scope: &Scope, (sighted, found): &(Sighted, Found)) -> Self {
         let path = &*sighted.path;
         let rule = scope.rule_for(sighted, *found);
-        let names = match (sighted.sight, found) {
-            (Sight::Opened | Sight::Looked, Found::Nothing) if rule == Rule::Everywhere => {
-                Vec::from_iter(scope.name_of_missing(path))
+        let (names, depths): (_, &[_]) = match (sighted.sight, found) {
+            (Sight::Opened, Found::File { .. }) => (scope.names_of(path), &[Depth::Named]),
+            _ if rule != Rule::Everywhere => (Vec::new(), &[]),
+            (Sight::Opened | Sight::Looked, Found::Nothing) => {
+                (Vec::from_iter(scope.name_of_missing(path)), &[Depth::Named, Depth::Looked])
             }
-            (Sight::Opened, Found::File { .. }) => scope.names_of(path),
-            _ => Vec::new(),
+            (Sight::Opened, _) => (Vec::from_iter(scope.name_under_prefix(path)), &[Depth::Named]),
+            (Sight::Looked, _) => (Vec::from_iter(scope.name_under_prefix(path)), &[Depth::Looked]),
+            _ => (Vec::new(), &[]),
         };
-        let by_name =
-            names.into_iter().map(|name| Use { path: RawPath::new(name), depth: Depth::Named });
+        let by_name = names.iter().flat_map(|name| {
+            depths.iter().map(move |&depth| Use { path: RawPath::new(name), depth })
+        });
         let by_path = Use { path: RawPath::new(path), depth: states::depth_of(sighted.sight) };
         Self { rule, uses: [by_path].into_iter().chain(by_name).collect() }
     }

@@ -489,12 +489,15 @@ pub async fn differences(context: Arc<Context>, comparison: Comparison) -> Optio
             matches!(scope.rule_for(&sighted, sighted.find()), Rule::Everywhere | Rule::Mark)
         };
         let mut differences = Differences::new();
-        for Expected { used, contents, .. } in expected {
+        for Expected { used, contents, is_own } in expected {
             let state = context.digests.state_of(&used, &scope).ok()?;
-            if state.contents != contents
-                && states::sighted_by(&used, &scope).is_none_or(is_compared)
-            {
+            if state.contents == contents {
+                continue;
+            } else if states::sighted_by(&used, &scope).is_none_or(is_compared) {
                 differences.insert(used, state);
+            } else if !is_own && contents.is_some() {
+                // A site cannot speak for others where it has a file of its own, any more than if it had none.
+                differences.insert(used, State::default());
             }
         }
         Some(differences)

@@ -10,6 +10,7 @@ use std::{
 };
 
 use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, View, is_software, is_systems};
+use gridspan_executor::site_variables;
 use gridspan_model::{
     User,
     job::{Kernel, Program},
@@ -41,7 +42,10 @@ const MODULES: &str = "modules";
 const INSTALLERS_RECORDS: [&str; 4] = [".dist-info", ".egg-info", ".egg-link", ".pth"];
 
 /// What comes before the name of a file that a program finds under its own prefix, or misses there.
-pub const PREFIX: &str = "prefix";
+const PREFIX: &str = "prefix";
+
+/// Follows that once for each earlier prefix that has a file of the same name.
+const NAMESAKE: &str = "+";
 
 /// Bounds the search for an untraced kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;
@@ -69,12 +73,10 @@ impl Scope {
     /// It blocks.
     pub fn new(context: &Context, user: User, kernel: &Kernel, allows_site_builds: bool) -> Self {
         let file = context.options.kernel_environment.as_ref();
-        let text = file.and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
+        let of_site = file.and_then(|path| site_variables(path).ok()).unwrap_or_default();
         let variable = |wanted: &str| {
-            let of_job = kernel.environment.iter().rfind(|(name, _)| name == wanted);
-            let of_site =
-                text.lines().rev().find_map(|line| line.strip_prefix(wanted)?.strip_prefix('='));
-            of_job.map(|(_, value)| &**value).or(of_site).map(String::from)
+            let mut all = of_site.iter().chain(&kernel.environment);
+            all.rfind(|(name, _)| name == wanted).map(|(_, value)| value.clone())
         };
         let folders = |list: Option<String>| -> Vec<PathBuf> {
             env::split_paths(&list.unwrap_or_default()).filter(|path| path.is_absolute()).collect()
@@ -117,29 +119,38 @@ impl Scope {
     }
 
     /// The program or library that the search paths give for a bare name, the module, or the
-    /// installation's file. It blocks.
+    /// installation's file or folder. It blocks.
     pub fn locate(&self, name: &Path) -> Option<PathBuf> {
-        for (kind, folders) in [(MODULES, &self.module_folders), (PREFIX, &self.prefixes)] {
-            if let Some(rest) = name.strip_prefix(kind).ok().filter(|it| it.file_name().is_some()) {
-                let mut places = folders.iter().map(|folder| folder.join(rest));
-                return places.find(|path| self.view.open(path).is_ok());
-            }
+        let below = |kind| name.strip_prefix(kind).ok().filter(|it| it.file_name().is_some());
+        if let Some(module) = below(MODULES) {
+            let mut places = self.module_folders.iter().map(|folder| folder.join(module));
+            return places.find(|path| self.view.open(path).is_ok());
+        } else if let Some(rest) = below(PREFIX) {
+            let namesakes = rest.iter().take_while(|&part| part == NAMESAKE).count();
+            let rest = PathBuf::from_iter(rest.iter().skip(namesakes));
+            let places = self.prefixes.iter().map(|prefix| prefix.join(&rest));
+            return places.filter(|path| self.has(path)).nth(namesakes);
         }
         let mut places = self.folders_for(name).iter().map(|folder| folder.join(name));
         places
             .find(|path| self.view.open(path).is_ok() && (is_library(name) || is_executable(path)))
     }
 
+    /// Whether a kernel would find anything there. It blocks.
+    pub fn has(&self, path: &Path) -> bool {
+        self.view.resolve(path).is_ok_and(|real| real.exists())
+    }
+
     /// The names for which [`Self::locate`] gives this file. It blocks.
     pub fn names_of(&self, path: &Path) -> Vec<PathBuf> {
         let searched = self.search_for(path).filter(|(_, place)| place == path);
         let leads_here = |name: &PathBuf| self.locate(name).is_some_and(|place| place == path);
-        let placed = (self.name_as_module(path).filter(leads_here))
-            .or_else(|| self.name_under_prefix(path).filter(leads_here));
+        let placed =
+            self.name_as_module(path).filter(leads_here).or_else(|| self.name_under_prefix(path));
         searched.map(|(name, _)| name.into()).into_iter().chain(placed).collect()
     }
 
-    /// For a path at which nothing is: its name, if no other prefix has that either. The loader
+    /// For a path at which nothing is: its name, if no later prefix has that either. The loader
     /// tries many places for each library. It blocks.
     pub fn name_of_missing(&self, path: &Path) -> Option<PathBuf> {
         let name = self.name_under_prefix(path).filter(|_| !is_library(path))?;
@@ -156,21 +167,29 @@ impl Scope {
         (!is_record).then(|| Path::new(MODULES).join(module))
     }
 
-    /// An installer's own records hold the prefix, and an MPI's settings are its site's.
-    fn name_under_prefix(&self, path: &Path) -> Option<PathBuf> {
-        let is_record =
-            self.module_folders.iter().any(|folder| path.starts_with(folder)) && !is_library(path);
-        let rest_after = |prefix: &PathBuf| {
-            let rest = path.strip_prefix(prefix).ok().filter(|rest| rest.iter().count() > 1)?;
-            let is_matched = match rest.iter().next()?.to_str()? {
-                "share" => true,
-                "conda-meta" => false,
-                "etc" => self.view.open(&prefix.join("bin/mpiexec")).is_err(),
-                top => INSTALLED.contains(&top) && !is_record || is_library(rest),
-            };
-            is_matched.then_some(rest)
-        };
-        Some(Path::new(PREFIX).join(self.prefixes.iter().find_map(rest_after)?))
+    /// An installer's own records hold the prefix, and the top folders list other packages. It blocks.
+    pub fn name_under_prefix(&self, path: &Path) -> Option<PathBuf> {
+        let prefixes = self.prefixes.iter().enumerate();
+        let rests =
+            prefixes.filter_map(|(place, prefix)| Some((place, path.strip_prefix(prefix).ok()?)));
+        let (place, rest) = rests.min_by_key(|(_, rest)| rest.iter().count())?;
+        let is_record = rest.starts_with("conda-meta")
+            || self.module_folders.iter().any(|folder| path.starts_with(folder))
+                && !is_library(path);
+        // An MPI's own installation keeps its site's settings wherever it likes.
+        let has = |name| self.has(&self.prefixes[place].join(name));
+        let is_setting =
+            rest.starts_with("etc") || !INSTALLED.iter().any(|top| rest.starts_with(top));
+        let is_sites = is_setting && has("bin/mpiexec") && !has("conda-meta") && !has("pyvenv.cfg");
+        if is_record
+            || is_sites
+            || rest.file_name().is_none()
+            || INSTALLED.map(Path::new).contains(&rest)
+        {
+            return None;
+        }
+        let namesakes = self.prefixes[..place].iter().filter(|prefix| self.has(&prefix.join(rest)));
+        Some(PathBuf::from_iter([PREFIX].into_iter().chain(namesakes.map(|_| NAMESAKE))).join(rest))
     }
 
     fn folders_for(&self, name: &Path) -> &[PathBuf] {
@@ -338,10 +357,19 @@ pub fn may_hold_its_prefix(name: &Path) -> bool {
         || name.iter().any(|part| part == "..")
 }
 
+/// For such a name: how many folders lead up from the file to its prefix.
+pub fn depth_below_prefix(name: &Path) -> usize {
+    let parts = name.strip_prefix(PREFIX).unwrap_or(name).iter().rev();
+    parts.take_while(|&part| part != ".." && part != NAMESAKE).count()
+}
+
 fn prefixes_of(program_folders: &[PathBuf]) -> Vec<PathBuf> {
     let own =
         program_folders.iter().filter(|folder| folder.ends_with("bin") && !is_systems(folder));
-    own.filter_map(|folder| Some(folder.parent()?.into())).collect()
+    let mut known = BTreeSet::new();
+    own.filter(|&folder| known.insert(folder))
+        .filter_map(|folder| Some(folder.parent()?.into()))
+        .collect()
 }
 
 /// The folders of packages of a Python environment that has this folder of programs.
@@ -439,6 +467,9 @@ mod tests {
             ("app/lib/libpsmig.so", Opened, [Everywhere, Unchanged]),
             ("/usr/local/data/velocity.bin", Opened, [Everywhere; 2]),
             ("app/lib/openmpi/mca_btl.so", Opened, [Unchanged; 2]),
+            ("app/libexec/openmpi/solver", Opened, [Everywhere, Unchanged]),
+            ("app/lib/openmpi/libwave.so", Opened, [Everywhere, Unchanged]),
+            ("app/share/openmpi/help-mpi-api.txt", Opened, [Unchanged; 2]),
             ("app/bin/mpirun", Opened, [Unchanged; 2]),
             ("app/lib/openmpi/bin/lmp", Opened, [Everywhere, Unchanged]),
             ("openmpi/lmp", Opened, [Everywhere; 2]),

@@ -35,6 +35,9 @@ const PARTS: [&str; 16] = [
     "libibverbs",
 ];
 
+/// A part of the name of each plug-in in those folders.
+const PLUG_INS: [&str; 5] = ["mca_", "libompi", "libuc", "-fi.", "-rdmav"];
+
 pub fn is_mpi_or_driver(path: &Path) -> bool {
     let is_part = |part: &Path| {
         let holds_parts = |folder: &Path| INSTALLED.iter().any(|name| folder.ends_with(name));
@@ -44,8 +47,20 @@ pub fn is_mpi_or_driver(path: &Path) -> bool {
         LIBRARIES.split(' ').any(|listed| listed == name)
             || FAMILIES.iter().any(|family| name.starts_with(family))
     };
-    // A program that was built for one MPI often lies deeper in a folder with that MPI's name.
-    library_name(path).is_some_and(is_listed) || path.ancestors().take(2).any(is_part)
+    // A program that was built for one MPI often lies in a folder with that MPI's name too.
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_in_part = |folder: &Path| {
+        let has_settings = folder
+            .parent()
+            .is_some_and(|top| ["etc", "share", "include"].iter().any(|name| top.ends_with(name)));
+        is_part(folder)
+            && (has_settings
+                || INSTALLED.contains(&&*name)
+                || PLUG_INS.iter().any(|mark| name.contains(mark)))
+    };
+    library_name(path).is_some_and(is_listed)
+        || is_part(path)
+        || path.parent().is_some_and(is_in_part)
 }
 
 /// `event_core` for `libevent_core-2.1.so.7`.

@@ -22,7 +22,7 @@ use gridspan_protocol::reads::{Depth, State, Use};
 use super::{
     Context,
     relocated::without_prefixes,
-    scope::{PREFIX, Scope, may_hold_its_prefix},
+    scope::{Scope, depth_below_prefix, may_hold_its_prefix},
 };
 
 /// A larger file is probably a survey, of which each kernel reads a little and which every node would
@@ -59,9 +59,11 @@ pub fn depth_of(sight: Sight) -> Depth {
 
 /// How a kernel here would come upon it. `None` for a name that leads to nothing. It blocks.
 pub fn sighted_by(used: &Use, scope: &Scope) -> Option<Sighted> {
-    match DEPTHS.iter().find(|pair| pair.1 == used.depth) {
-        Some(&(sight, _)) => Some(scope.sighted(used.path(), sight)),
-        None => scope.locate(used.path()).map(|path| scope.sighted(&path, Sight::Opened)),
+    let sight =
+        DEPTHS.iter().find(|pair| pair.1 == used.depth).map_or(Sight::Opened, |pair| pair.0);
+    match used.path().is_absolute() {
+        true => Some(scope.sighted(used.path(), sight)),
+        false => scope.locate(used.path()).map(|path| scope.sighted(&path, sight)),
     }
 }
 
@@ -154,6 +156,12 @@ impl Digests {
 /// The `state` of a path, as it goes into the register under one of its uses. It blocks.
 pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) -> io::Result<State> {
     const MOST_TEXT_BYTES: u64 = 1 << 20;
+    let is_under_prefix = used.path().is_relative() || may_hold_its_prefix(used.path());
+    // A file's size may depend on the prefix that is written in it.
+    if sighted.sight == Sight::Looked && is_under_prefix {
+        let contents = state.contents.map(|_| Digest(blake3::hash(b"something").into()));
+        return Ok(State { contents, ..state });
+    }
     if sighted.sight != Sight::Opened
         || state.contents.is_none()
         || !may_hold_its_prefix(used.path())
@@ -165,18 +173,11 @@ pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) ->
     match file.and_then(|file| file.take(MOST_TEXT_BYTES).read_to_end(&mut text)) {
         Err(error) if is_owners_trouble(&error) => Err(error),
         Ok(bytes) if (bytes as u64) < MOST_TEXT_BYTES && !text.contains(&0) => {
-            let below_prefix = used
-                .path()
-                .strip_prefix(PREFIX)
-                .unwrap_or(used.path())
-                .iter()
-                .rev()
-                .take_while(|&part| part != "..")
-                .count();
+            let below_prefix = depth_below_prefix(used.path());
             let places = [scope.view.resolve(&sighted.path)?, sighted.path.to_path_buf()];
             let own =
                 Vec::from_iter(places.iter().flat_map(|place| place.ancestors().nth(below_prefix)));
-            let exists = |path: &Path| scope.view.resolve(path).is_ok_and(|real| real.exists());
+            let exists = |path: &Path| scope.has(path);
             Ok(State { contents: Some(without_prefixes(&text, &own, exists)), ..state })
         }
         _ => Ok(state),

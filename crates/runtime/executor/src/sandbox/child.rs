@@ -85,7 +85,12 @@ impl Child {
         // Linux kills the subreaper too when a cgroup is out of memory, and not always first.
         let ending = match self.cgroup.as_ref().and_then(Cgroup::excess) {
             None => reported.ok_or_else(|| io::Error::other("its sandbox was killed"))?,
-            excess => Ending { wait_status: libc::SIGKILL, excess, left_shared_memory: true },
+            excess => Ending {
+                wait_status: libc::SIGKILL,
+                excess,
+                left_shared_memory: true,
+                cleared: Default::default(),
+            },
         };
         Ok(*self.ending.insert(ending))
     }

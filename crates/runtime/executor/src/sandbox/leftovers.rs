@@ -70,6 +70,31 @@ pub(super) enum Finding {
     Stuck(ProcessName),
 }
 
+/// The leftovers that the subreaper has killed, by the ids that the sandbox knows and padded with zeros.
+/// `None` if they are too many, or if other programs are still running.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Cleared(Option<[i32; 32]>);
+
+impl Cleared {
+    /// `kill` ends all the sandbox's processes, and returns those that it has reaped.
+    pub(super) fn by(kill: impl FnOnce() -> Vec<Pid>) -> Self {
+        let is_alive = |&process: &Pid| {
+            usage::threads_of(process)
+                .any(|thread| !thread.join("exe").read_link().is_err_and(|error| has_gone(&error)))
+        };
+        let stopped = stop_all(&[]);
+        let mut killed = Vec::from_iter(stopped.iter().copied().filter(is_alive));
+        // One that was forking as it was stopped has a child that is only found now.
+        killed.extend(kill().into_iter().filter(|process| !stopped.contains(process)));
+        let ids = std::array::from_fn(|place| Pid::as_raw(killed.get(place).copied()));
+        Self((killed.len() <= ids.len()).then_some(ids))
+    }
+
+    pub(super) fn may_include(&self, id: i32) -> bool {
+        self.0.is_none_or(|ids| ids.contains(&id))
+    }
+}
+
 /// As Linux keeps it, padded with zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProcessName([u8; 15]);
@@ -201,19 +226,24 @@ fn leftovers(running: &[Pid]) -> Vec<Pid> {
 }
 
 fn while_stopped<T>(running: &[Pid], look: impl FnOnce(&[Pid]) -> T) -> T {
+    let stopped = stop_all(running);
+    let seen = look(&stopped);
+    signal(&stopped, Signal::CONT);
+    seen
+}
+
+/// Returns the leftovers, which can then start no others.
+fn stop_all(running: &[Pid]) -> Vec<Pid> {
     let mut stopped = Vec::new();
     loop {
         let mut new = leftovers(running);
         new.retain(|process| !stopped.contains(process));
         if new.is_empty() {
-            break;
+            return stopped;
         }
         signal(&new, Signal::STOP);
         stopped.extend(new);
     }
-    let seen = look(&stopped);
-    signal(&stopped, Signal::CONT);
-    seen
 }
 
 fn signal(processes: &[Pid], signal: Signal) {

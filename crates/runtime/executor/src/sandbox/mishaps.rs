@@ -18,7 +18,8 @@ use seccompiler::{
 };
 
 use super::{
-    View,
+    Ending, View,
+    leftovers::Cleared,
     pipelines::{Failure, Pipelines},
     seccomp::Call,
     signals::{self, Sent, Status, Target},
@@ -27,6 +28,9 @@ use super::{
 
 /// With these, shells and `posix_spawn` say that a program cannot be run, or cannot be found.
 const NOT_STARTED: [u64; 2] = [126, 127];
+
+/// A child of one of these exits with an ordinary status instead, and its parent goes on.
+const QUIET_STARTERS: [&str; 2] = ["find", "perl"];
 
 /// Debian's `sh` makes no process for a name that is not on its `PATH`. It writes the name and one
 /// of these to its descriptor 2, wherever that leads, in a call of its own.
@@ -46,6 +50,8 @@ pub(crate) struct Mishaps {
     pub(crate) missing_program: Option<String>,
     /// The signal with which some process crashed.
     pub(crate) crash: Option<c_int>,
+    /// Those that were killed after the first process had exited. That is no crash if the subreaper did it.
+    pub(crate) killed_leftovers: Vec<i32>,
     /// Of a program before the end of a pipeline.
     pub(crate) hidden_failure: Option<Failure>,
     /// A file in the machine's temporary folders that is not the kernel's, and that it tried to use.
@@ -68,6 +74,7 @@ struct Seen {
     first: Option<Pid>,
     /// That one has exited, so the subreaper kills what it has left.
     is_ending: bool,
+    cleared: Cleared,
     sent: Sent,
     pipelines: Pipelines,
     /// Lasts until the kernel has ended and been judged.
@@ -79,12 +86,15 @@ struct Seen {
 struct Followed {
     process: OwnedFd,
     status: Status,
-    /// The subreaper may kill it, or Linux will as it has asked.
+    /// The subreaper may kill it.
     is_left_over: bool,
-    /// It has asked to be killed when this parent ends.
+    /// It has asked to be killed when this parent ends, and whether that has happened.
     ends_with: Option<Pid>,
+    is_orphaned: bool,
     /// It runs `sleep`. To end that is how a person hurries a script, and loses no work.
     only_waits: bool,
+    /// For a child of one of [`QUIET_STARTERS`]: the program that it has tried to run, and its own words then.
+    wanted: Option<(PathBuf, Vec<u8>)>,
 }
 
 /// The calls that must come to the owner. No cases stand for all. A signal can make a call fail while
@@ -128,7 +138,14 @@ impl ProcessWatch {
             libc::SYS_exit_group => {
                 seen.note_exit(call.thread);
                 seen.pipelines.note_exit(call, view);
-                NOT_STARTED.contains(&(call.arguments[0] as u32).into()).then(String::new)
+                match call.arguments[0] as u32 {
+                    0 => None,
+                    code if NOT_STARTED.contains(&code.into()) => Some(String::new()),
+                    _ => seen
+                        .followed
+                        .get(&call.thread)
+                        .and_then(|known| known.missed_quietly(call.thread)),
+                }
             }
             libc::SYS_pidfd_send_signal | libc::SYS_prctl | libc::SYS_setsid => None,
             libc::SYS_write => missed_by_dash(call),
@@ -137,10 +154,11 @@ impl ProcessWatch {
                 if call.number == libc::SYS_execve {
                     let program = call.path(call.arguments[0]).unwrap_or_default();
                     seen.pipelines.note_start(call.thread, &program);
-                    let only_waits = program.ends_with("bin/sleep");
-                    seen.followed
-                        .entry(call.thread)
-                        .and_modify(|known| known.only_waits = only_waits);
+                    seen.followed.entry(call.thread).and_modify(|known| {
+                        known.only_waits = program.ends_with("bin/sleep");
+                        known.wanted =
+                            words_of_quiet_starter(call.thread).map(|line| (program, line));
+                    });
                 }
                 return call.number == libc::SYS_set_robust_list || !is_traced;
             }
@@ -166,6 +184,10 @@ impl ProcessWatch {
         self.0.lock().unwrap().mishaps.unless_overlooked::<()>(Err(error));
     }
 
+    pub(crate) fn note_ending(&self, ending: Ending) {
+        self.0.lock().unwrap().cleared = ending.cleared;
+    }
+
     /// Stands for the present attempt, for as long as that lasts.
     pub(super) fn attempt(&self) -> Weak<()> {
         Arc::downgrade(&self.0.lock().unwrap().attempt)
@@ -185,6 +207,9 @@ impl ProcessWatch {
             seen.attempt = Arc::default();
         }
         seen.mishaps.hidden_failure = seen.pipelines.take();
+        if !seen.mishaps.killed_leftovers.iter().all(|&id| seen.cleared.may_include(id)) {
+            seen.mishaps.crash = Some(libc::SIGKILL);
+        }
         mem::take(&mut seen.mishaps)
     }
 }
@@ -210,7 +235,9 @@ impl Seen {
                     status: Status::of(id)?,
                     is_left_over: self.is_ending,
                     ends_with: None,
+                    is_orphaned: false,
                     only_waits: false,
+                    wanted: None,
                 },
             ))
         };
@@ -230,7 +257,9 @@ impl Seen {
         // The signal must not excuse a death that has come before it.
         self.look_at_unreaped(target);
         self.look_at_ends();
-        self.sent.add(sender, target, signal);
+        if target != Target::Process(sender.id) || call.number == libc::SYS_prctl {
+            self.sent.add(target, signal);
+        }
         let mut is_caught = false;
         for (&id, followed) in self.followed.iter_mut().filter(|(_, it)| it.may_be(target)) {
             if let Some(now) = self.mishaps.unless_overlooked(Status::of(id)) {
@@ -248,11 +277,14 @@ impl Seen {
             fs::exists(format!("/proc/{first}/task/{thread}")).unwrap_or(false)
         };
         let is_first = self.first.is_some_and(has_thread);
-        let is_left = |other: &Followed| is_first || other.ends_with.is_some_and(has_thread);
-        if is_first || self.followed.values().any(is_left) {
+        let is_orphaned = |other: &Followed| other.ends_with.is_some_and(has_thread);
+        if is_first || self.followed.values().any(is_orphaned) {
             self.look_at_unreaped(Target::All);
             self.look_at_ends();
-            self.followed.values_mut().for_each(|other| other.is_left_over |= is_left(other));
+            for other in self.followed.values_mut() {
+                other.is_left_over |= is_first;
+                other.is_orphaned |= is_orphaned(other);
+            }
             self.is_ending |= is_first;
         }
     }
@@ -278,10 +310,24 @@ impl Seen {
 }
 
 impl Followed {
+    /// For one that exits: the program that it has tried to run, if it still has its old words.
+    fn missed_quietly(&self, id: Pid) -> Option<String> {
+        let (program, words) = self.wanted.as_ref()?;
+        let name = program.file_name()?.to_string_lossy();
+        (words_of_quiet_starter(id)? == *words).then(|| name.into())
+    }
+
     /// It may have joined any group since it was last looked at.
     fn may_be(&self, target: Target) -> bool {
         !matches!(target, Target::Process(id) if id != self.status.id)
     }
+}
+
+fn words_of_quiet_starter(id: Pid) -> Option<Vec<u8>> {
+    let own = PathBuf::from(format!("/proc/{}", id.as_raw_nonzero()));
+    let program = own.join("exe").read_link().ok()?;
+    QUIET_STARTERS.iter().find(|name| program.ends_with(name))?;
+    fs::read(own.join("cmdline")).ok()
 }
 
 /// `None` for a process that has not begun to exit.
@@ -329,12 +375,16 @@ impl Mishaps {
 
     fn note_status(&mut self, followed: &Followed, status: c_int, sent: &Sent) {
         let signal = libc::WTERMSIG(status);
-        let is_cleared_away =
-            followed.is_left_over && [libc::SIGKILL, libc::SIGHUP].contains(&signal);
-        let is_harmless = is_cleared_away
+        let is_harmless = followed.is_left_over && signal == libc::SIGHUP
+            || followed.is_orphaned && signal == libc::SIGKILL
             || followed.only_waits && signal == libc::SIGTERM
             || sent.is_harmless(signal, followed.status);
-        if libc::WIFSIGNALED(status) && !is_harmless {
+        if !libc::WIFSIGNALED(status) || is_harmless {
+            return;
+        }
+        if followed.is_left_over && signal == libc::SIGKILL {
+            self.killed_leftovers.push(followed.status.id);
+        } else {
             self.crash = Some(signal);
         }
     }

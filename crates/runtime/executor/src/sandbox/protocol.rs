@@ -80,6 +80,7 @@ pub struct Ending {
     pub excess: Option<Excess>,
     /// Whether the sandbox's own `/dev/shm` holds more than it did at first.
     pub left_shared_memory: bool,
+    pub(super) cleared: super::leftovers::Cleared,
 }
 
 impl Ending {

@@ -5,7 +5,7 @@
 //! | `SIGPIPE` | always: the reader has had enough |
 //! | one of a fault, such as `SIGSEGV` or `SIGXFSZ` | never |
 //! | any other | another of the kernel's processes has sent it |
-//! | a request to end, such as `SIGTERM` | also if the process has raised it or asked for it itself |
+//! | a request to end, such as `SIGTERM` | also if the process has asked for it at its parent's end. Many tidy up and raise again what has come from outside |
 
 use std::{collections::BTreeSet, fs, io};
 
@@ -132,10 +132,7 @@ pub(super) fn target_of(call: &Call, sender: Status) -> io::Result<Target> {
 }
 
 impl Sent {
-    pub(super) fn add(&mut self, sender: Status, target: Target, signal: c_int) {
-        if target == Target::Process(sender.id) && !REQUESTS.contains(&signal) {
-            return;
-        }
+    pub(super) fn add(&mut self, target: Target, signal: c_int) {
         if self.signals[0].len() >= MOST_REMEMBERED {
             self.signals[1] = std::mem::take(&mut self.signals[0]);
         }

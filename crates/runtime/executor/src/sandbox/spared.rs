@@ -25,6 +25,8 @@ pub(super) enum Change {
     /// With the flags in this argument.
     Opens(u8),
     Writes,
+    /// It opens the file to read and write. If that is refused, Fortran opens it only to read.
+    Updates,
     /// It puts another file in its place.
     Replaces,
     Removes,
@@ -118,6 +120,9 @@ impl Spared {
             let only_reads = flags & libc::O_ACCMODE == libc::O_RDONLY;
             let change = match change {
                 Change::Opens(_) if flags & libc::O_EXCL != 0 => Change::Makes,
+                Change::Opens(_) if flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDWR => {
+                    Change::Updates
+                }
                 Change::Opens(_) => Change::Writes,
                 other => other,
             };
@@ -168,7 +173,8 @@ impl Spared {
         let there = path.symlink_metadata().ok();
         // Nothing is lost by a write to a device or a pipe, or by an unnamed file in a folder.
         let is_harmless = |about: &fs::Metadata| {
-            change == Change::Makes || change == Change::Writes && !about.is_file()
+            change == Change::Makes
+                || matches!(change, Change::Writes | Change::Updates) && !about.is_file()
         };
         if there.as_ref().is_some_and(is_harmless) {
             return Ok(());
@@ -200,6 +206,7 @@ impl Spared {
             Change::Removes => return Err(Errno::NOENT),
             _ if is_free || there.is_none() => _ = made.insert(path, attempt),
             _ if appends || is_in(&self.writable) => {}
+            Change::Updates => return Err(Errno::ROFS),
             // A script might go on, and read the other's bytes for its own.
             _ => {
                 processes.note_trespass(path);
@@ -216,6 +223,8 @@ fn real_path(path: &Path, change: Change) -> Option<PathBuf> {
     if is_own.iter().any(|own| path.starts_with(own)) {
         return None;
     }
-    let followed = (change == Change::Writes).then(|| path.canonicalize().ok()).flatten();
+    let followed = matches!(change, Change::Writes | Change::Updates)
+        .then(|| path.canonicalize().ok())
+        .flatten();
     followed.or_else(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)))
 }

@@ -29,7 +29,7 @@ use super::{
     exec::Launcher,
     forbidden, landlock,
     launching::LaunchingThread,
-    leftovers::{Finding, Outputs, Writers},
+    leftovers::{Cleared, Finding, Outputs, Writers},
     mounts,
     protocol::{self, Command, Ending, Request, Started},
     seccomp, served,
@@ -366,12 +366,21 @@ impl Subreaper {
     fn end(&mut self, place: usize, wait_status: i32) {
         let program = self.programs.swap_remove(place);
         let excess = self.excess.or_else(|| self.meter.explain(wait_status));
-        let _ = process::kill_process_group(program.id, Signal::KILL);
-        if self.programs.is_empty() {
-            kill_everything();
-        }
+        let kill = || {
+            let _ = process::kill_process_group(program.id, Signal::KILL);
+            if self.programs.is_empty() { kill_everything() } else { Vec::new() }
+        };
+        let cleared = if self.programs.is_empty() && wait_status == 0 {
+            Cleared::by(kill)
+        } else {
+            kill();
+            Cleared::default()
+        };
         let left_shared_memory = self.meter.has_new_shared_memory();
-        protocol::report(&program.socket, &Ending { wait_status, excess, left_shared_memory });
+        protocol::report(
+            &program.socket,
+            &Ending { wait_status, excess, left_shared_memory, cleared },
+        );
     }
 }
 
@@ -398,9 +407,11 @@ fn start_loopback() -> io::Result<()> {
 }
 
 /// Kills all descendants. Each death can hand the subreaper more orphans, so it repeats until it
-/// has no children.
-fn kill_everything() {
-    while process::wait(WaitOptions::NOHANG).is_ok() {
+/// has no children. Returns those that it has reaped.
+fn kill_everything() -> Vec<Pid> {
+    let mut reaped = Vec::new();
+    while let Ok(child) = process::wait(WaitOptions::NOHANG) {
+        reaped.extend(child.map(|(id, _)| id));
         if process::getpid().is_init() {
             // SAFETY: `kill` takes no pointer. As the first process of a namespace, the subreaper
             // reaches only the sandbox's processes with -1.
@@ -410,7 +421,10 @@ fn kill_everything() {
                 let _ = process::kill_process(id, Signal::KILL);
             }
         }
-        while matches!(process::wait(WaitOptions::NOHANG), Ok(Some(_))) {}
+        while let Ok(Some((id, _))) = process::wait(WaitOptions::NOHANG) {
+            reaped.push(id);
+        }
         std::thread::sleep(std::time::Duration::from_micros(200));
     }
+    reaped
 }

@@ -968,11 +968,11 @@ impl Trace {
             }
             let alias = |(real, link): &(PathBuf, PathBuf)| {
                 let rest = path.strip_prefix(real).ok()?;
-                // Beside a program, folders list other packages, and sizes may depend on the prefix.
+                // The top folders around a program list other packages.
+                let is_top = ["", "bin", "lib", "lib64"].map(Path::new).contains(&rest);
                 let is_compared = !link.ends_with("..")
-                    || path
-                        .metadata()
-                        .map_or(true, |about| about.is_file() && sight == Sight::Opened);
+                    || matches!(sight, Sight::Opened | Sight::Looked) && !is_top
+                    || !path.exists();
                 is_compared.then(|| PathBuf::from_iter(link.iter().chain(rest)))
             };
             let aliases = Vec::from_iter(self.notes().aliases.iter().filter_map(alias));

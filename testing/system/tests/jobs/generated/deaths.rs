@@ -16,14 +16,18 @@ def work(output):
         with open(table, 'wb', 0) as file:
             file.write(b'half'); meet_trap(); file.write(b' and whole\n')
     os.write(output, open(table, 'rb').read())
+def tidy_up(number, _):
+    signal.signal(number, signal.SIG_DFL); signal.raise_signal(number)
 def meet_trap():
     try: os.rmdir(os.environ['SHARED'] + '/' + trap)
     except FileNotFoundError: return
     number = getattr(signal, name)
     if number != signal.SIGKILL: signal.signal(number, signal.SIG_DFL)
+    if name in ('SIGINT', 'SIGTERM'): signal.signal(number, tidy_up)
     wire, trigger = os.pipe()
     fcntl.fcntl(wire, fcntl.F_SETOWN, os.getpid()); fcntl.fcntl(wire, fcntl.F_SETSIG, number)
-    fcntl.fcntl(wire, fcntl.F_SETFL, os.O_ASYNC); os.write(trigger, b'.'); signal.pause()
+    fcntl.fcntl(wire, fcntl.F_SETFL, os.O_ASYNC); os.write(trigger, b'.')
+    while True: pass
 def start(action):
     if child := os.fork(): return child
     action(); os._exit(0)

@@ -47,7 +47,7 @@ async fn find(context: &Context, job: &GatewayJob) -> Option<Finding> {
     };
     let Some((mut unmatched, found, host)) = compare(context, job, expected).await else {
         sleep(RETRY).await;
-        return Some(Finding::NoNodeAnswers);
+        return Some(Finding::CannotVouch);
     };
     let finding = if unmatched.is_empty() { Finding::HasAll } else { Finding::LacksSome };
     let mut answers = BTreeMap::new();
@@ -60,6 +60,11 @@ async fn find(context: &Context, job: &GatewayJob) -> Option<Finding> {
         report.answers = answers.clone();
         match programs::tell_log(context, job.id, &report).await {
             Verdict::Ask(uses) => answers.extend(programs::answers(context, job.id, &uses).await?),
+            // What else it has read may be as old, and the submitter's site has not compared that.
+            Verdict::Excluded(..) if context.fabric.peer().site != job.owner.site => {
+                sleep(RETRY).await;
+                return Some(Finding::CannotVouch);
+            }
             // This site's version has lost, and no work has used it.
             Verdict::Excluded(lost, _) => unmatched.retain(|entry| entry.used != lost),
             Verdict::Admitted => unmatched.retain(|entry| !report.uses.contains_key(&entry.used)),
