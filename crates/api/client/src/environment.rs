@@ -102,9 +102,12 @@ impl SearchPath {
     }
 }
 
-/// All that may be a path in a word.
+/// All that may be a path in a word. A whole value may have any characters, and follow its option.
 pub fn parts(word: &str) -> impl Iterator<Item = &Path> {
-    word.split(|letter| SEPARATORS.contains(letter)).chain([word]).map(Path::new)
+    let value = word.split_once('=').map(|(_, value)| value);
+    let joined = word.get(2..).filter(|rest| word.starts_with('-') && rest.starts_with('/'));
+    let whole = [Some(word), value, joined].into_iter().flatten();
+    word.split(|letter| SEPARATORS.contains(letter)).chain(whole).map(Path::new)
 }
 
 /// The virtual or Conda environment whose `bin` this is. Conda's base is an installation: it holds
@@ -170,4 +173,16 @@ fn interpreter_of(script: &str) -> Option<&Path> {
     let is_name =
         |word: &&str| !word.ends_with("/env") && !word.starts_with('-') && !word.contains('=');
     words.find(is_name).map(Path::new)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_path_with_a_space_is_found_after_a_key_or_an_option() {
+        for word in ["vfile=/North Sea/vp", "-v/North Sea/vp"] {
+            assert!(parts(word).any(|path| path == "/North Sea/vp"), "{word}");
+        }
+    }
 }

@@ -40,6 +40,7 @@ from . import (
     _sources,
     _subclasses,
     _views,
+    _words,
 )
 from ._errors import InvalidJob, argument
 from ._kernel import CHANGES, MODULES, TASK, Task
@@ -452,7 +453,7 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
         _write_undated(copies.folder / _INITIALIZER, _compiled.digest(alone.file.getvalue()))
     edited = {edit.way[0] for edit in changes.edits}
     imported = [name for name in loaded if reader.is_own(name) or name in edited]
-    settings = _settings.changed(installed)
+    settings = _settings.changed(installed, _words.of_the_user()) if installed else {}
     if imported or copies.own or settings:
         copies.folder.mkdir(exist_ok=True)
         finds_files = copies.unsent or {"__file__", "__path__", "__spec__"} & (copies.names | pickler.names)

@@ -56,10 +56,9 @@ def held(packages: Collection[str]) -> Values:
     return values
 
 
-def changed(imported: Values) -> Values:
-    """The settings that differ here from what `held` gave after a fresh import, with this program's values."""
+def changed(imported: Values, words: Collection[str] | None) -> Values:
+    """The settings that differ now from what `held` gave, with their values. With `words`, only those that these name."""
     settings: Values = {}
-    words = _words.of_the_user() if imported else frozenset()
     for module, steps in (place for place, value in imported.items() if value is _HOLDER):
         for step, part in _parts(_at((module, steps))).items():
             place = module, (*steps, step)
@@ -135,7 +134,7 @@ def _at(place: Place) -> Any:
     return found
 
 
-def _is_setting(place: Place, words: Collection[str], imported: object) -> bool:
+def _is_setting(place: Place, words: Collection[str] | None, imported: object) -> bool:
     module, steps = place
     holder, keys = _at((module, steps[:-1])), [key for _, key in steps]
     if type(holder) is ContextVar:
@@ -144,7 +143,7 @@ def _is_setting(place: Place, words: Collection[str], imported: object) -> bool:
     is_public = imported is not None and steps[-1][0] and not keys[-2].startswith("_")
     if is_public and str(imported).startswith("'"):
         # What began as a string is neither a count nor a flag.
-        return keys[-1] in words
+        return words is None or keys[-1] in words
     targets = [keys[-1], *(f"{table}[]" for table in keys[-2:-1] if not is_public)]
     package = module.partition(".")[0]
 
@@ -153,7 +152,7 @@ def _is_setting(place: Place, words: Collection[str], imported: object) -> bool:
 
     near = {module, str((holder if isinstance(holder, type) else type(holder)).__module__)}
     names = keys[-1], keys[-1].lstrip("_"), f"set_{keys[-1].lstrip('_')}"
-    if not any(name in words for name in (*names, *(store.setter for store in stores(near)))):
+    if words is not None and not any(name in words for name in (*names, *(store.setter for store in stores(near)))):
         return False
     # A module's global is stored only by that module, but any may store into an object that it has imported.
     modules = [name for name in list(sys.modules) if name.partition(".")[0] == package] if steps[1:] else [module]

@@ -101,3 +101,12 @@ def test_each_job_s_initializer_begins_with_the_values_that_were_sent(name, valu
     solver = __import__(f"scaled_{name}")
     job = dict(initializer=solver.prepare, tasks=1, dtype="f8", shape=1, sites="west", warm=True)
     assert [gridspan.submit(solver.shot, **job).result()[0] for _ in range(3)] == [1500] * 3
+
+
+def test_nor_does_an_initializer_build_on_a_mode_that_it_has_set():
+    def widen():
+        __import__("decimal").getcontext().prec += 2
+
+    job = {"initializer": widen, "tasks": 1, "dtype": "i8", "shape": 1, "sites": "west", "warm": True}
+    digits = [gridspan.submit(lambda _: __import__("decimal").getcontext().prec, **job).result()[0] for _ in range(3)]
+    assert digits == [30] * 3

@@ -13,6 +13,8 @@ use crate::{Error, Format};
 /// What may say where a trace lies, in the order in which they are asked.
 const PLACES: [&str; 4] = ["bins", "receivers", "sources", "offsets"];
 
+const UNLESS_STATED: &str = " samples unless they say otherwise";
+
 /// One of [`PLACES`], over a file's traces.
 ///
 /// A migration leaves its shot's receiver, source and offset in the whole image, where they mean
@@ -161,17 +163,25 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
         if needs_fixed_length {
             words += ", whose own headers state another length";
         } else if spans[0][0] != spans[0][1] && !shape.is_su() {
-            words += &format!(", of {} samples unless they say otherwise", shape.samples);
+            words += &format!(", of {}{UNLESS_STATED}", shape.samples);
         }
         words
     });
     Ok(body)
 }
 
-/// Whether two descriptions agree. Those that releases up to 0.5 stored have a word for the flag of
-/// a fixed length, which does not keep traces apart.
-pub fn are_alike(one: &str, other: &str) -> bool {
-    one == other || one.replace("exactly ", "") == other.replace("exactly ", "")
+/// Whether the headers of the file that is described as `leading` can stand before the other's traces.
+/// Descriptions that releases up to 0.5 stored have a word for the flag of a fixed length, which does
+/// not keep traces apart.
+pub fn are_alike(other: &str, leading: &str) -> bool {
+    let other = other.replace("exactly ", "");
+    other == leading.replace("exactly ", "") || Some(other) == of_usual_traces(leading)
+}
+
+/// For a file whose traces vary in length, the words for some that all have its usual length.
+fn of_usual_traces(words: &str) -> Option<String> {
+    let (rest, samples) = words.strip_suffix(UNLESS_STATED)?.rsplit_once(", of ")?;
+    Some(rest.replace("varying samples", &format!("{samples} samples")))
 }
 
 /// Whether the file begins with SEG-Y's textual and binary headers.

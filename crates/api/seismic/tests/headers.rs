@@ -253,6 +253,9 @@ fn outputs_are_alike_by_all_of_their_traces_and_not_by_their_writer() {
     ] {
         assert_ne!(encoding(other), encoding(usual.clone()));
     }
+    let ragged = encoding(shots(usual.clone(), 1, 50, &[]));
+    assert!(gridspan_seismic::are_alike(&encoding(usual.clone()), &ragged));
+    assert!(!gridspan_seismic::are_alike(&ragged, &encoding(usual.clone())));
     let stored_by_0_5 = "big-endian traces of exactly 100 samples in format 5, 4000 microseconds apart, \
                          with 0 additional headers, in metres";
     assert!(gridspan_seismic::are_alike(stored_by_0_5, &encoding(usual)));

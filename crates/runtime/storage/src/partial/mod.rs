@@ -328,11 +328,16 @@ pub fn list_folder(folder: &std::path::Path) -> io::Result<Vec<PartialId>> {
 }
 
 /// The part whose seismic headers stand for all: the first with traces, or else the first with
-/// headers. Fails unless the traces of all parts are alike.
+/// headers. Traces that vary in length need their own. Fails unless the traces of all parts are alike.
 fn leading_part(parts: &[Partial]) -> Result<Option<&Partial>, Error> {
     let mut with_traces =
         parts.iter().filter_map(|part| Some((part, part.contents().likeness.as_ref()?)));
-    let Some((first, expected)) = with_traces.next() else {
+    let is_wider = |later: &str, earlier: &str| {
+        !gridspan_seismic::are_alike(later, earlier) && gridspan_seismic::are_alike(earlier, later)
+    };
+    let leading =
+        with_traces.clone().reduce(|one, later| if is_wider(later.1, one.1) { later } else { one });
+    let Some((first, expected)) = leading else {
         return Ok(parts.iter().find(|part| !part.headers().is_empty()));
     };
     let Some((other, found)) =
