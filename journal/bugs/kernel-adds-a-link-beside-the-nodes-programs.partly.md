@@ -12,7 +12,7 @@ a part of an installation, a `pyvenv.cfg`, or a path that the site lists.
 kernels on other nodes share the folder. A `pyvenv.cfg` there can name only the `bin` of a Python, outside the exports and all that is hidden.
 What is read-only within a writable folder is mounted through handles, so a link that comes meanwhile leads nowhere.
 
-**Not fixed.** A kernel can still have the `bin`, `lib` and `include` of another Python shown, and can supply an export that is listed there and does not exist.
+**Not fixed.** A kernel can still have the `bin`, `lib` and `include` of another Python shown.
 To ignore such a `pyvenv.cfg` would break every virtual environment in a writable folder.
 
 **Test.** `a_link_that_a_program_could_have_made_shows_nothing_more` in `crates/runtime/executor/tests/kernels.rs`, and

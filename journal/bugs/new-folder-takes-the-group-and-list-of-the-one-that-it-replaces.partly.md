@@ -18,6 +18,6 @@ To change the copy's group would have left the old folder's access lists on it.
 What remains: a moved folder that replaces another keeps that one's group after a `fetch` into
 another folder, or if the delivery is killed in the midst of this step, since its old path then no longer tells what it had.
 
-**Test.** `a_folder_takes_no_rules_from_the_one_that_it_replaces` in `testing/system/tests/mpi/deliveries.rs`.
+**Test.** `a_folder_takes_no_rules_from_the_one_that_it_replaces` and `the_copy_of_a_log_is_private_while_it_lies_in_a_folder_that_the_job_has_replaced`, in `testing/system/tests/mpi/deliveries.rs`.
 
 **Cost.** A few calls for each moved or replaced folder, and an empty file `renewing` in the job's state folder.

@@ -8,6 +8,9 @@
 
 **Fix** A gateway notes in its record each user's key that it certifies for the root's invitation, or in place of a certificate from the root or from an unlisted gateway. `doctor` and `init --new-root` name them. Such a certificate is not renewed if it is dated beyond every revocation, and a new root does not pin gateways that were never listed.
 
-**Test** `operator/keys.rs`, `users_who_came_in_on_the_roots_word_are_named_and_can_be_revoked`.
+Naming them failed open: an operator who overlooked the warning left the thief in. So `init --new-root` is now refused until each is kept by name or abandoned, and the new charter
+shuts out all but the kept keys, also those of which it has not heard. To revoke all without asking would have ended every job of every user from 0.3.
 
-**Cost** They are named, and not shut out: nothing tells the thief's invitations from the rightful holder's. Nodes are not named, so the guide says to revoke all. Nor are users whom an earlier build admitted. Every user from 0.3 is named.
+**Test** `operator/keys.rs`, `users_who_came_in_on_the_roots_word_are_named_and_leave_with_it_unless_they_are_kept`.
+
+**Cost** Revocations go by name, so a user whom the thief has impersonated must be invited again. Nodes are not named, so the guide says to revoke all. Nor are users whom an earlier build admitted. Every user from 0.3 must be kept by name.

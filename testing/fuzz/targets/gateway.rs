@@ -32,7 +32,7 @@ enum Step {
 
 fn direct(count: u64, order: JobDirective) -> Event {
     let directive = Directive {
-        policy_edition: None,
+        policy_facts: Default::default(),
         serial: Serial { term: 1, count },
         leadership: Some(Leadership { gateway: peer(0, Role::Gateway), epoch: Epoch(1) }),
         leaders: (0..3).map(|n| (site(n), peer(n, Role::Gateway))).collect(),

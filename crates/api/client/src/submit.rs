@@ -268,6 +268,7 @@ impl Client {
             keep: None,
             is_lease: false,
             owner_revoked_before: <_>::default(),
+            step_of: None,
         }
     }
 

@@ -94,6 +94,7 @@ pub struct NodeConfig {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unsearched: Vec<PathBuf>,
     /// False vouches that no user can run anything on the host outside a sandbox.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub users_log_in: Option<bool>,
 }
 

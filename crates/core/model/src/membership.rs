@@ -4,7 +4,10 @@
 //! gateways and replicas. Each gateway signs a **record** of what it has decided for its own site.
 //! Every member keeps the latest of each that it has seen, and [merges](Membership::with_records) them.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -55,8 +58,20 @@ pub struct Membership {
     #[serde(default, rename = "founder_joining")]
     pub founder_joinings: BTreeSet<Member>,
     /// Store hosts whose dismissal has begun. Their replicas read them, but neither count nor fill them.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(default)]
     pub leaving: BTreeSet<Member>,
+    /// `None` for a consortium's first root, and one that an earlier release made.
+    #[serde(default)]
+    pub succession: Option<Succession>,
+}
+
+/// What a root that has replaced another makes of the users whom that one's word alone let in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Succession {
+    /// The new root's fingerprint.
+    pub root: String,
+    /// The fingerprints of those who stay. The others may be a thief's.
+    pub kept: BTreeSet<String>,
 }
 
 /// What one gateway has decided for its own site.
@@ -80,11 +95,26 @@ pub struct SiteRecord {
     #[serde(default)]
     pub witnessed: BTreeSet<String>,
     /// Those of its users who were admitted as the first to have their names.
-    #[serde(default, rename = "newcomer", skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(default, rename = "newcomer")]
     pub newcomers: BTreeSet<Member>,
     /// See [`Membership::leaving`].
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(default)]
     pub leaving: BTreeSet<Member>,
+    #[serde(default, rename = "redemption")]
+    pub redemptions: BTreeSet<Redemption>,
+    /// The users whom another gateway admitted, and whose certificates this one has renewed.
+    #[serde(default)]
+    pub renewed: BTreeSet<Member>,
+}
+
+/// The invitation on which a gateway admitted a member. It may not have heard that this was revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Redemption {
+    /// Names one of the same record's members.
+    pub joined: Version,
+    pub invited: Version,
+    /// The gateway that made the invitation, if that was another one.
+    pub maker: Option<Member>,
 }
 
 /// A key that a gateway has certified on the root's word alone. It outlasts that root, so it is
@@ -94,6 +124,9 @@ pub struct RootAdmission {
     pub member: Member,
     pub fingerprint: String,
     pub at: Version,
+    /// That root's fingerprint. Releases before 0.6 noted none.
+    #[serde(default)]
+    pub root: String,
 }
 
 /// A site's setting. If its gateways disagree, the latest order holds.
@@ -190,6 +223,8 @@ impl SiteRecord {
         self.members.extend(&other.members);
         self.newcomers.extend(&other.newcomers);
         self.leaving.extend(&other.leaving);
+        self.redemptions.extend(&other.redemptions);
+        self.renewed.extend(&other.renewed);
         self.members.sort();
         self.members.dedup();
         if Order::is_later(&other.draining, &self.draining) {
@@ -238,23 +273,54 @@ impl Membership {
         });
         let newcomers = BTreeSet::from_iter(newcomers.filter(|user| user.peer.role == Role::User));
         self.members.dedup_by(|later, first| later.peer == first.peer && newcomers.contains(later));
-        // Their certificates are void in any case. This lets the scheduler end their jobs.
-        for &(gateway, record) in records {
-            if self.revokes(gateway) {
-                let mut listed = admitted(gateway, record);
-                listed.retain(|member| self.members.contains(member));
-                self.revocations.extend(listed.into_iter().map(|member| Revocation {
-                    whom: member.peer.into(),
-                    before: Version(member.joined.0 + 1),
-                }));
-            }
-        }
+        let records_with_a_say = records.iter().filter(|(gateway, _)| {
+            !self.has_dismissed(gateway.peer.site) || self.revokes(*gateway)
+        });
+        let unfounded =
+            records_with_a_say.flat_map(|&(gateway, record)| self.unfounded(gateway, record));
+        let unfounded = BTreeSet::from_iter(unfounded);
+        self.revocations.extend(unfounded.into_iter().map(|member| Revocation {
+            whom: member.peer.into(),
+            before: Version(member.joined.0 + 1),
+        }));
         for site in Vec::from_iter(self.sites.iter().map(|site| site.name)) {
             if self.latest_order(records, site, |record| &record.draining) == Some(&true) {
                 self.draining.insert(site);
             }
         }
         self
+    }
+
+    /// Those whom a gateway has certified on a word that no longer holds: that of a revoked invitation
+    /// or gateway, or of a root that has been replaced.
+    fn unfounded(&self, gateway: Member, record: &SiteRecord) -> Vec<Member> {
+        let invitations =
+            BTreeMap::from_iter(record.redemptions.iter().map(|used| (used.joined, used)));
+        let is_revoked = self.revokes(gateway);
+        let is_void = |member: &Member| {
+            is_revoked
+                || invitations.get(&member.joined).is_some_and(|used| {
+                    self.revokes(Member { joined: used.invited, ..*member })
+                        || used.maker.is_some_and(|maker| self.revokes(maker))
+                })
+        };
+        let admitted = record.members.iter().copied().filter(is_void);
+        let renewed = record.renewed.iter().copied().filter(|_| is_revoked);
+        let listed = admitted.chain(renewed).filter(|member| self.members.contains(member));
+        let is_disowned = |admission: &&RootAdmission| {
+            admission.member.peer.role == Role::User
+                && self.succession.as_ref().is_some_and(|Succession { root, kept }| {
+                    admission.root != *root && !kept.contains(&admission.fingerprint)
+                })
+        };
+        let disowned = record.root_admissions.iter().filter(is_disowned);
+        let all = listed.chain(disowned.map(|admission| admission.member));
+        let is_own = |member: &Member| {
+            member.peer.site == gateway.peer.site
+                && member.peer.role != Role::Gateway
+                && member.joined <= record.version
+        };
+        all.filter(|member| is_own(member) && !self.revokes(*member)).collect()
     }
 
     /// What the site's gateways have last ordered, leaving out those that are revoked.

@@ -133,6 +133,8 @@ impl Policy {
         if text.len() > MOST_BYTES {
             return Err(format!("it is longer than {MOST_BYTES} bytes"));
         }
+        // The parser would leave carriage returns in a command of several lines.
+        let text = &text.replace("\r\n", "\n");
         let at = |offset: usize, why: &str| {
             let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
             format!("line {line}: {why}")
@@ -367,6 +369,13 @@ mod tests {
             assert_eq!(cores(&terms(file, Day::Mon, 0), "ada@oslo"), Some(0), "{file}");
         }
         assert_eq!(terms("\u{feff}[[allow]]\r\n", Day::Mon, 0), Terms::default());
+    }
+
+    #[test]
+    fn a_command_of_several_lines_has_no_carriage_returns() {
+        let file = "[[allow]]\n[[allocation]]\nname = 'a'\nsubmit = '''one \\\ntwo'''\nlist = ''\nmax = 1\ncores = 1\n";
+        let policy = parse(&file.replace('\n', "\r\n")).unwrap();
+        assert_eq!(policy.allocations[0].submit, "one \\\ntwo");
     }
 
     #[test]

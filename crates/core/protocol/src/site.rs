@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Capacity, JobId, Name, Needs, User, policy::Terms};
+use gridspan_model::{
+    Capacity, JobId, Name, Needs, User,
+    policy::{Edition, Terms},
+};
 use serde::{Deserialize, Serialize};
 
 /// A request to a gateway, from its site's operator or from another of the site's gateways.
@@ -58,6 +61,8 @@ pub struct AllocationState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tenant {
     pub job: JobId,
+    /// Its first number, by which its eviction outlasts a new start.
+    pub began_as: JobId,
     pub user: User,
     pub name: String,
     /// Cut short if it is long.
@@ -73,6 +78,19 @@ pub struct Tenant {
 pub struct Tenancy {
     pub terms: Arc<Terms>,
     pub ranks: BTreeMap<JobId, (User, Capacity)>,
+}
+
+/// What a gateway needs from the scheduler to hold its site's policy and evictions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PolicyFacts {
+    /// The policy's last edition, whether or not the gateway has a copy.
+    pub edition: Option<Edition>,
+    /// The first numbers of the jobs that have started again by themselves.
+    pub began_as: BTreeMap<JobId, JobId>,
+    /// The leases of the jobs that are steps.
+    pub leases: BTreeMap<JobId, JobId>,
+    /// For a leader: the ranks that run behind the site's other gateways.
+    pub other_ranks: BTreeMap<JobId, (User, Capacity)>,
 }
 
 /// Work that has no slot at any site.

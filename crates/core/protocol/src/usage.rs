@@ -23,11 +23,12 @@ pub struct Amounts {
 /// Amounts by user and time.
 pub type Tally = BTreeMap<User, BTreeMap<Quarter, Amounts>>;
 
-/// What a node has measured since its last statement. It goes to each of the site's gateways.
+/// What a node has measured. It goes to each of the site's gateways.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Statement {
-    /// Counts up from 1, so that a statement which is sent again is not booked again.
+    /// Counts up from 1.
     pub number: u64,
+    /// The node's totals so far, for each user and quarter that has grown since its last statement.
     pub used: Tally,
     pub attempts: Vec<(JobId, Attempt)>,
 }
@@ -62,10 +63,17 @@ pub struct Query {
 /// The answer to `gridspan usage`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Usage {
-    /// `None` for a site that does not answer.
-    pub sites: BTreeMap<Site, Option<BTreeMap<User, Amounts>>>,
+    pub sites: BTreeMap<Site, SiteTotals>,
     /// What each replica keeps for each user now, or why the scheduler does not say.
     pub stored_bytes: Result<BTreeMap<User, u64>, String>,
+}
+
+/// What has been used at one site.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SiteTotals {
+    pub users: BTreeMap<User, Amounts>,
+    /// Why that may not be all.
+    pub gap: Option<String>,
 }
 
 /// The answer to `gridspan chunks`.

@@ -116,6 +116,7 @@ pub enum CutCall {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LaunchSpec {
     pub owner: Peer,
+    pub secret: u64,
     pub work: Arc<Mpi>,
     pub parts: Vec<Part>,
     /// The rank launcher's ranks, and the restart files of each.

@@ -135,7 +135,7 @@ impl Runner {
         let sandbox = &prepared.sandbox;
         let mut process = start(sandbox, &prepared.command, read_only.into(), None, None).await?;
         process.printed = std::mem::take(&mut prepared.printed);
-        let ran = process.run_to_end(sandbox, self.setup.kernel.timeout).await;
+        let ran = task.stopwatch.time(process.run_to_end(sandbox, self.setup.kernel.timeout)).await;
         if let Some(seen) = self.sightings(sandbox, &mut prepared.compiled).await {
             prepared.sightings.lock().unwrap().add(seen);
         }

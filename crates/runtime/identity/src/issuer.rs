@@ -6,7 +6,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_model::{
     Peer, Role, Site,
     membership::{
-        Member, MemberPattern, Membership, Order, Revocation, RootAdmission, SiteRecord, Version,
+        Member, MemberPattern, Membership, Order, Redemption, Revocation, RootAdmission,
+        SiteRecord, Version,
     },
 };
 use gridspan_transport::{Chain, Credentials, PublicKey, SignedMembership, Subject};
@@ -182,6 +183,15 @@ impl Issuer {
             amend_record(&self.credentials, |record| {
                 record.version = record.version.max(terms.under.next(wall_clock()));
                 member.joined = record.version;
+                // If this admission proves void, the next invitation must still be later.
+                record.version.0 += 1;
+                let maker =
+                    terms.maker.filter(|&maker| maker != self.credentials.holder().member());
+                record.redemptions.insert(Redemption {
+                    joined: member.joined,
+                    invited: terms.under,
+                    maker,
+                });
                 if peer.role == Role::Replica
                     && let Err(error) = admission::note(&self.credentials, member, key)
                 {
@@ -192,7 +202,7 @@ impl Issuer {
                     record.newcomers.insert(member);
                 }
                 if peer.role == Role::User && terms.maker.is_none() {
-                    note_root_admission(record, member, key);
+                    note_root_admission(record, &known, member, key);
                 }
             })?;
         } else if terms.under > known.latest(Some(me.site)) {
@@ -228,7 +238,21 @@ impl Issuer {
             && (!is_sponsored || is_from_0_3 && noted.is_empty())
             && noted.iter().all(|it| it.fingerprint != key.fingerprint())
         {
-            amend_record(&self.credentials, |record| note_root_admission(record, member, key))?;
+            amend_record(&self.credentials, |record| {
+                note_root_admission(record, &known, member, key)
+            })?;
+        }
+        let known = self.known()?;
+        let own = known.record(self.credentials.holder().member());
+        if peer.role == Role::User
+            && own
+                .is_some_and(|own| !own.members.contains(&member) && !own.renewed.contains(&member))
+        {
+            amend_record(&self.credentials, |record| {
+                // Nobody has ordered this, so a wrong clock must leave no trace.
+                record.version = Version(known.latest(Some(me.site)).0 + 1);
+                record.renewed.insert(member);
+            })?;
         }
         self.certify(member, key, sponsors)
     }
@@ -274,9 +298,15 @@ fn amend_record(credentials: &Credentials, change: impl FnOnce(&mut SiteRecord))
     Ok(credentials.publish(record)?)
 }
 
-fn note_root_admission(record: &mut SiteRecord, member: Member, key: &PublicKey) {
+fn note_root_admission(
+    record: &mut SiteRecord,
+    known: &SignedMembership,
+    member: Member,
+    key: &PublicKey,
+) {
     let (fingerprint, at) = (key.fingerprint(), record.version);
-    record.root_admissions.push(RootAdmission { member, fingerprint, at });
+    let root = known.trust().root.fingerprint();
+    record.root_admissions.push(RootAdmission { member, fingerprint, at, root });
 }
 
 pub(crate) fn revoke(revocations: &mut Vec<Revocation>, new: Revocation) {

@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use gridspan_model::{
     Peer, Role, Site,
     config::{GatewayConfig, SiteConfig},
-    membership::{Member, MemberPattern, Membership, Revocation, Version, majority_site},
+    membership::{
+        Member, MemberPattern, Membership, Revocation, Succession, Version, majority_site,
+    },
 };
 use gridspan_transport::{Authority, Credentials, Key, PublicKey, SignedMembership};
 
@@ -45,6 +47,7 @@ pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration
         retirements: Vec::new(),
         founder_joinings: Default::default(),
         leaving: Default::default(),
+        succession: None,
     }
 }
 
@@ -92,17 +95,34 @@ impl Root {
     }
 
     /// Makes a new root for the consortium of a member's home. The old key is not needed.
-    pub fn replace(folder: &Path, member: &Credentials) -> Result<Self> {
+    /// Of the users whom that alone let in, only the `kept` stay: the others may be its thief's.
+    pub fn replace(folder: &Path, member: &Credentials, kept: &[Peer]) -> Result<Self> {
         ensure!(!Authority::is_in(folder), "move the old key out of {} first", folder.display());
         let known = member.membership().context(NO_MEMBERSHIP)?;
         let mut charter = draft(&known);
         // Only a thief of the old key can have made a gateway that was never listed.
         charter.pins.retain(|pin| known.has_listed(pin.gateway));
+        let key_of = |user: &Peer| {
+            let admissions =
+                known.users_on_roots_word().filter(|admission| admission.member.peer == *user);
+            let mut keys =
+                BTreeSet::from_iter(admissions.map(|admission| admission.fingerprint.clone()));
+            ensure!(
+                keys.len() < 2,
+                "the old root let {user} in with several keys, so it cannot be kept: invite it again"
+            );
+            keys.pop_first().with_context(|| format!("{user} is no user on the old root's word"))
+        };
+        let kept = kept.iter().map(key_of).collect::<Result<_>>()?;
+        charter.succession = Some(Succession { root: String::new(), kept });
         Self::create(folder, charter, known.text())
     }
 
-    fn create(folder: &Path, charter: Membership, records: &str) -> Result<Self> {
+    fn create(folder: &Path, mut charter: Membership, records: &str) -> Result<Self> {
         let authority = Authority::create()?;
+        if let Some(succession) = &mut charter.succession {
+            succession.root = authority.key().public().fingerprint();
+        }
         let known = authority.sign(charter)?.merge(records);
         Authority::save_membership(folder, &known)?;
         authority.save(folder)?;

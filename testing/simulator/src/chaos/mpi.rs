@@ -109,6 +109,7 @@ pub fn arrive_as(
         parent: None,
         uploaded_from: Vec::new(),
         owner_revoked_before: <_>::default(),
+        step_of: None,
         keep: None,
         is_lease: false,
         submission: Default::default(),

@@ -125,6 +125,7 @@ impl World {
                     parent: None,
                     uploaded_from: Vec::new(),
                     owner_revoked_before: <_>::default(),
+                    step_of: None,
                     keep: None,
                     is_lease: false,
                     submission: Default::default(),

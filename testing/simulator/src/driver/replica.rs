@@ -90,6 +90,7 @@ impl World {
             retirements: Vec::new(),
             founder_joinings: <_>::default(),
             leaving: <_>::default(),
+            succession: None,
         }
     }
 

@@ -207,6 +207,7 @@ impl World {
             keep: None,
             is_lease: false,
             owner_revoked_before: <_>::default(),
+            step_of: None,
             submission: Default::default(),
             globs: Default::default(),
             programs: Default::default(),

@@ -50,3 +50,15 @@ fn the_leases_under_one_rule_keep_no_more_than_its_cores_between_them() {
     world.run_for(seconds(5.0));
     assert_eq!(names.map(|name| tenant(&world, 0, name).leased_cores), [2, 1, 0]);
 }
+
+#[test]
+fn a_leases_eviction_binds_a_step_that_has_become_a_job() {
+    let mut world = consortium(&[2; 3], 2);
+    let lease = lease(&mut world, "ada.lease", 3);
+    set_terms(&mut world, Terms { evicted: [lease].into(), ..Terms::default() });
+    let work = Work::Divisible(job("ada.step", ENDLESS, 0.5).enter(&mut world).work.clone());
+    let spec = JobSpec { step_of: Some(lease), ..world.spec("ada.step", work) };
+    world.answer(Request::Submit(spec.into()));
+    hold(&mut world, lease);
+    assert_eq!([0, 1].map(|site| tenant(&world, site, "ada.step").holds.cores), [0, 4]);
+}

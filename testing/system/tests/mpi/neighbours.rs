@@ -92,3 +92,16 @@ fn a_rank_has_not_ended_while_its_filter_can_still_write() {
         }
     }
 }
+
+#[test]
+fn a_jobs_number_is_not_enough_to_be_let_in_by_its_pmix_server() {
+    let user = User::on(TWO_NODES, "north");
+    let size_under = |name: &str| {
+        user.run(&format!(
+            "timeout 120 gridspan mpirun -n 2 sh -c 'PMIX_NAMESPACE={name} exec /usr/bin/python3 -c \"$0\"' \
+             'from mpi4py import MPI; print(MPI.COMM_WORLD.size)' || true"
+        ))
+    };
+    assert_eq!(size_under("$PMIX_NAMESPACE"), "2\n2\n");
+    assert!(!size_under("$(echo $PMIX_NAMESPACE | cut -d- -f1-3)").contains('2'));
+}

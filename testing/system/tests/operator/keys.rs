@@ -101,7 +101,7 @@ fn whatever_a_dismissed_gateways_key_makes_ends_with_its_revocation_although_it_
 }
 
 #[test]
-fn users_who_came_in_on_the_roots_word_are_named_and_can_be_revoked() {
+fn users_who_came_in_on_the_roots_word_are_named_and_leave_with_it_unless_they_are_kept() {
     let hosts = Hosts::whole("");
     let world = &hosts.0;
     let invite = hosts.order("a", "invite b/user/bob --root offline/root");
@@ -114,7 +114,8 @@ fn users_who_came_in_on_the_roots_word_are_named_and_can_be_revoked() {
     hosts.wait_until_all_know(BOB);
 
     let doctor = || world.run("", &format!("{} || true", hosts.order("a", "doctor")));
-    for said in [doctor(), hosts.make_new_root("").1] {
+    let init = format!("gridspan init --folder {} --root new-root --new-root", hosts.host("a"));
+    for said in [doctor(), world.run("", &format!("! {init} consortium.toml 2>&1"))] {
         assert!(
             said.contains(BOB) && said.contains("a/user/eve") && !said.contains(USER),
             "{said}"
@@ -122,6 +123,23 @@ fn users_who_came_in_on_the_roots_word_are_named_and_can_be_revoked() {
     }
     world.run("", &hosts.order("a", "revoke a/user/eve"));
     assert!(!doctor().contains("a/user/eve"));
+
+    let (early, late) = ("a/user/early", "c/user/late");
+    let admit = |user: &str| {
+        let invite = hosts.order("b", &format!("invite {user} --root offline/root"));
+        world.run(user, &format!("{invite} | gridspan join -"));
+    };
+    admit(early);
+    let (fingerprint, _) = hosts.make_new_root(&format!("--keep-users {BOB} --abandon-members"));
+    admit(late);
+    SITES.iter().for_each(|site| hosts.change_root(site, &fingerprint));
+    let refusals = |user| {
+        let holder = world.credentials(user).holder();
+        SITES.iter().filter(|site| hosts.gateway(site).check_holder(&holder).is_err()).count()
+    };
+    assert_eq!(refusals(early), 3);
+    wait_until("all have heard of the late one", || refusals(late) == 3);
+    assert_eq!([BOB, USER].map(refusals), [0, 0]);
 }
 
 #[test]
@@ -266,7 +284,8 @@ fn a_new_root_waits_for_the_users_of_0_3_or_names_those_whom_it_abandons() {
     world.fails("", &format!("{init} --root new-root --new-root"), USER);
 
     world.run(USER, "gridspan renew");
-    let (fingerprint, said) = hosts.make_new_root("--abandon-members");
+    let (fingerprint, said) =
+        hosts.make_new_root(&format!("--keep-users {USER} --abandon-members"));
     let abandoned = said.lines().find(|line| line.starts_with("Invite these again")).unwrap();
     assert!(abandoned.contains(idle) && !abandoned.contains(USER), "{said}");
     hosts.change_root("a", &fingerprint);

@@ -81,3 +81,59 @@ fn a_user_who_knows_only_dead_addresses_is_told_a_live_one() {
     );
     wait_to_hear(&world, USER, &renew, "found\n");
 }
+
+#[test]
+fn a_revoked_invitation_makes_no_lasting_member_at_a_gateway_that_had_not_heard() {
+    let mut world = World::whole("");
+    let eve = "b/user/eve";
+    let invite =
+        |world: &World, whom: &str| world.run(HIS_GATEWAY, &format!("gridspan invite {whom}"));
+    let invitations = [eve, BOB].map(|user| (user, invite(&world, user)));
+    let membership = world.home(HIS_GATEWAY).join("membership.toml");
+    let backup = fs::read(&membership).unwrap();
+    world.run(HIS_GATEWAY, &format!("gridspan revoke {eve}"));
+    let known = |world: &World, gateway| world.credentials(gateway).membership().unwrap();
+    wait_until("another site has heard", || known(&world, AUTHORITY).is_revoked(peer(eve)));
+    OTHER_GATEWAYS.iter().for_each(|gateway| world.kill(gateway));
+    world.kill(HIS_GATEWAY);
+    fs::write(&membership, backup).unwrap();
+    world.start(HIS_GATEWAY);
+    invitations.iter().for_each(|(user, invitation)| world.join(user, invitation.trim()));
+
+    OTHER_GATEWAYS.iter().for_each(|gateway| world.start(gateway));
+    wait_until("all has been heard", || known(&world, AUTHORITY).member(peer(BOB)).is_some());
+    let is_welcome = |world: &World, user| {
+        let holder = world.credentials(user).holder();
+        [AUTHORITY, HIS_GATEWAY].map(|at| world.credentials(at).check_holder(&holder).is_ok())
+    };
+    assert_eq!([eve, BOB].map(|user| is_welcome(&world, user)), [[false; 2], [true; 2]]);
+    world.join(eve, invite(&world, &format!("{eve} --existing")).trim());
+    wait_until("a new invitation holds", || is_welcome(&world, eve) == [true; 2]);
+}
+
+#[test]
+fn a_users_jobs_end_with_the_gateway_that_has_only_renewed_her() {
+    let mut world = World::whole("");
+    let (partner, other) = ("b/gateway/g1", "b/user/other");
+    world.add(partner);
+    for user in [other, BOB] {
+        world.join(user, world.run(HIS_GATEWAY, &format!("gridspan invite {user}")).trim());
+        world.run(user, "gridspan submit --id night --tasks 1 --reduce concat -- sleep 600");
+    }
+    let known = |gateway| world.credentials(gateway).membership().unwrap();
+    wait_until("the two have met", || {
+        known(partner).member(peer(BOB)).is_some()
+            && known(HIS_GATEWAY).member(peer(partner)).is_some()
+    });
+    world.kill(HIS_GATEWAY);
+    let renew = format!("gridspan renew --through {}; echo renewed", world.address(partner));
+    wait_to_hear(&world, BOB, &renew, "renewed\n");
+    world.start(HIS_GATEWAY);
+    let known = |gateway| world.credentials(gateway).membership().unwrap();
+    wait_until("they agree again", || known(partner).text() == known(HIS_GATEWAY).text());
+    world.run(HIS_GATEWAY, &format!("gridspan revoke {partner}"));
+    wait_until("only the other user's job is left", || {
+        let jobs = said(&world.shell(AUTHORITY, "gridspan queue list").output().unwrap());
+        jobs.contains("other") && !jobs.contains("bob")
+    });
+}

@@ -167,3 +167,63 @@ fn a_gateway_that_has_missed_the_last_policy_lets_nobody_run() {
     write_policy(&world, "[[allow]]\n");
     world.run(USER, &format!("timeout 120 gridspan run -o out {job}"));
 }
+
+#[test]
+fn a_node_without_a_leader_stops_its_kernels_once_it_is_revoked_or_their_user_is_barred() {
+    let mut world = World::whole("");
+    for site in ["b", "c"] {
+        let job = format!("--sites {site} --tasks 1 --reduce concat -- {HELD}");
+        world.run(USER, &format!("OPEN=$PWD/open; gridspan submit {job}"));
+        wait_for_kernels(&world, site, 1);
+    }
+    world.run("c/gateway/g0", "gridspan revoke c/node");
+    wait_for_kernels(&world, "c", 0);
+
+    [AUTHORITY, "c/gateway/g0", OPERATOR].iter().for_each(|gateway| world.kill(gateway));
+    world.kill("b/replica/r0");
+    let sessions = |world: &World| world.log("b/node/n0").matches("joined").count();
+    let before = sessions(&world);
+    world.start(OPERATOR);
+    wait_until("the node has a session again", || sessions(&world) > before);
+    world.run(OPERATOR, "gridspan site policy");
+    assert_eq!(alive_at(&world, "b"), 1, "a kernel that is allowed goes on");
+    write_policy(&world, "allow = []\n");
+    wait_for_kernels(&world, "b", 0);
+}
+
+#[test]
+fn no_nodes_are_asked_for_a_waiting_job_nor_at_once_by_a_new_leader() {
+    let mut world = World::whole("");
+    let kind = |name| {
+        format!(
+            "[[allocation]]\nname = '{name}'\nsubmit = 'echo >>{name}'\nlist = 'true'\nmax = 9\ncores = 2\n"
+        )
+    };
+    write_policy(&world, &format!("[[allow]]\n{}{}", kind("idle"), kind("used")));
+    world.run(OPERATOR, "gridspan site policy");
+    for job in
+        ["first --sites c", "waits --require idle -b m=job:first", "runs --require used --cpus 2"]
+    {
+        let submit = format!("gridspan submit --tasks 99 --reduce concat --id {job} -- sleep 600");
+        wait_until("it is accepted", || {
+            world.shell(USER, &submit).output().unwrap().status.success()
+        });
+    }
+    wait_until("nodes are asked for", || world.path("used").exists());
+    assert!(!world.path("idle").exists());
+
+    world.kill(OPERATOR);
+    world.run("", "rm used");
+    world.start(OPERATOR);
+    let wait_for_a_review = |world: &World, nodes: &str| {
+        let count = "gridspan site policy | awk '$1 == \"used\" { print $3 }'";
+        wait_until("the leader counts the nodes", || world.run(OPERATOR, count).trim() == nodes);
+    };
+    wait_for_a_review(&world, "0");
+    let node = "b/node/n0";
+    world.kill(node);
+    let start = "exec gridspan node --data $GRIDSPAN_HOME.data --cores 1 --tag used 2>/dev/null";
+    world.adopt(node, world.shell(node, start).spawn().unwrap());
+    wait_for_a_review(&world, "1");
+    assert!(!world.path("used").exists(), "the earlier leader's request may still be under way");
+}

@@ -88,6 +88,29 @@ fn usage_adds_up_is_shown_to_whom_it_concerns_and_outlasts_gateways_and_their_di
 }
 
 #[test]
+fn usage_has_the_checks_and_all_that_each_gateway_heard_alone_or_says_that_it_may_not() {
+    let mut world = World::whole("");
+    let node = "b/node/n0";
+    world.add(GATEWAYS[1]);
+    wait_until("the node has heard of it", || world.log(node).contains(GATEWAYS[1]));
+    let job = "--sites b --tasks 1 --reduce concat --check 'sleep 1' -o out -- echo";
+    let exit_code =
+        |world: &World| world.shell(USER, "gridspan usage").output().unwrap().status.code();
+    for (round, gateway) in (1..).zip(GATEWAYS) {
+        world.kill(gateway);
+        world.run(USER, &format!("timeout 120 gridspan run {job}"));
+        wait_until("the check is booked", || {
+            figure(&usage(&world, USER, ""), "ada@a", "b", "core_seconds") >= f64::from(round)
+        });
+        assert_eq!(exit_code(&world), Some(5));
+        world.kill(node);
+        world.start(gateway);
+        world.start(node);
+        wait_until("every gateway answers", || exit_code(&world) == Some(0));
+    }
+}
+
+#[test]
 fn chunks_lists_every_chunk_across_a_resumption_and_finds_the_odd_ones() {
     let world = World::whole("");
     // Each writes 1.0, but for a spike of -1e6 and a NaN. The first fails until it is mended.

@@ -66,15 +66,12 @@ pub struct Diagnosis {
 
 /// Each key that is still valid, with the time when a gateway first certified it.
 pub fn users_admitted_by_root(known: &SignedMembership) -> Vec<String> {
-    let admissions = known.root_admissions().filter(|admission| {
-        admission.member.peer.role == Role::User && !known.revokes(admission.member)
-    });
     let describe = |admission: &RootAdmission| {
         let at =
             SystemTime::UNIX_EPOCH + Duration::from_millis(admission.at.min(known.latest(None)).0);
         format!("{} ({})", admission.member.peer, humantime::format_rfc3339_seconds(at))
     };
-    admissions.map(describe).collect()
+    known.users_on_roots_word().map(describe).collect()
 }
 
 impl Diagnosis {
@@ -123,7 +120,7 @@ impl Diagnosis {
                 "these users were let in on the root key's word alone: {}",
                 users.join(", ")
             );
-            let remedy = "none, unless that key has been stolen: then `gridspan revoke` any that its holder does not know";
+            let remedy = "none, unless that key has been stolen: then replace it, with `gridspan init --new-root`";
             self.note(Severity::Note, trouble, remedy.into());
         }
     }

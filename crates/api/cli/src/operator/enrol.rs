@@ -1,6 +1,7 @@
 //! `init`, `join` and `renew`: the commands that write a home.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
@@ -13,8 +14,9 @@ use gridspan_identity::{
     self as membership, Consortium, INVITATION_PREFIX, Invitation, Root, SiteSecret,
 };
 use gridspan_model::{
-    Name, Role,
+    Name, Peer, Role,
     config::{CacheDisk, Config},
+    membership::MemberPattern,
     ports::Ports,
 };
 use gridspan_transport::{Authority, Credentials, Home, PublicKey, SignedMembership};
@@ -49,7 +51,10 @@ pub struct Init {
     /// Make a new root key for the consortium of this host's gateway, in place of one that is lost or stolen
     #[arg(long)]
     new_root: bool,
-    /// Go on even if members from release 0.3 have not renewed, who must then be invited again
+    /// Users whom the old root key let in, and whom you know: SITE/user/NAME,...
+    #[arg(long, requires = "new_root", value_name = "USERS", value_delimiter = ',')]
+    keep_users: Vec<MemberPattern>,
+    /// Shut out the other members who have only the old root key's word. They must be invited again
     #[arg(long, requires = "new_root")]
     abandon_members: bool,
     /// For how long the secrets can be used
@@ -117,8 +122,11 @@ impl Init {
             Some(gateway) if self.new_root => {
                 let known =
                     gateway.membership().context("this gateway's home has no membership")?;
-                check_none_is_stranded(&known, self.abandon_members)?;
-                let root = Root::replace(&root_folder, gateway)?;
+                let kept = self.keep_users.iter().map(|whom| whom.peer());
+                let kept: Vec<_> =
+                    kept.collect::<Option<_>>().context("--keep-users takes SITE/user/NAME")?;
+                check_none_is_stranded(&known, &kept, self.abandon_members)?;
+                let root = Root::replace(&root_folder, gateway, &kept)?;
                 name_the_old_roots_heirs(&root.known);
                 root
             }
@@ -166,13 +174,26 @@ impl Init {
     }
 }
 
-fn check_none_is_stranded(known: &SignedMembership, may_abandon: bool) -> Result<()> {
-    let stranded = membership::on_first_roots_word(known);
-    let names = Vec::from_iter(stranded.iter().map(ToString::to_string)).join(", ");
+fn check_none_is_stranded(
+    known: &SignedMembership,
+    kept: &[Peer],
+    may_abandon: bool,
+) -> Result<()> {
+    let list = |all: &BTreeSet<Peer>| Vec::from_iter(all.iter().map(Peer::to_string)).join(", ");
+    let mut stranded = membership::on_first_roots_word(known);
     ensure!(
         may_abandon || stranded.is_empty(),
-        "a new root would shut out these members, whose certificates the old one signed under release 0.3: {names}. Have each run `gridspan renew`, or give --abandon-members and invite them again afterwards"
+        "a new root would shut out these members, whose certificates the old one signed under release 0.3: {}. Have each run `gridspan renew`, or give --abandon-members and invite them again afterwards",
+        list(&stranded)
     );
+    let users = known.users_on_roots_word().map(|admission| admission.member.peer);
+    stranded.extend(users.filter(|user| !kept.contains(user)));
+    ensure!(
+        may_abandon || stranded.is_empty(),
+        "these users were let in on the old root key's word alone, as its thief's would be: {}. Give --keep-users those whom you know, and --abandon-members to revoke the rest",
+        users_admitted_by_root(known).join(", ")
+    );
+    let names = list(&stranded);
     if !stranded.is_empty() {
         println!("Invite these again once the root is replaced, users with --existing: {names}.");
     }

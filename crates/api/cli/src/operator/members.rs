@@ -266,6 +266,7 @@ impl Dismiss {
         if let Some(gateway) = self.whom.peer().filter(|peer| peer.role == Role::Gateway) {
             retire::wait_for_replicas(&home, gateway).await?;
             retire::wait_for_nodes(&home, gateway).await?;
+            super::usage::have_accounts_copied(&home).await;
         }
         if let MemberPattern { site, role: None, .. } = self.whom {
             // The site keeps only the users that the root knows of as it signs.

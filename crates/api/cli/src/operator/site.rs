@@ -130,7 +130,7 @@ async fn evict(home: &Home, user: UserName, id: Option<String>) -> Result<()> {
     meant.retain(|job| job.user == user && id.as_ref().is_none_or(|id| *id == job.name));
     let hint = "see `gridspan site jobs`";
     ensure!(id.is_none() || !meant.is_empty(), "{user} has no such job at this site: {hint}");
-    let jobs = BTreeSet::from_iter(meant.iter().map(|tenant| tenant.job));
+    let jobs = BTreeSet::from_iter(meant.iter().flat_map(|tenant| [tenant.job, tenant.began_as]));
     for (gateway, saved) in ask_each(home, SiteRequest::Evict(jobs.clone())).await? {
         if let Err::<(), String>(why) = saved {
             bail!("{gateway} obeys, but will forget it if it restarts: {why}");

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     process::ExitCode,
     time::{Duration, UNIX_EPOCH},
 };
@@ -12,7 +13,7 @@ use gridspan_protocol::{
     call::Call,
     usage::{self, Amounts, Quarter},
 };
-use gridspan_transport::heartbeat;
+use gridspan_transport::{Home, heartbeat};
 use indicatif::DecimalBytes;
 use jiff::{Timestamp, civil::DateTime, tz::TimeZone};
 use serde::Serialize;
@@ -57,25 +58,35 @@ const FIELDS: [&str; 6] =
     ["user", "site", "core_seconds", "gpu_seconds", "wide_area_bytes", "stored_bytes"];
 
 impl Usage {
-    /// Exits with 5 if a site or the scheduler does not answer.
+    /// Exits with 5 if it may have left something out.
     pub async fn run(self) -> Result<ExitCode> {
         let period = self.since.unwrap_or(Quarter(0))..self.until.unwrap_or(Quarter(u32::MAX));
         if period.is_empty() {
             eprintln!("gridspan: --since must lie in an earlier quarter of an hour than --until");
             return Ok(ExitCode::from(2));
         }
-        let credentials = self.at.load()?.credentials;
-        let mut stream =
-            gridspan_identity::call_gateway(&credentials, &Call::Usage(period)).await?;
-        let usage: usage::Usage = heartbeat::listen_in_bulk(&mut stream).await?;
+        let usage = ask(&self.at.load()?, period).await?;
         self.format.print(&FIELDS, &lines(&usage), table);
-        let silent = usage.sites.iter().filter(|(_, totals)| totals.is_none());
-        let gaps = silent.map(|(site, _)| format!("what was used at {site}: it does not answer"));
+        let gaps = usage.sites.iter().filter_map(|(site, totals)| {
+            let part = if totals.users.is_empty() { "" } else { "some of " };
+            Some(format!("{part}what was used at {site}: {}", totals.gap.as_ref()?))
+        });
         let unknown = usage.stored_bytes.as_ref().err().map(|why| format!("stored bytes: {why}"));
         let gaps = Vec::from_iter(gaps.chain(unknown));
         gaps.iter().for_each(|gap| eprintln!("gridspan: this leaves out {gap}"));
         Ok(ExitCode::from(if gaps.is_empty() { 0 } else { 5 }))
     }
+}
+
+async fn ask(home: &Home, period: Range<Quarter>) -> Result<usage::Usage> {
+    let mut stream =
+        gridspan_identity::call_gateway(&home.credentials, &Call::Usage(period)).await?;
+    Ok(heartbeat::listen_in_bulk(&mut stream).await?)
+}
+
+/// A gateway that is asked copies and saves its partners' accounts. One that is down can still be dismissed.
+pub async fn have_accounts_copied(home: &Home) {
+    let _ = tokio::time::timeout(super::TIMEOUT, ask(home, Quarter(0)..Quarter(0))).await;
 }
 
 fn parse_time(text: &str) -> Result<Quarter, &'static str> {
@@ -92,7 +103,7 @@ fn parse_time(text: &str) -> Result<Quarter, &'static str> {
 fn lines(usage: &usage::Usage) -> Vec<Line> {
     let mut lines = BTreeMap::<(User, Site), (Amounts, u64)>::new();
     for (&site, totals) in &usage.sites {
-        lines.extend(totals.iter().flatten().map(|(&user, &used)| ((user, site), (used, 0))));
+        lines.extend(totals.users.iter().map(|(&user, &used)| ((user, site), (used, 0))));
     }
     for (&user, &bytes) in usage.stored_bytes.iter().flatten() {
         lines.entry((user, user.site)).or_default().1 = bytes;

@@ -132,7 +132,13 @@ impl Client {
         self.upload_carried(&all, work.survey.manifest.stored()).await?;
         let work = Arc::new(work);
         let spec = self.plain_spec(&job.id, Work::Divisible(work.clone()));
-        let spec = Arc::new(JobSpec { programs, priority: job.priority, keep: Some(KEEP), ..spec });
+        let spec = Arc::new(JobSpec {
+            programs,
+            priority: job.priority,
+            keep: Some(KEEP),
+            step_of: Some(lease.job),
+            ..spec
+        });
         let progress = Progress { chunks: work.chunks(), ..Progress::default() }.into();
         Ok(Step {
             spec,

@@ -69,6 +69,9 @@ pub struct JobSpec {
     /// be of the key that submitted it, and ends it. It is no part of what makes two jobs the same.
     #[serde(default)]
     pub owner_revoked_before: crate::membership::Version,
+    /// The lease whose unsaved step it is. A site that has evicted that evicts this too.
+    #[serde(default)]
+    pub step_of: Option<JobId>,
 }
 
 /// The two kinds of job.

@@ -45,6 +45,8 @@ pub struct Launch {
     /// The job's id, for the site's operator.
     pub name: String,
     pub owner: Peer,
+    /// The same at all the job's sites, and unknown to other users.
+    pub secret: u64,
     pub work: Arc<Mpi>,
     pub parts: Vec<Part>,
     pub checkpoint: Checkpoint,

@@ -29,8 +29,7 @@ pub struct Directive {
     /// The replicas on which a file must be saved. Older builds name none.
     #[serde(default)]
     pub voters: Vec<Peer>,
-    /// The last edition of its site's policy, whether or not the gateway has a copy.
-    pub policy_edition: Option<gridspan_model::policy::Edition>,
+    pub policy_facts: crate::site::PolicyFacts,
 }
 
 /// A directive's sequence number: the scheduler's Raft term, then a count within that term.

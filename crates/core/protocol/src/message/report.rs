@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use gridspan_model::cost::Pace;
 use gridspan_model::{
-    Chunk, ChunkSet, InputDigest, JobId, Resources,
+    Capacity, Chunk, ChunkSet, InputDigest, JobId, Resources, User,
     status::{MemoryUse, NoteKind, SlowChunk},
 };
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub struct Report {
     pub node_kinds: Option<Vec<Arc<Resources>>>,
     /// Of the gateway's copy of its site's policy.
     pub policy_edition: Option<gridspan_model::policy::Edition>,
+    /// What the ranks behind it hold.
+    pub ranks: BTreeMap<JobId, (User, Capacity)>,
     /// Empty unless the gateway leads, and has heard what its nodes hold.
     pub jobs: BTreeMap<JobId, JobReport>,
     pub gangs: gang::Report,

@@ -144,6 +144,7 @@ impl GangJob {
             Arc::new(Launch {
                 name: name.clone(),
                 owner: *owner,
+                secret: self.spec.submission.map_or(0, |drawn| drawn.0),
                 work,
                 parts,
                 checkpoint,

@@ -29,9 +29,7 @@ use std::{
 
 use context::SiteContext;
 use gridspan_model::{
-    Chunk, ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time,
-    job::JobSpec,
-    policy::{Edition, Terms},
+    Chunk, ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, job::JobSpec, policy::Terms,
     version::ProtocolVersion,
 };
 pub use interface::*;
@@ -44,6 +42,7 @@ use crate::{bounds::Bounded, gang::SiteAgent, message::Message};
 use gridspan_protocol::{
     gang,
     message::{Directive, Hello, Report, Serial},
+    site::PolicyFacts,
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -69,7 +68,7 @@ pub struct Gateway {
     ranks: Vec<(gang::GangId, gridspan_protocol::site::Tenant)>,
     /// By this gateway's own copy of the policy. Those in force are in `site`.
     own_terms: Arc<Terms>,
-    policy_edition: Option<Edition>,
+    policy_facts: PolicyFacts,
     warmer: Warmer,
     compression: BTreeMap<JobId, f64>,
 }
@@ -91,7 +90,7 @@ impl Gateway {
             site_agent: SiteAgent::default(),
             ranks: Vec::new(),
             own_terms: Arc::default(),
-            policy_edition: None,
+            policy_facts: PolicyFacts::default(),
             warmer: Warmer::default(),
             compression: BTreeMap::new(),
         }
@@ -185,7 +184,6 @@ impl Gateway {
                 if from.role != Role::Replica {
                     return;
                 }
-                self.expect_policy(directive.policy_edition);
                 if directive.serial <= self.applied {
                     let jobs = directive.jobs.iter_mut();
                     return self
@@ -197,6 +195,7 @@ impl Gateway {
                     job.spec = overtaken.remove(&job.job);
                 }
                 directive.bound();
+                self.note_policy_facts(&directive.policy_facts);
                 self.note_leadership(*from, directive);
                 self.direct_gangs(&directive.gangs);
                 self.warmer.apply_directive(directive, self.leader.is_some());
@@ -290,6 +289,7 @@ impl Gateway {
         let mut report =
             Report { serial: self.applied, disk_bytes: self.site.disk_bytes, ..Report::default() };
         report.policy_edition = self.own_terms.edition;
+        report.ranks = self.ranks.iter().map(|(_, job)| (job.job, (job.user, job.holds))).collect();
         report.gangs.gangs = self.site_agent.report();
         if let Some(leader) = &mut self.leader {
             leader.report(&self.site, &mut report);

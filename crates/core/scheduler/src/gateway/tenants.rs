@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     gang::{GangId, Launch},
-    site::{Tenancy, Tenant},
+    site::{PolicyFacts, Tenancy, Tenant},
 };
 
 use super::{Effect, Gateway};
@@ -24,6 +24,8 @@ pub struct Occupancy {
     pub tenants: Vec<Tenant>,
     /// By tag. `None` unless the gateway leads, and has heard from its nodes.
     pub nodes: Option<BTreeMap<Name, NodeCount>>,
+    /// Whether it leads, and no gateway has led the site before.
+    pub is_first_leader: bool,
 }
 
 /// How many nodes there are, and how many of them have neither chunks nor ranks.
@@ -49,6 +51,7 @@ fn tenant<'a>(
     let command = line.take(MOST_COMMAND_CHARACTERS).collect();
     Tenant {
         job,
+        began_as: job,
         user,
         name: name.into(),
         command,
@@ -71,20 +74,35 @@ impl Gateway {
 
     /// The last edition of the site's policy, by the log's word.
     pub fn policy_edition(&self) -> Option<Edition> {
-        self.policy_edition
+        self.policy_facts.edition
     }
 
     /// It must come before the rest of the directive, which may start work.
-    pub(super) fn expect_policy(&mut self, edition: Option<Edition>) {
-        if edition > self.policy_edition {
-            self.policy_edition = edition;
+    pub(super) fn note_policy_facts(&mut self, facts: &PolicyFacts) {
+        if self.policy_facts != *facts {
+            self.policy_facts.clone_from(facts);
             self.bind_ranks();
         }
+    }
+
+    /// An eviction also binds the job when it starts again by itself, and a lease's steps.
+    fn terms_in_force(&self) -> Arc<Terms> {
+        let PolicyFacts { edition, began_as, leases, .. } = &self.policy_facts;
+        let mut terms = self.own_terms.clone().given_edition(*edition);
+        for (&job, origin) in began_as.iter().chain(leases) {
+            if terms.evicted.contains(origin) {
+                Arc::make_mut(&mut terms).evicted.insert(job);
+            }
+        }
+        terms
     }
 
     pub fn occupancy(&self) -> Occupancy {
         let mut found = self.leader.as_ref().map(|leader| leader.occupancy()).unwrap_or_default();
         found.tenants.extend(self.ranks.iter().map(|(_, tenant)| tenant.clone()));
+        for tenant in &mut found.tenants {
+            tenant.began_as = *self.policy_facts.began_as.get(&tenant.job).unwrap_or(&tenant.job);
+        }
         found
     }
 
@@ -114,8 +132,8 @@ impl Gateway {
 
     /// Halts the gangs that the terms leave no room for. The oldest keep theirs.
     fn bind_ranks(&mut self) {
-        let terms = self.own_terms.clone().given_edition(self.policy_edition);
-        let mut tenancy = Tenancy { terms, ranks: BTreeMap::new() };
+        let terms = self.terms_in_force();
+        let mut tenancy = Tenancy { terms, ranks: self.policy_facts.other_ranks.clone() };
         self.ranks.retain(|&(gang, Tenant { job, user, holds, .. })| {
             let fits = tenancy.limit(job, user, None).is_none_or(|limit| limit.holds(holds));
             if fits {
@@ -127,5 +145,29 @@ impl Gateway {
             fits
         });
         self.site.tenancy = Arc::new(tenancy);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::{membership::MemberPattern, policy::Permit};
+
+    use super::*;
+
+    #[test]
+    fn a_cap_counts_other_gateways_ranks_and_an_eviction_outlasts_a_new_start() {
+        let me = "b/gateway/g1".parse::<MemberPattern>().unwrap().peer().unwrap();
+        let user = "ada@a".parse().unwrap();
+        let mut gateway = Gateway::new(me, 0);
+        let permits = vec![Permit { cores: Some(4), ..Permit::default() }];
+        gateway
+            .set_terms(&Terms { permits, evicted: [JobId(2)].into(), ..Terms::default() }.into());
+        gateway.note_policy_facts(&PolicyFacts {
+            other_ranks: [(JobId(1), (user, Capacity { cores: 3, ..Capacity::default() }))].into(),
+            began_as: [(JobId(4), JobId(2)), (JobId(5), JobId(3))].into(),
+            ..PolicyFacts::default()
+        });
+        let cores = |job| gateway.site.tenancy.limit(JobId(job), user, None).unwrap().cores;
+        assert_eq!([4, 5].map(cores), [0, 1]);
     }
 }

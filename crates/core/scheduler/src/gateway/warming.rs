@@ -100,7 +100,7 @@ mod tests {
         let site = "north".parse().unwrap();
         let user = Peer { site, role: Role::User, name: "ada".parse().unwrap() }.user();
         let no_job_is_open = Directive {
-            policy_edition: None,
+            policy_facts: Default::default(),
             serial: Default::default(),
             leadership: None,
             leaders: BTreeMap::new(),

@@ -33,9 +33,15 @@ fn of_job(scheduler: &Scheduler, job: JobId, entry: &Entry) -> Option<Backlog> {
         return Some(Backlog { job, user, needs, slots: 1, spans_nodes: false });
     }
     match &entry.spec.work {
+        Work::Divisible(_) if entry.waiting().is_some() => None,
         Work::Divisible(work) => {
             let mut chunks = work.chunks();
-            if let Some(progress) = scheduler.job_record(job).map(|record| &record.progress) {
+            if entry.spec.is_lease {
+                let granted =
+                    scheduler.grant_of(job).iter().flatten().map(|(_, slots)| slots).sum();
+                chunks = chunks.saturating_sub(granted);
+            } else if let Some(progress) = scheduler.job_record(job).map(|record| &record.progress)
+            {
                 let left_s = progress.forecast_s.map(|end_s| end_s - progress.elapsed_s);
                 left_s.is_none_or(|left_s| left_s > LEAST_TIME_LEFT_S).then_some(())?;
                 let running: u64 = progress.sites.iter().map(|site| site.busy_slots).sum();

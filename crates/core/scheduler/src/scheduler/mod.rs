@@ -24,6 +24,7 @@ mod lease;
 mod ledger;
 mod paces;
 mod planning;
+mod policies;
 mod reducers;
 mod resampling;
 mod salvage;
@@ -86,6 +87,7 @@ pub(crate) struct Scheduler {
     next_round: Time,
     next_credits: Time,
     sites: Sites,
+    policies: policies::Policies,
     selection: reducers::ReducerSelection,
     jobs: BTreeMap<JobId, ScheduledJob>,
     /// The catalog's ended jobs whose trials have waited in vain, in case they are resumed.
@@ -106,6 +108,7 @@ impl Scheduler {
             last_round: now,
             next_round: now,
             next_credits: now + credits::INTERVAL,
+            policies: policies::Policies::default(),
             sites: Sites::new(now),
             selection: reducers::ReducerSelection::default(),
             jobs: BTreeMap::new(),
@@ -170,6 +173,7 @@ impl Scheduler {
 
     pub fn handle_report(&mut self, now: Time, view: View, from: Peer, mut report: Report) {
         let is_from_leader = self.sites.handle_report(now, view, from, &report);
+        self.policies.hear(from, &report);
         self.gangs.handle_report(now, from, std::mem::take(&mut report.gangs));
         if !is_from_leader {
             return;
@@ -218,7 +222,7 @@ impl Scheduler {
         let elections = self.sites.elect(now, view, &self.gangs.full_gateways());
         self.effects.extend(elections.into_iter().map(Effect::Propose));
         self.effects.extend(self.sites.count_nodes(now, view.catalog).map(Effect::Propose));
-        self.effects.extend(self.sites.note_policies(now, view.catalog).map(Effect::Propose));
+        self.effects.extend(self.policies.unlogged(now, view.catalog).map(Effect::Propose));
         if now >= self.next_credits {
             self.next_credits = now + credits::INTERVAL;
             self.effects.extend(credits::unlogged(view, &self.jobs).map(Effect::Propose));
@@ -395,7 +399,7 @@ impl Scheduler {
         }
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {
-            policy_edition: view.catalog.policy_edition(gateway.site),
+            policy_facts: self.policies.facts_for(view.catalog, gateway, &jobs),
             serial: self.serial,
             version: view.catalog.version(),
             leadership,

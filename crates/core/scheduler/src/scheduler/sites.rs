@@ -8,7 +8,7 @@ use std::{
 
 use gridspan_model::{
     Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec,
-    planted::Bug, policy::Edition, version::ProtocolVersion, version::Requires,
+    planted::Bug, version::Requires,
 };
 
 use super::census::Census;
@@ -43,9 +43,6 @@ pub struct Sites {
     censuses: BTreeMap<Site, Census>,
     /// When the sites' counts of nodes were last proposed for the log.
     counted_at: Option<Time>,
-    /// The latest that any gateway of each site has reported, and when they were last proposed.
-    policy_editions: BTreeMap<Site, Edition>,
-    editions_proposed_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -72,8 +69,6 @@ impl Sites {
             elected_at: BTreeMap::new(),
             censuses: BTreeMap::new(),
             counted_at: None,
-            policy_editions: BTreeMap::new(),
-            editions_proposed_at: None,
         }
     }
 
@@ -126,20 +121,6 @@ impl Sites {
         (is_due && !grown.is_empty()).then(|| {
             self.counted_at = Some(now);
             Command::CountNodes(Requires, grown)
-        })
-    }
-
-    /// The entry for the editions of sites' policies that the log lacks.
-    pub fn note_policies(&mut self, now: Time, catalog: &Catalog) -> Option<Command> {
-        let editions = self.policy_editions.iter().map(|(&site, &edition)| (site, edition));
-        let unlogged = BTreeMap::from_iter(
-            editions.filter(|&(site, edition)| Some(edition) > catalog.policy_edition(site)),
-        );
-        let is_due = self.editions_proposed_at.is_none_or(|at| now - at >= SLOW_ROUND);
-        let may_be_logged = catalog.version() >= ProtocolVersion(6);
-        (is_due && may_be_logged && !unlogged.is_empty()).then(|| {
-            self.editions_proposed_at = Some(now);
-            Command::NotePolicies(unlogged)
         })
     }
 
@@ -239,10 +220,6 @@ impl Sites {
         census.note_count(now, view, from.site, report.nodes);
         if let Some(kinds) = &report.node_kinds {
             census.note_kinds(now, kinds);
-        }
-        if report.policy_edition > self.policy_editions.get(&from.site).copied() {
-            self.policy_editions.extend(report.policy_edition.map(|edition| (from.site, edition)));
-            self.editions_proposed_at = None;
         }
         contact.disk_bytes = report.disk_bytes;
         contact.has_ranks = !report.gangs.gangs.is_empty();

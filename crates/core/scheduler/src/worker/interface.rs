@@ -20,6 +20,8 @@ pub enum Event {
     TimeLeft(Option<Duration>),
     Told(Peer, ToNode),
     SessionEnded(Peer),
+    /// It has been revoked, so no leader will come to end its jobs.
+    ShutOut,
     /// Ends a `LaunchRanks`, unless another has replaced it.
     RanksEnded(GangId),
     /// Ends a `Prepare`. A success is followed by a failure if the copy is then found damaged.

@@ -4,11 +4,12 @@ mod interface;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use gridspan_model::{
-    Capacity, Chunk, Digest, Epoch, Extent, JobId, PartialId, Peer, Resources, User,
+    Capacity, Chunk, Digest, Epoch, Extent, JobId, PartialId, Peer, Resources, User, policy::Terms,
 };
 pub use interface::*;
 
@@ -36,6 +37,8 @@ pub struct Worker {
     /// While a gang waits for the node's chunks to end: the jobs whose chunks it need not wait for.
     draining_except: Option<Vec<JobId>>,
     time_left: Option<Duration>,
+    /// The site's, by the latest policy of which any gateway has told it.
+    terms: Arc<Terms>,
     effects: VecDeque<Effect>,
 }
 
@@ -76,6 +79,7 @@ impl Worker {
             gang: None,
             draining_except: None,
             time_left: None,
+            terms: Arc::default(),
             effects: VecDeque::new(),
         }
     }
@@ -85,6 +89,17 @@ impl Worker {
             Event::Tick => self.send(FromNode::Heartbeat(self.time_left)),
             Event::TimeLeft(left) => self.time_left = left,
             Event::Told(gateway, ToNode::Lead(epoch)) => self.follow(gateway, epoch),
+            Event::Told(_, ToNode::Terms(terms)) => {
+                if !terms.are_outdated && !terms.lag_behind(self.terms.edition) {
+                    self.terms = terms;
+                }
+            }
+            Event::ShutOut if self.leader.is_some() => {}
+            Event::ShutOut => {
+                while let Some(&job) = self.jobs.keys().next() {
+                    self.forget(job);
+                }
+            }
             Event::Told(gateway, command) if self.leader == Some(gateway) => {
                 self.apply_command(gateway, command)
             }
@@ -110,6 +125,9 @@ impl Worker {
                     self.send(FromNode::Combined { job, target, outcome });
                 }
             }
+        }
+        if self.leader.is_none() {
+            self.abandon_what_is_barred();
         }
         self.run_next();
         let is_drained = |children: &mut Vec<_>| {
@@ -207,13 +225,24 @@ impl Worker {
                 (self.gang, self.draining_except) = (Some((gang, holds)), Some(children));
                 self.effects.push_back(Effect::LaunchRanks(gang, leader));
             }
-            ToNode::Forget(job) if self.jobs.contains_key(&job) => {
-                self.abandon(|task| task.job == job);
-                self.jobs.remove(&job);
-                self.effects.push_back(Effect::Close(job));
-            }
+            ToNode::Forget(job) if self.jobs.contains_key(&job) => self.forget(job),
             _ => {}
         }
+    }
+
+    fn forget(&mut self, job: JobId) {
+        self.abandon(|task| task.job == job);
+        self.jobs.remove(&job);
+        self.effects.push_back(Effect::Close(job));
+    }
+
+    /// That is a leader's task, but a site that is cut off gets no new one.
+    fn abandon_what_is_barred(&mut self) {
+        let is_barred = |(&id, job): (&JobId, &WorkerJob)| {
+            self.terms.limit(id, job.owner).filter(|limit| !limit.holds(job.demand)).map(|_| id)
+        };
+        let barred = BTreeSet::from_iter(self.jobs.iter().filter_map(is_barred));
+        self.abandon(|task| barred.contains(&task.job));
     }
 
     fn accept(&mut self, leader: Peer, job: JobId, chunk: Chunk, node_set: Option<NodeSet>) {

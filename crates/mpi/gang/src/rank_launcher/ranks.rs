@@ -158,7 +158,11 @@ async fn run_ranks<'a>(
 
 fn layout(launcher: &RankLauncher) -> gridspan_launcher::NodeLayout {
     gridspan_launcher::NodeLayout {
-        name: format!("gridspan-{}-{}", launcher.gang.job, launcher.gang.incarnation),
+        // The PMIx server lets in anybody on the host who knows this.
+        name: format!(
+            "gridspan-{}-{}-{:x}",
+            launcher.gang.job, launcher.gang.incarnation, launcher.spec.secret
+        ),
         world_size: launcher.spec.work.ranks,
         ranks: launcher.spec.ranks.keys().copied().collect(),
         programs: launcher

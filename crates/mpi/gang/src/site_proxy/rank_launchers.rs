@@ -142,6 +142,7 @@ fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
     let layouts = proxy.launchers[&node].ranks.iter().filter_map(layout).collect();
     LaunchSpec {
         owner,
+        secret: proxy.launch.secret,
         work,
         parts,
         ranks,

@@ -81,8 +81,14 @@ impl Driver {
             SessionEvent::Told(gateway, ToNode::Saved(number)) => {
                 self.context.meter.note_saved(gateway, number)
             }
-            SessionEvent::Told(_, ToNode::Terms(terms)) => {
-                self.context.work.spawn(super::terms::obey(self.context.clone(), terms));
+            SessionEvent::Told(gateway, ToNode::Terms(terms)) => {
+                self.context.work.spawn(super::terms::obey(self.context.clone(), terms.clone()));
+                self.handle(Event::Told(gateway, ToNode::Terms(terms)));
+            }
+            SessionEvent::ShutOut => {
+                self.handle(Event::ShutOut);
+                let context = self.context.clone();
+                self.context.work.spawn(async move { context.warm.stop_where(|_| true) });
             }
             SessionEvent::Told(gateway, order) => self.handle(Event::Told(gateway, order)),
             SessionEvent::Ended(gateway) => {

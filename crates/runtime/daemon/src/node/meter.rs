@@ -19,6 +19,9 @@ use tokio::{sync::mpsc, time::sleep};
 /// Half an hour of work. A gateway that is away for longer copies its partners' accounts.
 const MOST_STATEMENTS: usize = 3600;
 
+/// Enough for a clock that is set back by days.
+const MOST_TOTALS: usize = 10_000;
+
 /// Only so many of the latest statements keep their lists of attempts, which can be long.
 const STATEMENTS_WITH_ATTEMPTS: usize = 60;
 
@@ -38,6 +41,8 @@ struct Readings {
     /// What has been measured since the last statement. Its number is that one's.
     open: Statement,
     unsaved: VecDeque<Statement>,
+    /// All that has been stated for the latest quarters.
+    totals: BTreeMap<(Quarter, User), Amounts>,
     /// The last statement that each gateway has on disk.
     saved: BTreeMap<Peer, u64>,
 }
@@ -102,9 +107,19 @@ impl Meter {
     }
 
     fn statements_after(&self, sent: u64) -> Vec<Statement> {
-        let Readings { running, open, unsaved, .. } = &mut *self.readings.lock().unwrap();
+        let Readings { running, open, unsaved, totals, .. } = &mut *self.readings.lock().unwrap();
         running.values_mut().for_each(|running| running.book(open));
         if !open.used.is_empty() || !open.attempts.is_empty() {
+            for (&user, quarters) in &mut open.used {
+                for (&quarter, amounts) in quarters {
+                    let total = totals.entry((quarter, user)).or_default();
+                    *total += *amounts;
+                    *amounts = *total;
+                }
+            }
+            while totals.len() > MOST_TOTALS {
+                totals.pop_first();
+            }
             open.number += 1;
             let next = Statement { number: open.number, ..Statement::default() };
             unsaved.push_back(std::mem::replace(open, next));

@@ -31,6 +31,8 @@ pub enum SessionEvent {
     Began(Peer, mpsc::Sender<FromNode>),
     Told(Peer, ToNode),
     Ended(Peer),
+    /// A gateway has refused the node, since that is a member no longer.
+    ShutOut,
 }
 
 pub fn keep_all(context: &Arc<Context>) -> mpsc::Receiver<SessionEvent> {
@@ -58,7 +60,12 @@ async fn keep(context: Arc<Context>, gateway: Peer, events: mpsc::Sender<Session
         let has_cache = !context.cache.folders().is_empty();
         let greeting =
             SessionRequest { hello: context.hello.clone(), exports, is_cordoned, has_cache };
-        match context.call_gateway(gateway, &Call::Session(greeting)).await {
+        let called = context.call_gateway(gateway, &Call::Session(greeting)).await;
+        let holder = context.fabric.credentials().holder();
+        if called.as_ref().is_err_and(|error| holder.is_shut_out_by(&error.to_string())) {
+            let _ = events.send(SessionEvent::ShutOut).await;
+        }
+        match called {
             Ok(stream) => {
                 let began = Instant::now();
                 tracing::info!(%gateway, "joined");

@@ -568,3 +568,17 @@ impl Drop for Sandbox {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sandbox_with_a_listed_folder_has_a_guard() {
+        let isolation = Isolation::Namespaces;
+        let has_guard = |has_listed_folders| {
+            Policy { isolation, has_listed_folders, ..Policy::default() }.has_guard()
+        };
+        assert_eq!([false, true].map(has_guard), [false, true]);
+    }
+}

@@ -26,6 +26,9 @@ use super::{
     key::{BACKDATING, LONGEST_LIFETIME},
 };
 
+const REVOKED: &str = "has been revoked";
+const DISMISSED: &str = "is not among those that its site had when it was dismissed";
+
 /// Whom a chain names, and when it is valid.
 #[derive(Clone, Debug)]
 pub struct Holder {
@@ -84,13 +87,20 @@ impl Holder {
         }
     }
 
+    /// Whether this text, which another member has from [`Self::check_validity`], says that the
+    /// holder has been revoked or dismissed. Expiry may be only that member's clock.
+    pub fn is_shut_out_by(&self, refusal: &str) -> bool {
+        let says = |why| refusal.contains(&format!("the certificate of {} {why}", self.peer));
+        [REVOKED, DISMISSED].into_iter().any(says)
+    }
+
     /// Why the membership has no place for this holder, if it has none.
     pub(super) fn objection(&self, membership: &Membership) -> Option<String> {
         if let Some(gateway) = self.sponsors.iter().find(|&&gateway| membership.revokes(gateway)) {
-            return Some(format!("has been revoked with {}, which issued it", gateway.peer));
+            return Some(format!("{REVOKED} with {}, which issued it", gateway.peer));
         }
         if membership.revokes(self.member()) {
-            return Some("has been revoked".into());
+            return Some(REVOKED.into());
         }
         if is_listed_by_name(self.peer) && membership.retired_at(self.member()).is_some() {
             return Some("has been replaced or dismissed".into());
@@ -102,7 +112,7 @@ impl Holder {
         if membership.has_dismissed(self.peer.site)
             && membership.member(self.peer).is_none_or(|last| last.joined < self.under)
         {
-            return Some("is not among those that its site had when it was dismissed".into());
+            return Some(DISMISSED.into());
         }
         if membership.is_unlisted_namesake(self.member()) {
             let advice =

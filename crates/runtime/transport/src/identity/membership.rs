@@ -12,7 +12,7 @@ use std::{
 };
 
 use gridspan_model::{
-    Site,
+    Role, Site,
     membership::{GatewayPin, Member, Membership, RootAdmission, SiteRecord, Version},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -195,6 +195,14 @@ impl SignedMembership {
         self.records.iter().flat_map(|(gateway, record)| {
             let all = record.value.root_admissions.iter();
             all.filter(|admission| admission.member.peer.site == gateway.peer.site)
+        })
+    }
+
+    /// Those of [`Self::root_admissions`] that are users', and have not been revoked.
+    pub fn users_on_roots_word(&self) -> impl Iterator<Item = &RootAdmission> {
+        let latest = self.latest(None);
+        self.root_admissions().filter(move |RootAdmission { member, .. }| {
+            member.peer.role == Role::User && member.joined <= latest && !self.revokes(*member)
         })
     }
 

@@ -34,6 +34,10 @@ impl Leader {
                 count.idle += u32::from(node.ranks.is_none() && node.tasks().next().is_none());
             }
         }
-        Occupancy { tenants: tenants.collect(), nodes: self.totals.is_some().then_some(nodes) }
+        Occupancy {
+            tenants: tenants.collect(),
+            nodes: self.totals.is_some().then_some(nodes),
+            is_first_leader: self.epoch().0 == 1,
+        }
     }
 }

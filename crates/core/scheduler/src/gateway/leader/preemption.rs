@@ -182,7 +182,7 @@ impl Leader {
         };
         let mut foreign_tasks = self.node_table.foreign_tasks(node, &claimant.request);
         node.slots_after(&claimant.request, freed) > 0
-            && self.node_table.quotas.have_room(node, &claimant.request)
+            && self.node_table.is_within_quota(node, &claimant.request)
             && foreign_tasks.all(|(node, task)| is_chosen(node, task.job, task.chunk))
             && !self.node_table.is_barred_by_ranks(node, &claimant.request)
             && claimant.would_take(now, node)

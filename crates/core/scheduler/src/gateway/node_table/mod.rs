@@ -282,13 +282,27 @@ impl NodeTable {
         tasks.filter(|(_, task)| task.user != request.user)
     }
 
+    /// Whether the site's policy lets one more of the job's chunks start there. A job that ranks have
+    /// submitted shares their part of a limit only on their nodes, if it can run on those.
+    pub fn is_within_quota(&self, node: &Node, request: &ResourceRequest) -> bool {
+        let shares_with = |parent: &JobId| {
+            let is_lent = |group: &NodeGroup| {
+                group.held_by == Some(*parent) && group.resources.slots(&request.needs) > 0
+            };
+            node.ranks.is_some_and(|ranks| ranks.gang.job == *parent)
+                || request.needs.nodes.get() > 1
+                || !self.groups().iter().any(is_lent)
+        };
+        self.quotas.have_room(node, request, request.parent.filter(shares_with))
+    }
+
     pub fn access(&self, node: &Node, request: &ResourceRequest) -> Access {
         let slots = node.slots(request) as usize;
         let reserved_for = node.reservation.map(|it| it.job);
         if slots == 0
             || reserved_for.is_some_and(|it| it != request.job)
             || self.is_barred(node, request)
-            || !self.quotas.have_room(node, request)
+            || !self.is_within_quota(node, request)
         {
             return Access::No;
         }
@@ -317,7 +331,7 @@ impl NodeTable {
         let leaves_time = |it: Reservation| ends_at().is_some_and(|end| end < it.fits_at);
         node.reservation.is_some_and(leaves_time)
             && node.free_slots(request) > 0
-            && self.quotas.have_room(node, request)
+            && self.is_within_quota(node, request)
             && self.foreign_tasks(node, request).next().is_none()
             && !self.is_barred(node, request)
     }

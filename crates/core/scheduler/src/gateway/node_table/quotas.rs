@@ -43,9 +43,15 @@ impl Quotas {
         self.tenancy.terms.taken(request.user, self.running.values().copied())
     }
 
-    /// Whether one more of the job's chunks may start, on nodes like this one.
-    pub fn have_room(&self, node: &Node, request: &ResourceRequest) -> bool {
-        self.limit(request).is_none_or(|limit| {
+    /// Whether one more of the job's chunks may start, on nodes like this one. The ranks of `spared`
+    /// do not count.
+    pub(super) fn have_room(
+        &self,
+        node: &Node,
+        request: &ResourceRequest,
+        spared: Option<JobId>,
+    ) -> bool {
+        self.tenancy.limit(request.job, request.user, spared).is_none_or(|limit| {
             (limit - self.taken(request)).fits(node.demand(request)) >= request.needs.nodes.get()
         })
     }

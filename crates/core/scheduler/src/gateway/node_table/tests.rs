@@ -99,3 +99,21 @@ fn a_chunk_counts_for_its_dominant_resource() {
     ada.needs.memory_bytes = node.capacity().memory_bytes / 2;
     assert_eq!((node.slots(&ada), node.charge(&ada)), (2, 2));
 }
+
+#[test]
+fn a_job_that_ranks_submit_shares_their_part_of_a_cap_only_on_their_nodes() {
+    use gridspan_model::policy::{Permit, Terms};
+    use gridspan_protocol::{gang::GangId, site::Tenancy};
+    let child = ResourceRequest { parent: Some(JobId(1)), ..request(2, "ada", "1") };
+    let gang = GangId { job: JobId(1), incarnation: gridspan_model::mpi::Incarnation(1) };
+    let holds = Resources::with_cores(4).capacity;
+    for (cap, elsewhere) in [(4, Access::No), (5, Access::Now)] {
+        let mut node_table = node_table(2, true);
+        node_table.set_ranks(NodeId(0), Some(Ranks { gang, holds, since: Time::default() }));
+        let permits = vec![Permit { cores: Some(cap), ..Permit::default() }];
+        let terms = Terms { permits, ..Terms::default() }.into();
+        let ranks = [(gang.job, (child.user, holds))].into();
+        node_table.quotas.tenancy = Tenancy { terms, ranks }.into();
+        assert_eq!([0, 1].map(|node| access(&node_table, node, &child)), [Access::Now, elsewhere]);
+    }
+}

@@ -62,6 +62,7 @@ pub fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         parent: None,
         uploaded_from: Vec::new(),
         owner_revoked_before: <_>::default(),
+        step_of: None,
         keep: None,
         is_lease: false,
         submission: Default::default(),
@@ -87,6 +88,7 @@ fn empty_membership() -> Membership {
         retirements: Vec::new(),
         founder_joinings: Default::default(),
         leaving: Default::default(),
+        succession: None,
     }
 }
 

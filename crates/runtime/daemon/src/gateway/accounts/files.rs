@@ -35,14 +35,20 @@ impl Files {
         claims::claim(data, claims::ACCOUNTS)?;
         let mut files = Self { folder: data.join("accounts"), jobs: BTreeMap::new() };
         let size = |path: PathBuf| path.metadata().map_or(0, |metadata| metadata.len());
-        files.jobs = files.numbered(JOB).map(|(job, path)| (job, size(path))).collect();
+        files.jobs =
+            files.numbered(JOB)?.into_iter().map(|(job, path)| (job, size(path))).collect();
         Ok(files)
     }
 
-    fn numbered<N: FromStr>(&self, prefix: &str) -> impl Iterator<Item = (N, PathBuf)> {
-        self.folder.read_dir().into_iter().flatten().flatten().filter_map(move |entry| {
-            Some((entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok()?, entry.path()))
-        })
+    fn numbered<N: FromStr>(&self, prefix: &str) -> io::Result<Vec<(N, PathBuf)>> {
+        let entries = match self.folder.read_dir() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let numbered = |path: PathBuf| {
+            Some((path.file_stem()?.to_str()?.strip_prefix(prefix)?.parse().ok()?, path))
+        };
+        Ok(entries.iter().map(fs::DirEntry::path).filter_map(numbered).collect())
     }
 
     fn path_of(&self, job: JobId) -> PathBuf {
@@ -53,17 +59,31 @@ impl Files {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)
     }
 
-    /// A damaged file is set aside, and its day is copied from the site's other gateways.
-    pub fn days(&self) -> BTreeMap<u32, Arc<Day>> {
-        let read = |(number, path): (u32, PathBuf)| {
-            let day = records::read(&fs::read(&path).unwrap_or_default()).next();
-            if day.is_none() {
-                tracing::error!(path = %path.display(), "a day's accounts are damaged");
-                let _ = fs::rename(&path, path.with_extension("damaged"));
+    /// A file that cannot be read is set aside, so that the day's next save does not replace it.
+    pub fn days(&self) -> io::Result<BTreeMap<u32, Arc<Day>>> {
+        let mut days = BTreeMap::new();
+        for (number, path) in self.numbered(DAY)? {
+            if path.extension().is_some() {
+                continue;
+            } else if let Some(day) = read_day(&path) {
+                days.insert(number, Arc::new(day));
+            } else {
+                tracing::error!(path = %path.display(), "a day's accounts cannot be read");
+                fs::rename(
+                    &path,
+                    path.with_extension(format!("damaged-{:x}", rand::random::<u32>())),
+                )?;
             }
-            Some((number, day?))
-        };
-        self.numbered(DAY).filter_map(read).collect()
+        }
+        Ok(days)
+    }
+
+    /// The files that have been set aside, with the contents of those that can be read after all.
+    pub fn set_aside(&self) -> io::Result<Vec<(u32, Result<Day, PathBuf>)>> {
+        let aside = self.numbered(DAY)?.into_iter().filter(|(_, path)| {
+            path.extension().is_some_and(|end| end.to_string_lossy().starts_with("damaged"))
+        });
+        Ok(aside.map(|(number, path)| (number, read_day(&path).ok_or(path))).collect())
     }
 
     pub fn save_day(&self, number: u32, day: &Day) -> io::Result<()> {
@@ -93,4 +113,8 @@ impl Files {
         let bytes = fs::read(self.path_of(job)).unwrap_or_default();
         records::read::<Vec<Attempt>>(&bytes).flatten().collect()
     }
+}
+
+fn read_day(path: &Path) -> Option<Day> {
+    records::read(&fs::read(path).ok()?).next().map(Day::upgraded)
 }

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use gridspan_model::{JobId, NodeId, User};
+use gridspan_model::{JobId, NodeId, Peer, User};
 use gridspan_protocol::{
     site::SiteRequest,
     usage::{Amounts, Attempt, Quarter, Statement},
@@ -25,10 +25,7 @@ use gridspan_transport::heartbeat;
 use tokio::time::sleep;
 
 pub use self::metrics::UsageMetrics;
-use self::{
-    day::{Columns, Day},
-    files::Files,
-};
+use self::{day::Day, files::Files};
 use super::{Context, site};
 use crate::tasks::blocking;
 
@@ -36,7 +33,13 @@ use crate::tasks::blocking;
 const SAVING_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A gateway that loses its disk loses its count of this long's bytes.
-const COPYING_INTERVAL: Duration = Duration::from_secs(60);
+const COPYING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// No node keeps a statement for so many quarters of an hour.
+const QUARTERS_TO_SETTLE: u32 = 4;
+
+/// For a partner that is away. Each quarter takes about 20 bytes for every node, in every save.
+const QUARTERS_TO_WAIT: u32 = 24 * 4;
 
 /// Bounds the memory that attempts take while the disk hangs.
 const MOST_UNSAVED_ATTEMPTS: usize = 500_000;
@@ -75,7 +78,7 @@ impl Accounts {
     /// In a gateway's data folder. It blocks.
     pub fn open(data: &Path) -> io::Result<Arc<Self>> {
         let files = Files::open(data)?;
-        let books = Books { days: files.days(), ..Books::default() };
+        let books = Books { days: files.days()?, ..Books::default() };
         Ok(Arc::new(Self { books: Mutex::new(books), files: Mutex::new(files) }))
     }
 
@@ -83,9 +86,8 @@ impl Accounts {
     pub fn enter(&self, node: NodeId, statement: Statement) -> Option<u64> {
         let Statement { number, used, attempts } = statement;
         let mut books = self.books.lock().unwrap();
-        for day in BTreeSet::from_iter(day::cells(&used).map(|(_, quarter, _)| quarter.day())) {
-            let of_day = day::cells(&used).filter(|(_, quarter, _)| quarter.day() == day);
-            books.amend(day).enter((node, number), of_day);
+        for (user, quarter, total) in day::cells(&used) {
+            books.amend(quarter.day()).enter((quarter, user), &[(node, total)].into());
         }
         if books.unsaved.attempts.len() < MOST_UNSAVED_ATTEMPTS {
             books.unsaved.attempts.extend(attempts);
@@ -118,10 +120,41 @@ impl Accounts {
     }
 
     /// Answers [`SiteRequest::Accounts`].
-    pub fn differing_from(&self, checksums: &BTreeMap<u32, u32>) -> BTreeMap<u32, Columns> {
+    pub fn differing_from(&self, checksums: &BTreeMap<u32, u32>) -> BTreeMap<u32, Arc<Day>> {
         let mut days = self.days();
         days.retain(|number, day| checksums.get(number) != Some(&day.checksum()));
-        days.into_iter().map(|(number, day)| (number, day.columns.clone())).collect()
+        days
+    }
+
+    /// Takes in what can now be read of the files that were set aside. Fails if one in the period
+    /// still cannot. It blocks.
+    fn recover(&self, period: &Range<Quarter>) -> io::Result<()> {
+        let mut outcome = Ok(());
+        let days = period.start.day()..=Quarter(period.end.0.saturating_sub(1)).day();
+        for (number, read) in self.files.lock().unwrap().set_aside()? {
+            match read {
+                Ok(day) => self.books.lock().unwrap().amend(number).merge(&day),
+                Err(path) if days.contains(&number) => {
+                    outcome = Err(io::Error::other(format!(
+                        "{} cannot be read. Restore it, or remove it",
+                        path.display()
+                    )))
+                }
+                Err(_) => {}
+            }
+        }
+        outcome
+    }
+
+    /// Drops the nodes' own figures, but for the last so many quarters of an hour.
+    fn settle(&self, quarters: u32) {
+        let now = Quarter::at(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let end = Quarter(now.0.saturating_sub(quarters));
+        for (number, _) in
+            self.days().into_iter().filter(|(_, day)| day.has_nodes_figures_before(end))
+        {
+            self.books.lock().unwrap().amend(number).settle_before(end);
+        }
     }
 
     /// It blocks. Days that cannot be saved are tried again the next time.
@@ -160,24 +193,65 @@ pub async fn keep(context: Arc<Context>) {
     };
     let copying = async {
         loop {
+            let has_all = copy_from_partners(&context).await.is_empty();
+            context.accounts.settle(if has_all { QUARTERS_TO_SETTLE } else { QUARTERS_TO_WAIT });
             sleep(COPYING_INTERVAL).await;
-            copy_from_partners(&context).await;
         }
     };
     tokio::join!(saving, copying);
 }
 
-async fn copy_from_partners(context: &Context) {
+/// Returns those that have not answered.
+async fn copy_from_partners(context: &Context) -> Vec<Peer> {
     let copy = async |partner| {
         let days = context.accounts.days();
         let sum_up = move || days.iter().map(|(&number, day)| (number, day.checksum())).collect();
         let request = SiteRequest::Accounts(blocking(sum_up).await);
         let mut stream = site::call_partner(context, partner, request).await?;
-        let days: BTreeMap<u32, Columns> = heartbeat::listen_in_bulk(&mut stream).await?;
-        for (day, columns) in days {
-            context.accounts.books.lock().unwrap().amend(day).merge(&columns);
+        let days: BTreeMap<u32, Day> = heartbeat::listen_in_bulk(&mut stream).await?;
+        for (number, day) in days {
+            context.accounts.books.lock().unwrap().amend(number).merge(&day);
         }
         io::Result::Ok(())
     };
-    futures::future::join_all(context.partners().into_iter().map(copy)).await;
+    let partners = context.partners();
+    let copied = futures::future::join_all(partners.clone().into_iter().map(copy)).await;
+    let has_answered = |gateway: &Peer| {
+        partners.iter().zip(&copied).any(|(partner, copied)| partner == gateway && copied.is_ok())
+    };
+    site::all_partners(context).into_iter().filter(|gateway| !has_answered(gateway)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_day_that_cannot_be_read_is_a_gap_until_it_can() {
+        let data = tempfile::tempdir().unwrap();
+        let user = "ada@oslo".parse().unwrap();
+        let ever = Quarter(0)..Quarter(u32::MAX);
+        let start_and_count = |bytes| {
+            let accounts = Accounts::open(data.path()).unwrap();
+            accounts.count_wide_area(user, bytes);
+            accounts.save().map(|()| accounts).unwrap()
+        };
+        let files =
+            || data.path().join("accounts").read_dir().unwrap().map(|file| file.unwrap().path());
+        start_and_count(100);
+        let path = files().next().unwrap();
+        let sound = fs::read(&path).unwrap();
+        fs::write(path, "").unwrap();
+        let accounts = start_and_count(20);
+        assert!(accounts.recover(&ever).is_err());
+        assert!(accounts.recover(&(Quarter(0)..Quarter(1))).is_ok());
+
+        fs::write(files().find(|path| path.extension().is_some()).unwrap(), sound).unwrap();
+        for _ in 0..2 {
+            accounts.recover(&ever).unwrap();
+            assert_eq!(accounts.totals(&ever)[&user].wide_area_bytes, 120);
+        }
+    }
 }

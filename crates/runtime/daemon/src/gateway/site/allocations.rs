@@ -25,6 +25,9 @@ use crate::gateway::{Context, relay};
 pub const NODES_SCRIPT: &str =
     include_str!("../../../../../../packaging/services/gridspan-nodes.sbatch");
 
+/// In the data folder, where it is written before each `submit`.
+const SCRIPT_NAME: &str = "gridspan-nodes.sbatch";
+
 const INTERVAL: Duration = Duration::from_secs(2);
 
 /// A batch system serves a whole centre, so it is asked no more often than this.
@@ -54,13 +57,14 @@ struct Requester {
 
 pub async fn follow_demand(context: &Context) {
     let mut requesters = BTreeMap::<Name, Requester>::new();
+    let mut first_turn = None;
     loop {
         sleep(INTERVAL).await;
         let allocations = context.governor.allocations.lock().unwrap().clone();
         // An entry that has been edited starts afresh, so that a mended command is tried at once.
         requesters.retain(|_, requester| allocations.contains(&requester.allocation));
         if !allocations.is_empty() {
-            review(context, allocations, &mut requesters).await;
+            review(context, allocations, &mut requesters, &mut first_turn).await;
         }
         let states = requesters.iter().map(|(&name, requester)| (name, requester.state.clone()));
         context.governor.standing.lock().unwrap().allocations = states.collect();
@@ -71,11 +75,17 @@ async fn review(
     context: &Context,
     allocations: Vec<Allocation>,
     requesters: &mut BTreeMap<Name, Requester>,
+    first_turn: &mut Option<Instant>,
 ) {
     let occupancy = super::occupancy(context).await;
-    let Some(nodes) = occupancy.nodes else { return requesters.clear() };
+    let Some(nodes) = occupancy.nodes else {
+        *first_turn = None;
+        return requesters.clear();
+    };
     let holders = Vec::from_iter(occupancy.tenants.iter().map(|job| (job.user, job.holds)));
     let backlog = backlog(context).await;
+    let handover = handover(context, occupancy.is_first_leader).await;
+    let first_turn = *first_turn.get_or_insert_with(|| Instant::now() + handover);
     for allocation in allocations {
         let present = nodes.get(&allocation.name()).copied().unwrap_or_default();
         let kind = allocation.resources(context.governor.platform.clone());
@@ -84,12 +94,22 @@ async fn review(
         let requester = requesters.entry(allocation.name()).or_insert_with(|| Requester {
             allocation,
             state: AllocationState::default(),
-            next_turn: Instant::now(),
+            next_turn: first_turn,
             was_wanted: false,
             awaits_nodes: false,
         });
         requester.review(context, present, wanted).await;
     }
+}
+
+/// For how long an earlier leader's `submit` may still run. `list` does not show what that asks for.
+async fn handover(context: &Context, is_first_leader: bool) -> Duration {
+    if !is_first_leader && !super::all_partners(context).is_empty() {
+        return COMMAND_PATIENCE;
+    }
+    let written = tokio::fs::metadata(context.data.join(SCRIPT_NAME)).await;
+    let Ok(last_submit) = written.and_then(|about| about.modified()) else { return Duration::ZERO };
+    COMMAND_PATIENCE.saturating_sub(last_submit.elapsed().unwrap_or_default())
 }
 
 /// Without a scheduler, or at a drained site, new nodes would get no work.
@@ -136,6 +156,9 @@ impl Requester {
             bail!("its allocations ended before any node had joined: see their output");
         }
         while demand::needs_another(&self.allocation, self.state.listed, present, wanted) {
+            if super::occupancy(context).await.nodes.is_none() {
+                break;
+            }
             let before = self.state.listed;
             self.submit(context).await?;
             self.count().await?;
@@ -163,7 +186,7 @@ impl Requester {
         let order = Amendment::Invite { site, invitee: Invitee::Nodes, valid_for: INVITATION_LIFE };
         let invited = gridspan_identity::request_amendment(&context.home, order, INTERVAL);
         let invitation = invited.await?.context("the gateway has made no invitation")?;
-        let script = context.data.join("gridspan-nodes.sbatch");
+        let script = context.data.join(SCRIPT_NAME);
         tokio::fs::write(&script, NODES_SCRIPT).await.context("cannot write the batch script")?;
         let tags = self.allocation.resources(<_>::default()).tags;
         let tags = String::from_iter(tags.iter().map(|tag| format!(" --tag={tag}")));
@@ -184,9 +207,11 @@ async fn run(line: &str, variables: &[(&str, String)]) -> Result<String> {
     let own_folder = env::current_exe()?.with_file_name("");
     let inherited = env::var_os("PATH").unwrap_or_default();
     let path = env::join_paths([own_folder].into_iter().chain(env::split_paths(&inherited)))?;
-    let mut shell = Command::new("/bin/sh");
-    shell.args(["-c", line]).env("PATH", path).env_remove("GRIDSPAN_HOME");
-    shell.envs(variables.iter().cloned()).stdin(Stdio::null()).kill_on_drop(true);
+    // This ends all of the line's processes in time, even if the gateway has died.
+    let mut shell = Command::new("timeout");
+    shell.args(["-s", "KILL", &COMMAND_PATIENCE.as_secs().to_string()]);
+    shell.args(["/bin/sh", "-c", line]).env("PATH", path).env_remove("GRIDSPAN_HOME");
+    shell.envs(variables.iter().cloned()).stdin(Stdio::null());
     let output = timeout(COMMAND_PATIENCE, shell.output()).await;
     let output = output.with_context(|| format!("it took over {COMMAND_PATIENCE:?}"))??;
     let errors = String::from_utf8_lossy(&output.stderr);

@@ -214,6 +214,18 @@ async fn copy_from_partners(context: &Context) -> bool {
     join_all(context.partners().into_iter().map(copy)).await.iter().all(Result::is_ok)
 }
 
+/// The site's other gateways that have joined, whether or not they are in reach.
+pub fn all_partners(context: &Context) -> Vec<Peer> {
+    let me = context.fabric.peer();
+    let membership = context.fabric.credentials().membership();
+    let is_partner = |&other: &Peer| {
+        other.site == me.site
+            && other != me
+            && membership.as_ref().is_none_or(|known| known.member(other).is_some())
+    };
+    context.fabric.config().gateways().map(|(gateway, _)| gateway).filter(is_partner).collect()
+}
+
 /// A policy names commands that gateways run. So one is only ever fetched, from an address that the
 /// charter lists, and never over the overlay, on which another site's gateway could pose as a partner.
 pub async fn call_partner(
@@ -247,7 +259,7 @@ pub async fn serve(context: &Context, request: SiteRequest, stream: Stream) -> i
         }
         SiteRequest::Tenants => {
             let listing = async {
-                let Occupancy { tenants, nodes } = occupancy(context).await;
+                let Occupancy { tenants, nodes, .. } = occupancy(context).await;
                 (tenants, nodes.is_some())
             };
             calls::reply_after(stream, listing).await

@@ -1,8 +1,9 @@
-//! The policy's two files in a gateway's home: the operator's, and the copy that is in force. All blocks.
+//! The policy's files in a gateway's home: the operator's, and the copy that is in force. All blocks.
 
 use std::{
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
 };
@@ -15,7 +16,8 @@ use gridspan_protocol::site::Decisions;
 
 use crate::records;
 
-const IN_FORCE: &str = "policy-in-force";
+/// A site's only gateway has its evictions nowhere else, so it keeps two copies.
+const IN_FORCE: [&str; 2] = ["policy-in-force", "policy-in-force.copy"];
 
 /// Jobs' numbers count up, so the lowest evictions are of jobs that are long over.
 const MOST_EVICTIONS: usize = 4096;
@@ -31,6 +33,8 @@ pub struct PolicyFile {
     pub mistake: Option<String>,
     superseded: Option<Superseded>,
     is_unsaved: bool,
+    /// When the operator's file was last changed before the start, until the first look at it.
+    changed_before_start: Option<u64>,
 }
 
 /// The operator's file as it was when a partner's policy came, until that has been written over it.
@@ -41,10 +45,11 @@ struct Superseded {
 
 impl PolicyFile {
     pub fn open(home: &Path) -> Self {
-        let saved = match fs::read(home.join(IN_FORCE)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Some(Decisions::default()),
-            read => read.ok().and_then(|bytes| records::read(&bytes).next()),
-        };
+        let paths = IN_FORCE.map(|name| home.join(name));
+        let was_saved = paths.iter().any(|path| path.try_exists().unwrap_or(true));
+        let copies = paths.map(|path| records::read::<Decisions>(&fs::read(path).ok()?).next());
+        let saved =
+            copies.iter().flatten().next().cloned().or((!was_saved).then(Decisions::default));
         let decisions = saved.unwrap_or_else(|| {
             tracing::error!("the record of the policy that was in force cannot be read");
             // The operator's file may be of any age, and must not pass for a new edit.
@@ -58,7 +63,9 @@ impl PolicyFile {
             policy: policy.unwrap_or_default(),
             mistake: None,
             superseded: None,
-            is_unsaved: false,
+            is_unsaved: was_saved && copies[0] != copies[1],
+            changed_before_start: (home.join(FILE_NAME).metadata().ok())
+                .map(|about| (about.ctime() * 1000 + about.ctime_nsec() / 1_000_000) as u64),
         }
     }
 
@@ -85,6 +92,9 @@ impl PolicyFile {
         expected: Option<Edition>,
         is_member: impl Fn(Site) -> bool,
     ) -> bool {
+        // An edit that could not be recorded may have been overtaken by a partner's since.
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let edited_at = self.changed_before_start.take().map_or(now, |then| then.min(now));
         let parse = |text: String| Policy::parse(&text, is_member).map(|policy| (policy, text));
         let parsed = edited.and_then(|text| text.map(parse).transpose());
         let path = self.home.join(FILE_NAME);
@@ -97,8 +107,7 @@ impl PolicyFile {
         let own = self.decisions.policy.as_ref().map(|(number, _)| *number);
         let last = own.max(expected.map(|edition| edition.number));
         let after_last = last.map_or(0, |last| last.saturating_add(1));
-        let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        self.decisions.policy = Some((now.max(after_last), text));
+        self.decisions.policy = Some((edited_at.max(after_last), text));
         self.policy = policy;
         self.superseded = None;
         tracing::info!("the site has a new policy");
@@ -158,7 +167,8 @@ impl PolicyFile {
             file.sync_all()?;
             File::open(&self.home)?.sync_all()?;
         }
-        records::replace(&self.home.join(IN_FORCE), &records::encode(&self.decisions))
+        let record = records::encode(&self.decisions);
+        IN_FORCE.iter().try_for_each(|name| records::replace(&self.home.join(name), &record))
     }
 }
 
@@ -196,9 +206,37 @@ mod tests {
     fn a_damaged_record_does_not_make_an_old_policy_the_latest() {
         let home = tempfile::tempdir().unwrap();
         started(home.path()).merge(edition(1, OPEN)).unwrap();
-        fs::write(home.path().join(IN_FORCE), "damaged").unwrap();
+        IN_FORCE.iter().for_each(|name| fs::write(home.path().join(name), "damaged").unwrap());
         started(home.path()).merge(edition(2, CLOSED)).unwrap();
         assert_eq!(started(home.path()).decisions, edition(2, CLOSED));
+    }
+
+    #[test]
+    fn an_edit_that_was_never_recorded_does_not_overtake_a_later_one_at_a_restart() {
+        let [home, partners] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::write(home.path().join(FILE_NAME), OPEN).unwrap();
+        let mut partner = started(partners.path());
+        // Editions count milliseconds.
+        let pause = || std::thread::sleep(std::time::Duration::from_millis(2));
+        pause();
+        partner.adopt(Ok(Some(CLOSED.into())), None, |_| true);
+        pause();
+        let mut restarted = started(home.path());
+        restarted.merge(partner.decisions.clone()).unwrap();
+        assert_eq!(restarted.decisions, partner.decisions);
+    }
+
+    #[test]
+    fn an_eviction_outlasts_damage_to_each_record_in_turn() {
+        let home = tempfile::tempdir().unwrap();
+        let eviction = Decisions { evicted: [gridspan_model::JobId(7)].into(), policy: None };
+        started(home.path()).merge(eviction.clone()).unwrap();
+        for name in IN_FORCE {
+            fs::write(home.path().join(name), "damaged").unwrap();
+            let mut file = started(home.path());
+            assert_eq!(file.decisions, eviction);
+            file.save_what_is_unsaved();
+        }
     }
 
     #[test]
