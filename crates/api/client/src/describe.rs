@@ -118,6 +118,7 @@ impl Client {
         let (files, of_files): (Vec<_>, Vec<_>) = files.into_iter().unzip();
         self.record_essences(job, &files, own_files);
         let mut work = job.divisible(survey, files)?;
+        work.chain.keeping.iter_mut().for_each(|keeping| keeping.split = Some(job.split.clone()));
         let rules = of_files.into_iter().fold(rules, Rules::and);
         work.obey(&rules).map_err(Error::Forbidden)?;
         // `--software none` is the user's word that the nodes' programs are meant, and not their own.
@@ -223,7 +224,8 @@ impl Client {
             }
             if input::is_glob(pattern) && !listing.is_empty() {
                 let matched = Matched { site: *site, pattern: pattern.clone(), listing };
-                wanted.globs.lock().unwrap().push(matched);
+                let plain = matched.spelt_plainly(*site == self.site);
+                wanted.globs.lock().unwrap().extend([matched].into_iter().chain(plain));
             }
         }
         match unmatched.first().cloned() {
@@ -305,7 +307,7 @@ impl Client {
         }
     }
 
-    async fn exported(
+    pub(crate) async fn exported(
         &self,
         location: &Location,
         is_optional: bool,

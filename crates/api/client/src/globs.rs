@@ -6,14 +6,15 @@
 use std::{
     collections::BTreeSet,
     fs, io,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
 use gridspan_model::{
     Site, codec,
-    job::{Glob, Listing},
+    job::{Glob, Listing, ListingWriter},
 };
 use gridspan_protocol::request::{Request, Response};
+use gridspan_storage::input::is_glob;
 
 use crate::{Client, Error, client::unexpected};
 
@@ -31,6 +32,29 @@ pub(crate) struct Matched {
 }
 
 impl Matched {
+    /// The same under the name that all spellings of its folder share, if that is another. Links can be
+    /// followed only on this machine's site.
+    pub fn spelt_plainly(&self, is_here: bool) -> Option<Self> {
+        let folder = self.pattern.ancestors().find(|folder| !is_glob(folder))?;
+        let real = Some(folder)
+            .filter(|folder| is_here && folder.is_absolute())
+            .and_then(|folder| folder.canonicalize().ok());
+        let respell = |path: &Path| match (&real, path.strip_prefix(folder)) {
+            (Some(real), Ok(rest)) => without_dots(&real.join(rest)),
+            _ => without_dots(path),
+        };
+        let pattern = respell(&self.pattern);
+        if pattern.as_os_str() == self.pattern.as_os_str() {
+            return None;
+        }
+        let mut listing = ListingWriter::default();
+        for mut segment in self.listing.segments().flatten() {
+            segment.input.file.path = respell(&segment.input.file.path);
+            listing.push_segment(&segment);
+        }
+        Some(Self { site: self.site, pattern, listing: listing.finish() })
+    }
+
     /// `globs` is how many the job has in all.
     pub fn summary(&self, globs: usize) -> Glob {
         let paths = paths(&self.listing);
@@ -106,6 +130,17 @@ impl Client {
         }
         Ok(())
     }
+}
+
+fn without_dots(path: &Path) -> PathBuf {
+    let mut plain = PathBuf::new();
+    for part in path.components().filter(|part| *part != Component::CurDir) {
+        match part {
+            Component::ParentDir if plain.file_name().is_some() => _ = plain.pop(),
+            _ => plain.push(part),
+        }
+    }
+    plain
 }
 
 fn paths(listing: &Listing) -> BTreeSet<PathBuf> {

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, num::NonZeroUsize};
 
 use gridspan_model::{
-    Site,
+    Needs, Site,
     export::Rules,
     job::{STAGE_PREFIX, Split, Stage},
 };
@@ -90,6 +90,9 @@ impl Client {
         }
         let files = WantedInput::whole(selection(&job.inputs, &Split::File, self.site));
         let rules: Rules = self.list(&files, false).await??.rules;
+        rules
+            .confine(&mut Needs { sites: self.sites.iter().copied().collect(), ..Needs::default() })
+            .map_err(Error::Forbidden)?;
         let cluster = self.cluster().await?;
         let is_any_away =
             cluster.sites.iter().any(|status| !cluster.network.reachable.contains(&status.leader));

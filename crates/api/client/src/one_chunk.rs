@@ -16,16 +16,19 @@ use gridspan_executor::{
     sandbox::{Command, Isolation, Policy},
 };
 use gridspan_model::{
-    Capacity, Chunk,
+    Capacity, Chunk, InputDigest,
     config::NodeConfig,
-    job::{Boxes, Crop, Divisible},
+    job::{Boxes, Crop, Divisible, Malformed, Origin, SiteFile},
     software::Software,
+    status::Outcome,
 };
 use gridspan_protocol::{call::ChunkLogs, client_api::ApiRequest, usage::Attempts};
 use gridspan_software::Contents;
 use gridspan_storage::input::Label;
 
-use crate::{Client, Error, OutputFile, local::WRAPPER};
+use crate::{
+    Client, Error, Location, OutputFile, local::WRAPPER, resume::can_be_hashed, survey::WantedInput,
+};
 
 impl Client {
     /// What each attempt at the chunk of this number has written to its standard error so far.
@@ -41,8 +44,14 @@ impl Client {
         self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
     }
 
-    /// Makes `folder`, with the chunk's `input`, the job's `files` and a script, `run`.
-    pub async fn bring_chunk(&self, id: &str, number: u64, folder: &Path) -> Result<(), Error> {
+    /// Makes `folder`, with the chunk's `input`, the job's `files` and a script, `run`. Returns the
+    /// files that have been touched since the job read them, and of which it has left no digest.
+    pub async fn bring_chunk(
+        &self,
+        id: &str,
+        number: u64,
+        folder: &Path,
+    ) -> Result<Vec<PathBuf>, Error> {
         OutputFile::require_here(folder)?;
         let (work, chunk) = self.chunk_of(id, number).await?;
         if work.kernel.software == Some(Software::Root) {
@@ -53,8 +62,59 @@ impl Client {
         let failed = |error| Error::in_file(folder, error);
         let folder =
             &fs::create_dir(folder).and_then(|()| folder.canonicalize()).map_err(failed)?;
-        let filled = self.fill(folder, id, &work, chunk).await;
-        filled.inspect_err(|_| drop(fs::remove_dir_all(folder)))
+        let filling = async {
+            self.fill(folder, id, &work, chunk).await?;
+            Box::pin(self.require_as_read(id, &work, chunk)).await
+        };
+        filling.await.inspect_err(|_| drop(fs::remove_dir_all(folder)))
+    }
+
+    /// Holds each touched file against the job's digests. Returns those that it has none of.
+    async fn require_as_read(
+        &self,
+        id: &str,
+        work: &Divisible,
+        chunk: Chunk,
+    ) -> Result<Vec<PathBuf>, Error> {
+        let status = self.status(id).await?;
+        let changed = |file: &SiteFile, what| {
+            Error::in_file(&file.path, format!("{what} has changed since job {id} read it"))
+        };
+        let mut doubtful = Vec::new();
+        for (number, named) in work.file_ids().zip(&work.files) {
+            if let Origin::Exported(file) = &named.origin
+                && self.is_touched(file).await?
+            {
+                match status.file_digests.iter().find(|(read, _)| *read == number) {
+                    None => doubtful.push(file.path.clone()),
+                    Some(&(_, digest)) if self.inspect_again(file).await?.1 == digest => {}
+                    Some(_) => return Err(changed(file, "it")),
+                }
+            }
+        }
+        if !work.survey.is_exported() {
+            return Ok(doubtful);
+        }
+        let (listing, selection) = self.manifest(id, &work.survey.manifest).await?;
+        let (own, _) = listing.only(&(chunk..chunk + 1).into())?;
+        let file = own.segments().next().ok_or(Malformed)??.input.file;
+        if self.is_touched(&file).await? {
+            let is_whole = matches!(status.outcome, Some(Outcome::Saved(_))) && can_be_hashed(work);
+            let Some(read) = status.job_record.progress.inputs.filter(|_| is_whole) else {
+                doubtful.push(file.path);
+                return Ok(doubtful);
+            };
+            let now = self.list(&WantedInput::of(work, selection), true).await??;
+            if InputDigest::of_all(&now.digests) != read {
+                return Err(changed(&file, "it, or the rest of the input,"));
+            }
+        }
+        Ok(doubtful)
+    }
+
+    async fn is_touched(&self, file: &SiteFile) -> Result<bool, Error> {
+        let location = Location { site: Some(file.site), path: file.path.clone() };
+        Ok(self.exported(&location, false).await?.0.stamp != file.stamp)
     }
 
     async fn chunk_of(&self, id: &str, number: u64) -> Result<(Arc<Divisible>, Chunk), Error> {

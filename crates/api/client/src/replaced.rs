@@ -14,6 +14,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     client_api::Inspection,
+    reads::{Depth, State},
     request::{Request, Response},
 };
 use gridspan_storage::input::{self, FileSource};
@@ -169,7 +170,13 @@ impl Client {
         path: &Path,
     ) -> Result<(), Error> {
         let replaced = Replaced::by(path, output_kind(status), self.site);
-        self.spare_reads(status, &replaced.existing_at(status.spec.submitted_at)).await
+        if replaced.is_empty() {
+            return Ok(());
+        }
+        for status in self.with_sources(vec![status.clone()]).await? {
+            self.spare_reads(&status, &replaced).await?;
+        }
+        Ok(())
     }
 
     /// Spares what the job's kernels are known to have read, such as a file in a folder that they were given.
@@ -188,8 +195,12 @@ impl Client {
         };
         match self.read(request).await? {
             Response::Reads(_, reads) => {
-                let used = reads.sites.values().flat_map(|table| table.keys());
-                replaced.spare_kernels_paths(used.map(|used| &*used.path))
+                let uses = reads.sites.values().flat_map(|table| table.iter());
+                let read = uses.filter(|(used, (states, _))| {
+                    matches!(used.depth, Depth::Opened | Depth::Named)
+                        && states.iter().any(|state| *state != State::default())
+                });
+                replaced.spare_kernels_paths(read.map(|(used, _)| &*used.path))
             }
             Response::NoSuchJob => Ok(()),
             other => Err(unexpected(other)),
@@ -197,16 +208,20 @@ impl Client {
     }
 
     /// Spares the files of these jobs, and of all that they were made from.
-    async fn spare_chain(
-        &self,
-        mut jobs: Vec<JobStatus>,
-        replaced: &Replaced,
-    ) -> Result<(), Error> {
-        let mut seen = BTreeSet::new();
-        while let Some(status) = jobs.pop() {
+    async fn spare_chain(&self, jobs: Vec<JobStatus>, replaced: &Replaced) -> Result<(), Error> {
+        for status in self.with_sources(jobs).await? {
             self.spare_job(&status, replaced).await?;
-            let Some(work) = status.spec.work.divisible() else { continue };
             self.spare_removed(&status, replaced).await?;
+        }
+        Ok(())
+    }
+
+    async fn with_sources(&self, mut jobs: Vec<JobStatus>) -> Result<Vec<JobStatus>, Error> {
+        let mut seen = BTreeSet::new();
+        let mut all = Vec::new();
+        while let Some(status) = jobs.pop() {
+            all.push(status.clone());
+            let Some(work) = status.spec.work.divisible() else { continue };
             // A colleague sees those of them that are shared too.
             let owner = status.spec.name.rfind('/').map_or("", |end| &status.spec.name[..=end]);
             for id in work.earlier().map(|earlier| &earlier.job).chain(&status.removed_sources.jobs)
@@ -216,7 +231,7 @@ impl Client {
                 }
             }
         }
-        Ok(())
+        Ok(all)
     }
 
     async fn spare_removed(&self, reader: &JobStatus, replaced: &Replaced) -> Result<(), Error> {
@@ -259,7 +274,7 @@ impl Client {
                     }
                 }
                 older.spare_named(&work.kernel, &work.acceptance)?;
-                self.spare_reads(status, &older).await?;
+                self.spare_reads(status, replaced).await?;
                 self.spare_inputs(&status.spec.name, work, replaced, &older).await
             }
             Work::Mpi(work) => {

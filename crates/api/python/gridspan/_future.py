@@ -3,6 +3,7 @@
 import atexit
 import concurrent.futures
 import math
+import os
 import re
 import sys
 import threading
@@ -39,6 +40,7 @@ class Future(concurrent.futures.Future[Any]):
         self._settling = threading.RLock()
         self._is_cancelling = False
         self._outcome: Literal["cancelled", "ended"] | None = None
+        self._output_stamp: tuple[int, int] | None = None
         self._collector = threading.Thread(target=self._collect, daemon=True)
         if isinstance(job, _native.LocalJob | _native.Step):
             atexit.register(self._abandon)
@@ -113,11 +115,23 @@ class Future(concurrent.futures.Future[Any]):
         """How another job names this one's result."""
         self._layout.require_dtype_s_order()
         if not isinstance(self._job, _native.LocalJob):
+            self._require_its_id()
             return f"job:{self.id}"
         if self._layout.output is None:
             raise InvalidJob("a local job keeps nothing: give it an output=, so that another job can read it")
         self.result()
+        if _stamp(self._layout.output) != self._output_stamp:
+            raise InvalidJob(f"{self._layout.output} has changed since this future wrote it: give its path instead")
         return self._layout.output
+
+    def _require_its_id(self) -> None:
+        """Refuses once another job has taken the id. With none, a reader that is done can still be attached to."""
+        try:
+            self.progress()
+        except JobFailed as error:
+            raise InvalidJob(str(error)) from None
+        except InvalidJob:
+            pass
 
     def _client(self, done: str) -> _native.Client:
         if isinstance(self._job, _native.LocalJob | _native.Step):
@@ -152,6 +166,7 @@ class Future(concurrent.futures.Future[Any]):
             else:
                 output = self._job.result(self.id, self._layout.output)
             result = self._layout.whole(output)
+            self._output_stamp = _stamp(self._layout.output)
         except Exception as error:
             if self._end():
                 self.set_exception(_with_advice(error))
@@ -172,6 +187,13 @@ class Future(concurrent.futures.Future[Any]):
         """A local or unsaved job ends with its program, and leaves no kernel or file behind."""
         self.cancel()
         self._collector.join()
+
+
+def _stamp(path: str | None) -> tuple[int, int] | None:
+    if path is None or not os.path.exists(path):
+        return None
+    about = os.stat(path)
+    return about.st_ino, about.st_mtime_ns
 
 
 def preview(client: _native.Client, id: str, layout: Layout) -> tuple[Any, list[int]]:

@@ -49,3 +49,21 @@ def test_a_box_that_does_not_fit_fails_the_job(boxes, words):
 
     with pytest.raises(gridspan.JobFailed, match=words):
         gridspan.submit(image, tasks=1, dtype="f4", shape=(4, 4), windows=True, local=True).result()
+
+
+@pytest.mark.parametrize("local", [False, True])
+def test_a_future_never_stands_for_a_later_job(local, tmp_path):
+    options = {"dtype": "i8", "shape": 1, "local": local}
+    name = {"output": tmp_path / "model"} if local else {"id": "reused"}
+
+    def read(future):
+        return gridspan.submit(lambda chunk: numpy.frombuffer(chunk.data, "i8"), input=future, split="file", **options)
+
+    monday = gridspan.submit(lambda chunk: [1], tasks=1, **options, **name)
+    assert read(monday).result() == monday.result() == 1
+    if not local:
+        monday.remove()
+    tuesday = gridspan.submit(lambda chunk: [2], tasks=1, **options, **name)
+    assert read(tuesday).result() == 2
+    with pytest.raises(gridspan.InvalidJob, match="has changed" if local else "another job has its id"):
+        read(monday)

@@ -14,6 +14,9 @@ pub struct Volume {
     pub has_files: bool,
     /// If it has none, this stands for its folders' times, which show that files have come and gone.
     pub stamp: u64,
+    /// How many names the nearest mount point above it has. It falls if a disk goes that was mounted inside another.
+    #[serde(default)]
+    pub mount_depth: usize,
 }
 
 /// A file of this name tells an export that was emptied on purpose from one that has lost its files.
@@ -22,7 +25,10 @@ pub const MARKER: &str = crate::export::FILE_NAME;
 impl Volume {
     /// Whether it has lost neither its disk nor all its files since it was `known`.
     pub fn has_kept(self, known: Self) -> bool {
-        self.mount_state >= known.mount_state && !self.has_lost_files(known)
+        self.has_disk_of(known) && !self.has_lost_files(known) }
+
+    pub fn has_disk_of(self, known: Self) -> bool {
+        self.mount_state >= known.mount_state && self.mount_depth >= known.mount_depth
     }
 
     /// Whether it is empty, and has not been so ever since it was `known`.

@@ -74,7 +74,7 @@ pub struct Record {
     pub programs: Programs,
     /// Only release 0.3 used this.
     pub inherited_programs: Programs,
-    /// The partials that it took over from a stopped job. Dropped when the job ends.
+    /// The partials that it took over from a stopped job. Dropped when the job has ended and been salvaged.
     pub inheritance: Option<Arc<Inheritance>>,
     /// Likewise, the files in `reads` that its command names.
     #[serde(default)]
@@ -98,6 +98,7 @@ pub struct Record {
     #[serde(default)]
     pub began_as: Option<JobId>,
     /// A later job of its series has failed for wrong work, which it may have taken from this one.
+    /// Or an earlier release did its work.
     #[serde(default)]
     pub is_discredited: bool,
     /// The latest of the jobs whose work has been handed down to it.

@@ -579,6 +579,7 @@ impl Catalog {
         {
             let progress = &mut Arc::make_mut(&mut ending.job_record).progress;
             (progress.computed, progress.saved) = (chunks, chunks);
+            kept.inheritance = None;
         }
     }
 
@@ -596,7 +597,10 @@ impl Catalog {
         entry.ending = Some(ending);
         let was_queued = std::mem::take(&mut entry.is_queued);
         entry.kept.is_salvaging = entry.resumable().is_some() && !was_queued;
-        let has_inherited = entry.kept.inheritance.take().is_some_and(|it| !it.partials.is_empty());
+        let has_inherited =
+            entry.kept.inheritance.as_ref().is_some_and(|it| !it.partials.is_empty());
+        // The replicas may still be reading it.
+        entry.kept.inheritance.take_if(|_| !entry.kept.is_salvaging);
         let may_have_inherited_taint = has_inherited && entry.is_tainted();
         entry.gang.close();
         if let Work::Mpi(work) = &mut Arc::make_mut(&mut entry.spec).work {

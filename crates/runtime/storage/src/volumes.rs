@@ -13,7 +13,7 @@ use gridspan_model::{
     volume::{MountState, Volume},
 };
 use procfs::process::{MountInfo, Process};
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 /// File systems whose source names the same files on every host that mounts it.
 const NETWORKED: [&str; 10] = [
@@ -45,7 +45,7 @@ pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf,
         let hash = blake3::hash(format!("{storage} {folder:?}").as_bytes());
         let (identity, empty) = (Digest(hash.into()), stamp_if_empty(folder));
         let stamp = empty.unwrap_or_default();
-        (folder.clone(), Volume { identity, mount_state, has_files: empty.is_none(), stamp })
+        let mount_depth = folder.canonicalize().map_or(0, |real| mount_depth(&real, &mounts)); (folder.clone(), Volume { identity, mount_state, mount_depth, has_files: empty.is_none(), stamp })
     });
     Ok(identified.collect())
 }
@@ -57,7 +57,9 @@ fn stamp_if_empty(folder: &Path) -> Option<u64> {
         return Some(0);
     }
     let mut stamp = 0u64;
-    for entry in WalkDir::new(folder).same_file_system(true) {
+    // Only root may read the one that is at the top of a disk.
+    let is_users = |entry: &DirEntry| entry.depth() != 1 || entry.file_name() != "lost+found";
+for entry in WalkDir::new(folder).same_file_system(true).into_iter().filter_entry(is_users) {
         let entry = entry.ok().filter(|it| it.depth() == 0 || it.file_type().is_dir())?;
         let metadata = entry.path().metadata().ok()?;
         let nanoseconds = (metadata.mtime() as u64).wrapping_mul(1_000_000_000);
@@ -71,10 +73,14 @@ fn stamp_if_empty(folder: &Path) -> Option<u64> {
 fn storage(folder: &Path, mounts: &[MountInfo], boot: &str) -> io::Result<(String, MountState)> {
     let (real, metadata) = (folder.canonicalize()?, folder.metadata()?);
     let local = || format!("{boot} {} {}", metadata.dev(), metadata.ino());
-    let mut points = mounts.iter().map(|mount| &mount.mount_point);
-    let is_mounted = points.any(|point| point.parent().is_some() && real.starts_with(point));
+    let is_mounted = mount_depth(&real, mounts) > 0;
     let mount_state = if is_mounted { MountState::Mounted } else { MountState::Plain };
     Ok((networked(&real, mounts).unwrap_or_else(local), mount_state))
+}
+
+fn mount_depth(real: &Path, mounts: &[MountInfo]) -> usize {
+    let above = mounts.iter().map(|mount| &mount.mount_point).filter(|point| real.starts_with(point));
+    above.map(|point| point.iter().skip(1).count()).max().unwrap_or(0)
 }
 
 fn networked(real: &Path, mounts: &[MountInfo]) -> Option<String> {
@@ -89,6 +95,28 @@ fn networked(real: &Path, mounts: &[MountInfo]) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_export_has_lost_its_files_if_only_the_disks_own_folder_is_left() {
+        let top = tempfile::tempdir().unwrap();
+        fs::create_dir(top.path().join("lost+found")).unwrap();
+        fs::write(top.path().join("lost+found/#12"), "").unwrap();
+        assert!(stamp_if_empty(top.path()).is_some());
+    }
+
+    #[test]
+    fn a_disk_is_missed_that_was_mounted_inside_another() {
+        let lines = ["1 0 8:1 / /data rw - ext4 /dev/sda rw", "2 1 8:2 / /data/in rw - ext4 /dev/sdb rw"];
+        let mounts = lines.map(|line| MountInfo::from_line(line).unwrap());
+        let [without, with] = [1, 2].map(|count| Volume {
+            identity: Digest([0; 32]),
+            mount_state: MountState::Mounted,
+            has_files: true,
+            stamp: 0,
+            mount_depth: mount_depth("/data/in".as_ref(), &mounts[..count]),
+        });
+        assert!(with.has_kept(without) && !without.has_kept(with));
+    }
 
     #[test]
     fn only_the_same_folder_of_the_same_server_is_shared_between_machines() {

@@ -1,6 +1,7 @@
 //! Jobs that read other jobs' results, kept outputs and named stages.
 
 mod admission;
+mod random;
 mod repairs;
 mod stages;
 
@@ -90,6 +91,7 @@ fn a_chain_waits_through_a_failure_a_resume_and_a_lost_site() {
     let other_model = chain.lines().last().unwrap().replace("m=job:a", "m=job:b");
     workstation.fails(&other_model, 2, &["different job", "`m`"]);
 
+    workstation.fails("gridspan fetch b --partial -o preview", 2, &["no chunks until job:a"]);
     workstation.run("gridspan cancel a");
     workstation.fails("gridspan wait c", 1, &["job:a: that job was cancelled"]);
     workstation.fails("gridspan resume b", 2, &["job:a"]);

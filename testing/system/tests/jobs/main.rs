@@ -13,6 +13,7 @@ mod kept_work;
 mod leftovers;
 mod lifecycle;
 mod long_lived;
+mod local_inputs;
 mod many_files;
 mod named_results;
 mod needs;

@@ -98,6 +98,20 @@ fn a_result_says_what_it_was_made_from() {
 }
 
 #[test]
+fn debug_tells_a_chmod_from_a_rewrite_that_keeps_the_date() {
+    let workstation = Workstation::new();
+    workstation.run(
+        "echo old | tee old survey >model; echo new >new; touch -d @1 old new survey model
+         gridspan run --id monday -i survey -b m=model --split file --reduce concat -- cat",
+    );
+    for file in ["survey", "model"] {
+        let debug = |source| format!("cp -p {source} {file}; gridspan debug monday 0 -o of-{file}");
+        workstation.fails(&debug("new"), 2, &[file, "has changed"]);
+        workstation.run(&debug("old"));
+    }
+}
+
+#[test]
 fn a_chunk_can_be_debugged_after_a_chmod_of_its_file() {
     let workstation = Workstation::new();
     workstation.run(

@@ -100,6 +100,23 @@ fn an_output_spares_what_the_check_names_and_what_kernels_have_read() {
 }
 
 #[test]
+fn an_output_spares_what_is_read_after_its_submission_and_not_what_is_only_looked_at() {
+    let workstation = Workstation::new();
+    let gate = workstation.gate().display().to_string();
+    workstation.run(&format!(
+        "mkdir models; echo old >models/image; gridspan submit --id a {ONE} -- \
+         sh -c 'until [ -e {gate} ]; do sleep .05; done; test -s $0/image; wc -l <$0/vp' $PWD/models"
+    ));
+    let reader = format!(
+        "gridspan run --id b -i job:a --split file --reduce concat -o models/vp -- cat &
+         until gridspan status b; do sleep .05; done; echo fast >models/vp; touch {gate}; wait $!"
+    );
+    workstation.fails(&reader, 1, &["would replace it"]);
+    workstation.fails("gridspan fetch a -o models/vp", 2, &["would replace it"]);
+    assert_eq!(workstation.run("gridspan fetch b -o models/image && cat models/*"), "1\nfast\n");
+}
+
+#[test]
 fn the_name_of_a_new_folder_of_results_is_synced() {
     let workstation = Workstation::new();
     workstation.run(

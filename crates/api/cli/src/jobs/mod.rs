@@ -256,7 +256,12 @@ impl Command {
             Self::Logs { job, chunk: Some(chunk) } => chunk_logs(&job, chunk).await,
             Self::Chunks(arguments) => arguments.run().await,
             Self::Debug { job, chunk, output } => {
-                job.common.client()?.bring_chunk(&job.id, chunk, &output).await?;
+                for path in job.common.client()?.bring_chunk(&job.id, chunk, &output).await? {
+                    eprintln!(
+                        "warning: {} has been touched since the job read it, and may have changed",
+                        path.display()
+                    );
+                }
                 let script = output.join("run");
                 let text = || format!("to run chunk {chunk}: {}\n", script.display());
                 job.common.report(serde_json::json!({ "id": job.id, "run": script }), text);

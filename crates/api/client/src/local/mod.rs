@@ -4,17 +4,18 @@
 //! space grows with the cores and the tree's height, and never with the survey.
 
 mod protection;
+mod reading;
 mod runners;
+mod steady;
 
 use std::{
     borrow::Borrow,
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
-    io::{self, Read, Seek, SeekFrom, Write},
+    fs,
+    io::{self, Write},
     net::Ipv4Addr,
     num::NonZeroU32,
     ops::Range,
-    os::unix::fs::FileExt,
     path::Path,
     sync::{
         Arc, Mutex,
@@ -33,12 +34,12 @@ use gridspan_model::{
     Capacity, Chunk, ChunkSet, Digest, JobId, PartialId,
     config::NodeConfig,
     job::{
-        Blob, Boxes, ChunkLocation, Divisible, Listing, ListingWriter, NamedFile, Origin, Output,
-        Page, PageTable, Program, SiteFile,
+        Blob, Boxes, ChunkLocation, Divisible, Input, Listing, ListingWriter, NamedFile, Origin,
+        Output, Page, PageTable, Program, SiteFile, Split,
     },
     status::too_many_failures,
 };
-use gridspan_protocol::recovery::CHANGED_UNSEEN;
+
 use gridspan_software::Contents;
 use gridspan_storage::{
     input::{self, FileSource, Label},
@@ -47,7 +48,7 @@ use gridspan_storage::{
 use tempfile::TempDir;
 
 use self::protection::Protection;
-use self::runners::Runners;
+use self::{runners::Runners, steady::Originals};
 use crate::{Client, Error, ValidJob, replaced::Replaced};
 
 /// As many as the nodes on which a cluster tries a chunk.
@@ -71,9 +72,10 @@ pub(crate) const WRAPPER: [&str; 5] = ["apptainer", "exec", "--bind", "{binds}",
 pub struct LocalJob {
     work: Arc<Divisible>,
     file_source: FileSource,
-    files: Vec<(String, SiteFile)>,
-    /// The files whose stamps may miss a write, and what they held before anything was read of them.
-    unwatched: Vec<(SiteFile, Digest)>,
+    inputs: Vec<Input>,
+    split: Split,
+    originals: Originals,
+    used: Mutex<reading::Used>,
     contents: Contents,
     policy: Policy,
     replaced: Replaced,
@@ -129,20 +131,19 @@ impl LocalJob {
         job.spare_own_files(file_source.site)?;
         let mut originals = Vec::from_iter(job.own_files().into_iter().map(|(_, path)| path));
         let (job, _archives, _) = &job.clone().packed()?;
-        let (mut listing, mut unwatched) = (ListingWriter::default(), Vec::new());
-        let mut pin = |file: &SiteFile| {
-            let digest = file_source.hash_unless_watched(file).map_err(Error::Invalid);
-            digest.map(|digest| unwatched.extend(digest.map(|digest| (file.clone(), digest))))
-        };
+        let mut listing = ListingWriter::default();
+        let mut states = Originals::default();
+        let mut inputs = Vec::new();
         let mut keys = Vec::new();
         for location in &job.inputs {
             for file in find(&file_source, &location.path)? {
-                pin(&file)?;
+                states.add(&file_source, &file, false)?;
                 originals.push(file.path.clone());
                 let (input, of_file) =
                     file_source.divide(file, &job.split).map_err(Error::Invalid)?;
                 listing.push(&input);
-                keys.extend(of_file.map(|of_file| (input.file.path, of_file)));
+                keys.extend(of_file.map(|of_file| (input.file.path.clone(), of_file)));
+                inputs.push(input);
             }
         }
         let tasks = job.tasks.map(|count| Listing::of_tasks(file_source.site, count));
@@ -164,6 +165,7 @@ impl LocalJob {
         for crop in &job.crops {
             let (_, file) =
                 files.iter().find(|(name, _)| *name == crop.name).expect("it was checked");
+            states.add(&file_source, file, false)?;
             crops.push((file.clone(), crop.boxes(&work.survey)?));
         }
         fs::create_dir(scratch.path().join(BOX_FOLDER)).map_err(scratch_failed)?;
@@ -175,16 +177,21 @@ impl LocalJob {
         let sent = files.iter().find(|(name, _)| is_kernel(name));
         let program = sent.map_or(Path::new(program), |(_, file)| &file.path);
         let policy = protection.policy(&work.kernel, program, &originals, scratch.path())?;
-        let paths = whole.map(|(name, file)| match job.is_archive(name) || is_kernel(name) {
-            true => Ok((name.clone(), file.path.clone())),
-            false => Ok((name.clone(), protection.hand_out(name, &file.path, scratch.path())?)),
+        let paths = whole.map(|(name, file)| {
+            let is_watched = job.is_archive(name) || states.add(&file_source, file, true)?;
+            let path = match job.is_archive(name) || is_kernel(name) {
+                true => file.path.clone(),
+                false => protection
+                    .hand_out(name, &file.path, is_watched, scratch.path())
+                    .map_err(scratch_failed)?,
+            };
+            Ok((name.clone(), path))
         });
-        let paths = paths.collect::<io::Result<Vec<_>>>().map_err(scratch_failed)?.into_iter();
+        let paths = paths.collect::<Result<Vec<_>, Error>>()?.into_iter();
         let contents =
             Contents::unpack(&work.kernel, paths, scratch.path(), None, &WRAPPER.map(String::from));
         let contents = contents.map_err(scratch_failed)?;
-        files.retain(|(name, _)| !job.is_archive(name));
-        files.iter().try_for_each(|(_, file)| pin(file))?;
+
         let partials = Partials::new(
             scratch.path().join("partials"),
             JobId(0),
@@ -205,8 +212,10 @@ impl LocalJob {
             waiting: Mutex::default(),
             work,
             file_source,
-            files,
-            unwatched,
+            inputs,
+            split: job.split.clone(),
+            originals: states,
+            used: Mutex::default(),
             contents,
             policy,
             replaced: wanted.replaced,
@@ -265,25 +274,12 @@ impl LocalJob {
         let runners = Runners::new(!self.replaced.is_empty(), || self.setup(slots.clone(), demand));
         let workers = 0..self.chunks().min(at_once.into());
         try_join_all(workers.map(|_| self.run_worker(&runners))).await?;
-        // Opening fails for a file that has changed since the job began.
-        for (_, file) in &self.files {
-            self.file_source.open(file).map_err(Error::Failed)?;
-        }
-        self.blocking(Self::require_same_bytes).await?;
+        self.blocking(Self::require_one_state).await?;
         let mut sink = Hashing { sink, hasher: blake3::Hasher::new() };
         let finished =
             self.partials.finish_without(&self.last_parts(), &self.left_out(), &mut sink);
         let (bytes, _) = finished.map_err(|error| Error::Failed(error.to_string()))?;
         Ok(Blob { digest: Digest(sink.hasher.finalize().into()), bytes })
-    }
-
-    fn require_same_bytes(&self) -> Result<(), Error> {
-        for (file, digest) in &self.unwatched {
-            if self.file_source.hash(file).map_err(Error::Failed)? != *digest {
-                return Err(Error::Failed(format!("{}: {CHANGED_UNSEEN}", file.path.display())));
-            }
-        }
-        Ok(())
     }
 
     /// What a chunk takes of this machine, and how many run at once. An explicit `at_once` is
@@ -370,7 +366,11 @@ impl LocalJob {
         let mut first_digest = None;
         while failures < ATTEMPTS {
             let runner = runners.current();
-            let (input, output) = self.blocking(move |job| job.load(chunk)).await?;
+            let prepare = move |job: &Self| {
+                let output = job.outputs.create(&job.partials, &job.memory).map_err(scratch_failed);
+                Ok::<_, Error>((job.load(chunk)?, output?, job.stamps()?))
+            };
+            let ((input, digest), output, stamps) = self.blocking(prepare).await?;
             let mut task = self.blocking(move |job| job.task(number)).await?;
             label = Label::read(&self.work, &self.locate(chunk).file.path, &input);
             task.variables.extend(label.variables(&self.work));
@@ -408,6 +408,12 @@ impl LocalJob {
             if runners.was_disturbed(&task) {
                 continue;
             }
+            if self.blocking(Self::stamps).await? != stamps {
+                runner.stop_idle_kernels();
+                fault = "one of the job's files was touched while the kernel ran".into();
+                failures += 1;
+                continue;
+            }
             let stderr = match ran {
                 // A write may have failed for want of room, which the next attempt is given.
                 Ok(_) if !is_whole => continue,
@@ -426,6 +432,7 @@ impl LocalJob {
             match self.blocking(adopt).await {
                 Ok(extent) => {
                     standing.confirm();
+                    self.note_counted(chunk, digest);
                     let mut first = self.first_nan.lock().expect("no holder panics");
                     *first = first.iter().copied().chain(extent.first_nan).min();
                     return Ok(Ok(()));
@@ -436,6 +443,10 @@ impl LocalJob {
             failures += 1;
         }
         Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", label.mark(fault.trim_end()))))
+    }
+
+    fn stamps(&self) -> Result<Vec<u64>, Error> {
+        self.originals.stamps(&self.file_source)
     }
 
     fn spare_reads(&self, task: &Task) -> Result<(), Error> {
@@ -474,48 +485,6 @@ impl LocalJob {
             (place.chunks.start, page.expect("it was written here"))
         });
         page.locate(chunk - *first).expect("the table agrees with the pages")
-    }
-
-    fn task(&self, number: u64) -> Result<Task, Error> {
-        let mut task = Task::from(number);
-        for (crop, (file, boxes)) in self.work.crops.iter().zip(&self.crops) {
-            let array = self.file_source.open(file).map_err(Error::Failed)?;
-            let tile = |tile| crop.tiling.gather(tile, |bytes, at| array.read_exact_at(bytes, at));
-            let cut =
-                task.add_box(crop, boxes.of(number), &self.scratch.path().join(BOX_FOLDER), tile);
-            // This fails if the file has changed meanwhile.
-            self.file_source.open(file).map_err(Error::Failed)?;
-            cut.map_err(scratch_failed)?;
-        }
-        Ok(task)
-    }
-
-    /// The kernel's standard input and output.
-    fn load(&self, chunk: Chunk) -> Result<(File, KernelOutput), Error> {
-        let output = || self.outputs.create(&self.partials, &self.memory);
-        if *self.work.survey.has_no_input {
-            let empty = tempfile::tempfile_in(self.scratch.path());
-            return empty.and_then(|empty| Ok((empty, output()?))).map_err(scratch_failed);
-        }
-        let input = self.locate(chunk);
-        let range = &input.range;
-        let mut source = self.file_source.open(&input.file).map_err(Error::Failed)?;
-        let mut copy = || {
-            let mut copy = tempfile::tempfile_in(self.scratch.path())?;
-            if input.header_bytes > 0 {
-                let headers =
-                    gridspan_seismic::chunk_headers(&source, input.header_bytes, range.clone());
-                copy.write_all(&headers.map_err(io::Error::other)?)?;
-            }
-            source.seek(SeekFrom::Start(range.start))?;
-            io::copy(&mut (&source).take(range.end - range.start), &mut copy)?;
-            copy.rewind()?;
-            Ok((copy, output()?))
-        };
-        let loaded = copy().map_err(scratch_failed);
-        // This fails if the file has changed meanwhile.
-        self.file_source.open(&input.file).map_err(Error::Failed)?;
-        loaded
     }
 
     /// Combines `partial` with its sibling, and so on upwards, as far as siblings exist.

@@ -57,7 +57,13 @@ impl Protection {
     }
 
     /// Where kernels are to find the job's file of this name.
-    pub(super) fn hand_out(self, name: &str, path: &Path, scratch: &Path) -> io::Result<PathBuf> {
+    pub(super) fn hand_out(
+        self,
+        name: &str,
+        path: &Path,
+        is_watched: bool,
+        scratch: &Path,
+    ) -> io::Result<PathBuf> {
         // A mount protects what a link leads to, and not the link. A folder that `..` leaves may be hidden.
         let is_direct =
             !path.is_symlink() && !path.components().any(|it| it == Component::ParentDir);
@@ -68,14 +74,16 @@ impl Protection {
             && path.with_file_name("").as_os_str().as_encoded_bytes().iter().all(is_plain);
         // `cp` passes a file's mode on, and on a node a kernel can write to what it has copied.
         let about = path.metadata()?;
-        let needs_mode = about.mode() & 0o200 == 0 && about.len() <= MOST_COPIED_BYTES;
-        if !needs_mode && (self == Self::Sandbox || self != Self::Copies && is_direct) {
+        // Only a copy holds still if the stamp may miss a write.
+        let needs_copy =
+            (about.mode() & 0o200 == 0 || !is_watched) && about.len() <= MOST_COPIED_BYTES;
+        if !needs_copy && (self == Self::Sandbox || self != Self::Copies && is_direct) {
             return Ok(path.to_owned());
         }
         let folder = scratch.join(COPIES).join(name);
         fs::create_dir_all(&folder)?;
         let copy = folder.join(path.file_name().unwrap_or(name.as_ref()));
-        if !needs_mode && self != Self::Copies {
+        if !needs_copy && self != Self::Copies {
             return symlink(path.canonicalize()?, &copy).map(|()| copy);
         }
         fs::copy(path, &copy)?;

@@ -53,6 +53,7 @@ pub(super) fn keeping(
         traces,
         rules: Rules::default(),
         heard: <_>::default(),
+        split: None,
         stage: None,
         repair: None,
     }))

@@ -87,6 +87,9 @@ pub struct Keeping {
     /// What the exports at each site allowed when they were last asked, if that has changed since.
     #[serde(default)]
     pub heard: BTreeMap<Site, Rules>,
+    /// How the job's own input was divided.
+    #[serde(default)]
+    pub split: Option<Split>,
 }
 
 /// The state of a job that computes again, or has computed again, the outputs that one site had.

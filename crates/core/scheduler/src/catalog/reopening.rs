@@ -31,6 +31,8 @@ pub(super) enum Reopening {
     Overrule(Vec<(Use, (Digest, Source))>),
     /// An output that it reads has been computed again, and is not what it was.
     WaitAgain,
+    /// The software that made its other outputs is gone, so all are computed with what is there now.
+    Renew,
 }
 
 /// A kept job as it was when a reader missed some of its outputs.
@@ -41,6 +43,7 @@ pub struct BeforeRepair {
     kept: Record,
     /// The first number of the repair.
     since: JobId,
+    is_renewed: bool,
 }
 
 impl BeforeRepair {
@@ -55,6 +58,22 @@ impl BeforeRepair {
         work.abandon_repair();
         work.chain.keeping.as_mut().expect("only kept jobs are repaired").repair = repair;
         spec
+    }
+}
+
+impl Entry {
+    /// Whether it is a repair that has failed because a file has been replaced since its job ran. A site that merely
+    /// differs from its user's does not count.
+    fn has_outlived_its_software(&self) -> bool {
+        let lacks_home = |record: &Record| {
+            record.reads.exclusions.iter().any(|exclusion| exclusion.site == self.spec.owner.site)
+        };
+        let has_failed = matches!(self.ending, Some(Ending { outcome: Outcome::Failed(_), .. }));
+        self.before_repair.as_ref().is_some_and(|before| {
+            let is_replaced =
+                self.kept.misfit.is_some() || lacks_home(&self.kept) && !lacks_home(&before.kept);
+            has_failed && is_replaced && !before.is_renewed
+        })
     }
 }
 
@@ -88,7 +107,14 @@ impl Catalog {
                 let kept =
                     Record { reads: evidence.reads.clone(), shared_reads: <_>::default(), ..kept };
                 before_repair = ending.map(|ending| {
-                    BeforeRepair { spec: spec.clone(), ending, kept, since: self.next_job() }.into()
+                    BeforeRepair {
+                        spec: spec.clone(),
+                        ending,
+                        kept,
+                        since: self.next_job(),
+                        is_renewed: false,
+                    }
+                    .into()
                 });
                 let work = work_of(&mut spec);
                 work.chain.keeping.as_mut().expect("it is kept").repair = Some(repair);
@@ -105,6 +131,11 @@ impl Catalog {
                 settled.extend(winners);
                 let reads = Reads { settled, exclusions, ..Reads::default() };
                 (from_nothing, Record { reads, began_as, file_digests, keys, ..Record::default() })
+            }
+            Reopening::Renew => {
+                before_repair.iter_mut().for_each(|before| before.is_renewed = true);
+                Arc::make_mut(&mut from_nothing).programs.clear();
+                (from_nothing, Record { began_as, ..evidence.for_successor() })
             }
             Reopening::WaitAgain => {
                 work_of(&mut from_nothing).wait_again();
@@ -168,6 +199,9 @@ impl Catalog {
     /// For when `job` has ended. If it was a repair, it is a job on all its input again. If that has
     /// failed, it is as it was before, since the outputs that were missed may yet come back.
     pub(super) fn end_repair(&mut self, job: JobId) {
+        if self.job(job).is_some_and(Entry::has_outlived_its_software) {
+            return self.reopen(job, Reopening::Renew);
+        }
         let later = self.next_job();
         let Some(entry) = self.jobs.get_mut(&job) else { return };
         let (Some(before), Some(ending)) = (entry.before_repair.take(), &mut entry.ending) else {

@@ -18,6 +18,10 @@ const NAMES_HAVE_SITES: ProtocolVersion = ProtocolVersion(4);
 /// takeover has dropped its blobs, and must not name them again when the log is replayed.
 const BARE_TREES_ARE_DELIVERED: ProtocolVersion = ProtocolVersion(6);
 
+/// From this version on, no job takes over the partials of an earlier release, whose kernels were given other
+/// arguments and headers.
+const KEPT_WORK_IS_DROPPED: ProtocolVersion = ProtocolVersion(6);
+
 fn keep_bare_tree(record: &mut Record) {
     let checkpointed = &record.checkpoint.contents.changes;
     if record.changes.list().is_none() && checkpointed.manifest.is_none() {
@@ -49,7 +53,11 @@ impl Catalog {
             }
             self.end(job, Ending { outcome: outcome.clone(), job_record: Arc::default() });
         }
-        self.jobs.values_mut().for_each(|entry| entry.kept.is_salvaging = false);
+        for entry in self.jobs.values_mut() {
+            entry.kept.is_salvaging = false;
+            entry.kept.inheritance = None;
+            entry.kept.is_discredited |= version >= KEPT_WORK_IS_DROPPED;
+        }
         if !self.is_past(NAMES_HAVE_SITES) {
             self.give_names_sites(users);
         }

@@ -70,6 +70,11 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
     now.chain.is_waiting = earlier.chain.is_waiting;
     if let Some((own, known)) = now.chain.keeping.as_mut().zip(earlier.chain.keeping.as_ref()) {
         own.dataset = known.dataset;
+        own.split.clone_from(&known.split);
+        // No user chooses what a stage allows, and an earlier release chose otherwise.
+        if own.stage.is_some() {
+            now.acceptance.clone_from(&earlier.acceptance);
+        }
         own.repair.clone_from(&known.repair);
         own.rules.clone_from(&known.rules);
         own.heard.clone_from(&known.heard);
@@ -147,4 +152,33 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
         now.home.clone_from(&earlier.home);
     }
     (*earlier != now).then(|| "its program, arguments, folder or options differ".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::job::{Keeping, Split, Stage};
+
+    use super::*;
+    use crate::replica::tests::spec;
+
+    #[test]
+    fn a_stage_of_release_0_5_is_attached_to() {
+        let stage = |is_new: bool| {
+            let keeping = Keeping {
+                dataset: is_new.into(),
+                job: "stage:s".into(),
+                traces: None,
+                rules: <_>::default(),
+                stage: Some(Stage { holders: <_>::default(), split: Split::File }),
+                repair: None,
+                heard: <_>::default(),
+                split: is_new.then_some(Split::File),
+            };
+            spec("stage:s", |work| {
+                work.chain.keeping = Some(keeping);
+                *work.acceptance.allowed.untraced = is_new;
+            })
+        };
+        assert_eq!(difference(&stage(false).work, &stage(true).work), None);
+    }
 }

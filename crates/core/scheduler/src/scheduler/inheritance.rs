@@ -23,6 +23,10 @@ impl Inherited {
         Self { awaited: all.clone(), all, last_arrival: now }
     }
 
+    pub fn is_awaited(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
     /// Takes note that the replicas hold `kept`. Returns whether it has given up waiting for others.
     pub fn gives_up(&mut self, now: Time, kept: &ChunkSet) -> bool {
         if !self.awaited.shared_with(kept).is_empty() {

@@ -10,7 +10,7 @@ use std::{
 
 use gridspan_model::{ChunkSet, JobId, Peer, Site, Time, job::JobSpec};
 
-use super::reducers;
+use super::{inheritance::Inherited, reducers};
 use crate::tuning::{ABSENCE, SALVAGE_TIMEOUT, SLOW_ROUND};
 use crate::{
     View,
@@ -38,6 +38,8 @@ struct Salvage {
     /// The most chunks that the replicas have held between them, and since when.
     most_held: (u64, Time),
     next_proposal: Time,
+    /// The replicas may still be reading what the job took over.
+    inherited: Inherited,
 }
 
 /// What a site's nodes hold or are still computing, by its leader's latest report.
@@ -84,8 +86,10 @@ impl Salvages {
             if held > salvage.most_held.0 {
                 salvage.most_held = (held, now);
             }
-            let is_whole =
-                have_all(needed, &inventories, &anywhere) && salvage.has_emptied_sites(now, view);
+            salvage.inherited.gives_up(now, &anywhere);
+            let is_whole = !salvage.inherited.is_awaited()
+                && have_all(needed, &inventories, &anywhere)
+                && salvage.has_emptied_sites(now, view);
             if (is_whole || now - salvage.most_held.1 > SALVAGE_TIMEOUT)
                 && now >= salvage.next_proposal
             {
@@ -135,6 +139,11 @@ impl Salvage {
             delivered,
             most_held: (0, now),
             next_proposal: now,
+            inherited: view
+                .catalog
+                .job(job)
+                .map(|entry| Inherited::new(now, entry))
+                .unwrap_or_default(),
         }
     }
 

@@ -19,7 +19,7 @@ use gridspan_protocol::{
 use rand::seq::SliceRandom;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Context, notification::SessionId, peers::ask_host, relay};
@@ -39,6 +39,10 @@ const ANSWERING_TIME: Duration = Duration::from_secs(3);
 /// A gateway that was only frozen or cut off is not told that it was forgotten, so it announces its
 /// exports again and again. The log grows only if they are news.
 const ANNOUNCING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// It does so at once if it has stood still for this long, since it may be back only briefly.
+const LEAST_ABSENCE: Duration = Duration::from_secs(1);
+const RETURN_POLL: Duration = Duration::from_millis(200);
 
 type ExportUpdate = (Changes, oneshot::Sender<()>);
 
@@ -151,9 +155,22 @@ pub async fn maintain_export_table(context: Arc<Context>, queue: mpsc::Receiver<
     tokio::join!(commit_updates(&context, queue), announce_again(&context));
 }
 
-async fn announce_again(context: &Context) {
+/// Returns once this gateway may have been away: it has stood still, or reaches a member anew.
+async fn until_back(context: &Context, last_look: &mut (Instant, usize)) {
     loop {
-        sleep(ANNOUNCING_INTERVAL).await;
+        sleep(RETURN_POLL).await;
+        let look = (Instant::now(), context.fabric.network().reachable.len());
+        let (then, reached) = std::mem::replace(last_look, look);
+        if look.0 - then > LEAST_ABSENCE || look.1 > reached {
+            return;
+        }
+    }
+}
+
+async fn announce_again(context: &Context) {
+    let mut last_look = (Instant::now(), 0);
+    loop {
+        let _ = timeout(ANNOUNCING_INTERVAL, until_back(context, &mut last_look)).await;
         let Ok(mut now) = context.file_lister.exports().await else { continue };
         // A mount that comes and goes inside an export is recorded only by a search that uses it.
         now.retain(|place, _| context.hosts.own.contains_key(place));

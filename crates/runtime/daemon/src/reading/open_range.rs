@@ -243,6 +243,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_file_in_memory_is_not_taken_for_immutable() {
+        let export = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = export.path().join("survey");
+        fs::write(&path, "a").unwrap();
+        fs::write(export.path().join(gridspan_model::export::FILE_NAME), "immutable = true")
+            .unwrap();
+        let site = "north".parse().unwrap();
+        let opened = File::open(&path).unwrap();
+        let chunk = ChunkLocation {
+            file: SiteFile { site, path, bytes: 1, stamp: 0 },
+            header_bytes: 0,
+            range: 0..1,
+        };
+        let access = Arc::new(Access::new("ada@north".parse().unwrap(), &Needs::default()));
+        assert!(
+            !terms(&[export.path().into()], site, &opened, &Read { chunk, access })
+                .unwrap()
+                .is_immutable
+        );
+    }
+
+    #[test]
     fn a_host_has_no_say_about_a_file_that_it_sees_but_does_not_export() {
         let folder = tempfile::tempdir().unwrap();
         let at = |name: &str| folder.path().join(name);

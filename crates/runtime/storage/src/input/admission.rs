@@ -44,6 +44,19 @@ impl Asked<'_> {
         }
     }
 
+    /// Whether each file is what one job has made of one shot, by the same key. Two neighbours with one
+    /// value may be shots that its kernel has merged.
+    fn are_shots_as_admitted(&self, files: &[(PathBuf, GatherKeys)]) -> bool {
+        let (Split::Gathers(_, key), [job]) = (&self.selection.split, self.earlier) else {
+            return false;
+        };
+        let its_split = job.keeping().and_then(|keeping| keeping.split.as_ref());
+        matches!(its_split, Some(Split::Gathers(_, its_key)) if its_key == key)
+            && matches!(By::key(key), Ok(By::Key(key)) if key.names_shots())
+            && files.iter().all(|(_, keys)| keys.first == keys.last)
+            && files.windows(2).all(|pair| pair[0].1.last != pair[1].1.first)
+    }
+
     /// Refuses a key that tells no gathers apart, and a gather that has traces in two files, since no
     /// chunk would have all of it.
     fn require_whole_gathers(&self, files: &[(PathBuf, GatherKeys)]) -> Result<(), String> {
@@ -53,6 +66,7 @@ impl Asked<'_> {
         let is_made = |job: &Earlier| job.keeping().is_none() || job.is_intermediate();
         let are_outputs = self.earlier.iter().any(is_made);
         let cut = match are_outputs {
+            true if self.are_shots_as_admitted(files) => None,
             true => shared_value(files).map(|(value, paths)| in_both(key, &value, paths)),
             false => cut_gather(&self.selection.split, files),
         };

@@ -316,6 +316,13 @@ impl FileSource {
         Ok(opened)
     }
 
+    /// As [`open`](Self::open), for a reader that will check the bytes of a file that has been touched.
+    pub fn open_even_if_touched(&self, file: &SiteFile) -> Result<File, String> {
+        let (opened, _) = self.open_path(file.path.clone())?;
+        let is_same = opened.metadata().is_ok_and(|now| exports::is_only_touched(file, &now));
+        is_same.then_some(opened).ok_or_else(|| changed(file))
+    }
+
     pub fn describe(&self, path: PathBuf) -> Result<SiteFile, String> {
         Ok(self.open_path(path)?.1)
     }

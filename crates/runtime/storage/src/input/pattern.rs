@@ -95,6 +95,11 @@ pub fn expand(pattern: &Path) -> Result<Walk, String> {
     walk.is_plain = !climbs(pattern) && real.canonicalize().is_ok_and(|it| it == real);
     let failed = |error: &dyn std::fmt::Display| format!("{}: {error}", pattern.display());
     let parts = pattern.components().skip(real.components().count());
+    if !walk.is_plain {
+        walk.linked.extend(
+            real.canonicalize().map(|folder| folder.join(PathBuf::from_iter(parts.clone()))),
+        );
+    }
     let parts: Result<Vec<_>, _> =
         parts.map(|part| compile(&part.as_os_str().to_string_lossy())).collect();
     walk.follow(real, &parts.map_err(|error| failed(&error))?).map_err(|error| failed(&error))?;
@@ -272,4 +277,18 @@ fn too_often() -> io::Error {
 
 fn at(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_is_noted_wherever_it_lies_before_the_wildcard() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| top.path().canonicalize().unwrap().join(name);
+        fs::create_dir_all(at("disk/shots")).unwrap();
+        std::os::unix::fs::symlink(at("disk"), at("link")).unwrap();
+        assert!(expand(&at("link/shots/*")).unwrap().linked.contains(&at("disk/shots/*")));
+    }
 }

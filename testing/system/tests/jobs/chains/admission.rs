@@ -119,4 +119,84 @@ fn an_output_with_nothing_in_it_neither_fails_its_reader_nor_shifts_the_others()
         workstation.fails(&format!("gridspan run --split file {each}"), 2, &["output 1 is empty"]);
     let advice = said.split_whitespace().last().unwrap();
     workstation.expect(&format!("--split {advice} {each}"), b"0\n1\n2\n3\n");
+    workstation.run(
+        "gridspan run --id short --intermediate --allow-empty --tasks 3 --reduce concat \
+         -- sh -c '[ $GRIDSPAN_CHUNK = 2 ] || echo a'",
+    );
+    workstation.expect(&format!("-i job:short --split file {UPPER}"), b"A\nA\n");
+}
+
+#[test]
+fn shots_that_are_numbered_anew_pass_down_a_chain_unless_its_kernel_merges_them() {
+    let workstation = Workstation::new();
+    ["line1", "line2"].into_iter().for_each(|name| workstation.write(name, traces(&[1, 2])));
+    workstation.write("merged", traces(&[7]));
+    let each = "--split su:fldr --reduce concat:su";
+    workstation.run(&format!(
+        "gridspan run --id clean --intermediate -i 'line*' {each} -- cat &&
+         gridspan run --id again --intermediate -i job:clean {each} -- cat &&
+         gridspan run --id merge --intermediate -i 'line*' -b m=merged {each} -- cat {{m}}"
+    ));
+    workstation.expect(&format!("-i job:again {each} -- cat"), &traces(&[1, 2, 1, 2]));
+    workstation.fails(&format!("gridspan run -i job:merge {each} -- cat"), 1, &["a chunk in each"]);
+}
+
+/// Each case begins with two sound files in a folder of its own, and a job on them that has been cancelled.
+#[test]
+fn every_way_in_gives_a_defect_or_a_rule_the_verdict_of_a_plain_run() {
+    let workstation = &Workstation::new();
+    for (name, values) in
+        [("first", [1, 2]), ("second", [3, 4]), ("unset", [0, 0]), ("shared", [2, 3])]
+    {
+        workstation.write(name, traces(&values));
+    }
+    let rule = |rule| format!("echo '{rule}' >gridspan-export.toml");
+    // A user's own files are bound by no rules, and a local job has no earlier one.
+    let cases = [
+        ("true".into(), 0, "", true),
+        ("cp ../unset part1; cp ../unset part2".into(), 2, "never set", true),
+        ("cp ../shared part2".into(), 2, "a chunk in each", true),
+        ("truncate -s 244 part2".into(), 2, "the input has 3", true),
+        ("truncate -s 300 part2".into(), 2, "part2", true),
+        (": >part2".into(), 2, "part2", true),
+        (rule(r#"users = ["ada"]"#), 3, "does not let", false),
+        (rule(r#"sites = ["nowhere"]"#), 3, "only the sites", false),
+    ];
+    let gate = workstation.gate().display().to_string();
+    let check = |(number, (defect, code, words, binds_local)): (
+        usize,
+        (String, i32, &str, bool),
+    )| {
+        let input = "-i 'part*' --split su:cdp --expect-chunks 4";
+        workstation.run(&format!(
+            "set -e; mkdir {number}; cd {number}; cp ../first part1; cp ../second part2
+             gridspan run --id model{number} --tasks 1 --result m=sum:u32 -- printf 1234
+             gridspan submit --id old{number} {input} --reduce concat -- sh -c 'until [ -e {gate}{number} ]; do sleep .05; done; cat'
+             gridspan cancel old{number}; touch {gate}{number}; {defect}"
+        ));
+        let waiting = format!("run -b m=job:model{number}/m");
+        let series = format!("run --incremental nights{number}");
+        let ways = ["run", "submit", "run --intermediate", &series, &waiting];
+        let ways = ways.into_iter().chain(binds_local.then_some("run --local"));
+        let others = [format!("stage --name s{number} {input}"), format!("resume old{number}")];
+        for command in ways.map(|way| format!("{way} {input} {UPPER}")).chain(others) {
+            workstation.fails(&format!("cd {number}; gridspan {command}"), code, &[words]);
+        }
+    };
+    std::thread::scope(|scope| {
+        cases.into_iter().enumerate().for_each(|case| drop(scope.spawn(move || check(case))))
+    });
+}
+
+#[test]
+fn a_glob_misses_its_lost_files_however_its_folder_is_spelt() {
+    let workstation = Workstation::new();
+    let run = |folder| format!("gridspan run -i '{folder}/*' --split file {UPPER}");
+    workstation.run("mkdir shots monday tuesday; ln -s shots link; echo 1 | tee shots/1 >shots/2");
+    workstation.run(&(run("monday/../shots") + " && rm shots/2"));
+    for folder in ["shots", "tuesday/../shots", "link"] {
+        workstation.fails(&run(folder), 2, &["lost files"]);
+    }
+    workstation.run(&run("shots").replace("run", "run --accept-lost-files"));
+    workstation.run(&run("link"));
 }

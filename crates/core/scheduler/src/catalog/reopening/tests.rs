@@ -38,6 +38,7 @@ fn kept_job() -> Arc<JobSpec> {
         rules,
         stage: None,
         repair: None,
+        split: None,
         heard: <_>::default(),
     };
     spec("kept", |work| work.chain.keeping = Some(keeping))
@@ -138,4 +139,41 @@ fn work_is_resumed_with_the_digest_of_a_model_that_was_read_only_in_part() {
     };
     catalog.apply(Command::Resume(resumption.clone()));
     assert_eq!(catalog.jobs[&JobId(3)].kept.file_digests, resumption.file_digests);
+}
+
+fn inherit_one_chunk(catalog: &mut Catalog, from: u64) {
+    let partials = vec![(gridspan_model::PartialId::leaf(0), InputDigest::default())];
+    let inheritance = Arc::new(Inheritance { from: JobId(from), partials });
+    catalog.apply(Command::Resume(Resumption::new(spec("reader", |_| {}), inheritance)));
+}
+
+fn inherited(catalog: &Catalog, job: u64) -> usize {
+    catalog.jobs[&JobId(job)]
+        .kept
+        .inheritance
+        .as_ref()
+        .map_or(0, |inheritance| inheritance.partials.len())
+}
+
+#[test]
+fn a_job_that_stops_at_once_keeps_its_inheritance_until_it_is_salvaged() {
+    let mut catalog = with_a_reader();
+    end(&mut catalog, 2, Outcome::Cancelled);
+    inherit_one_chunk(&mut catalog, 2);
+    end(&mut catalog, 3, Outcome::Cancelled);
+    assert_eq!(inherited(&catalog, 3), 1);
+    catalog.apply(Command::Salvaged { job: JobId(3), chunks: 1 });
+    assert_eq!(inherited(&catalog, 3), 0);
+}
+
+#[test]
+fn no_work_of_release_0_5_is_taken_over() {
+    use gridspan_model::version::{InForce, ProtocolVersion};
+
+    let mut catalog = with_a_reader();
+    catalog.last_break = Some(ProtocolVersion(5));
+    end(&mut catalog, 2, Outcome::Cancelled);
+    catalog.apply(Command::TakeOverAt(InForce(ProtocolVersion(6)), Vec::new()));
+    inherit_one_chunk(&mut catalog, 2);
+    assert_eq!(inherited(&catalog, 3), 0);
 }

@@ -208,12 +208,12 @@ impl ListingMerge {
         if self.found.is_empty() || input::climbs(glob) {
             return None;
         }
-        let unsearched = unseen::places(glob, None, &BTreeSet::new(), &self.seen, &self.searched);
+        let unsearched = unseen::places(glob, None, &self.linked, &self.seen, &self.searched);
         let place =
             unsearched.into_iter().find(|it| self.seen[it].mount_state != MountState::Absent)?;
         Some(format!(
             "{}: it could match in {} on {}, which searches only within what it exports. Give each \
-             folder an --input of its own",
+             folder an --input of its own, by a path without links",
             glob.display(),
             place.folder.display(),
             place.host,
@@ -243,7 +243,7 @@ mod tests {
             let place = HostFolder { address: host.clone(), host, folder: folder.into() };
             let identity = Digest([number; 32]);
             let volume =
-                Volume { identity, mount_state: MountState::Plain, has_files: true, stamp: 0 };
+                Volume { identity, mount_state: MountState::Plain, has_files: true, stamp: 0, mount_depth: 0 };
             let exports = [(place, volume)].into();
             let files = files.map(|files| vec![("/".into(), files.iter().map(input).collect())]);
             listing_merge
@@ -290,6 +290,15 @@ mod tests {
                 Vec::from_iter(listing_merge.into_files().map(|(file, _)| file.stamp)),
                 [1, 7]
             );
+        }
+    }
+
+    #[test]
+    fn a_glob_may_not_pass_over_a_host_that_lacks_the_link_to_its_export() {
+        for (folder, is_refused) in [("/disk", true), ("/elsewhere", false)] {
+            let mut merge = listing_merge(&[("/disk", Some(&[("/link/a", 1)])), (folder, None)]);
+            merge.linked.insert("/disk/*".into());
+            assert_eq!(merge.flaw("/link/*".as_ref()).is_some(), is_refused);
         }
     }
 

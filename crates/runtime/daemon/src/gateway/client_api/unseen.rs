@@ -55,7 +55,7 @@ fn is_covered(place: &HostFolder, pattern: &Path, registered: &Exports) -> bool 
 pub fn is_emptied(place: &HostFolder, registered: &Exports, seen: &Exports) -> bool {
     let known = registered[place];
     let same_disk = seen.values().find(|now| now.identity == known.identity);
-    let now = seen.get(place).filter(|now| now.mount_state >= known.mount_state).or(same_disk);
+    let now = seen.get(place).filter(|now| now.has_disk_of(known)).or(same_disk);
     now.is_some_and(|now| now.has_lost_files(known))
 }
 
@@ -110,7 +110,7 @@ mod tests {
                     identity: Digest([volume; 32]),
                     mount_state: MountState::Mounted,
                     has_files: true,
-                    stamp: 0,
+                    stamp: 0, mount_depth: 0,
                 },
             )
         };

@@ -1,0 +1,76 @@
+//! Has a local job use one state of each of its files. A stamp shows that cheaply. Bytes decide where
+//! a stamp may miss a write, or has moved only as far as a `chmod` moves it.
+
+use std::{collections::HashSet,  sync::Mutex};
+
+use gridspan_model::{Digest, job::SiteFile};
+use gridspan_protocol::recovery::CHANGED_UNSEEN;
+use gridspan_storage::input::FileSource;
+
+use crate::Error;
+
+/// What a local job's files held before anything was read of them.
+#[derive(Default)]
+pub struct Originals {
+    /// Those whose stamps may miss a write.
+    unwatched: Vec<(SiteFile, Digest)>,
+    /// Those that kernels open for themselves.
+    handed_out: Vec<(SiteFile, Digest)>,
+    /// Later states of those, which have been found to have the same bytes.
+    confirmed: Mutex<HashSet<SiteFile>>,
+}
+
+impl Originals {
+    /// Says whether the file's stamp will show every write.
+    pub fn add(
+        &mut self,
+        source: &FileSource,
+        file: &SiteFile,
+        is_handed_out: bool,
+    ) -> Result<bool, Error> {
+        let digest = source.hash_unless_watched(file).map_err(Error::Invalid)?;
+        self.unwatched.extend(digest.map(|digest| (file.clone(), digest)));
+        if is_handed_out {
+            let digest = digest.map_or_else(|| source.hash(file), Ok).map_err(Error::Invalid)?;
+            self.handed_out.push((file.clone(), digest));
+        }
+        Ok(digest.is_none())
+    }
+
+    /// The present stamps of the files that kernels open, unless their bytes have changed. An attempt counts
+    /// only if they are the same before and after it.
+    pub fn stamps(&self, source: &FileSource) -> Result<Vec<u64>, Error> {
+        let stamp = |original @ (file, _): &(SiteFile, Digest)| {
+            let now = source.describe(file.path.clone()).map_err(Error::Failed)?;
+            let mut confirmed = self.confirmed.lock().expect("no holder panics");
+            if now != *file && !confirmed.contains(&now) {
+                require_bytes(source, original)?;
+                confirmed.insert(now.clone());
+            }
+            Ok(now.stamp)
+        };
+        self.handed_out.iter().map(stamp).collect()
+    }
+
+    /// For the job's end. Returns those of `files` whose stamps do not vouch for what was read of them.
+    pub fn doubtful<'a>(
+        &'a self,
+        source: &FileSource,
+        files: impl Iterator<Item = &'a SiteFile>,
+    ) -> Result<HashSet<&'a SiteFile>, Error> {
+        self.stamps(source)?;
+        self.unwatched.iter().try_for_each(|original| require_bytes(source, original))?;
+        let touched = files.filter(|file| source.open(file).is_err());
+        Ok(touched.chain(self.unwatched.iter().map(|(file, _)| file)).collect())
+    }
+}
+
+fn require_bytes(source: &FileSource, (file, digest): &(SiteFile, Digest)) -> Result<(), Error> {
+    require_same(file, source.hash(file).map_err(Error::Failed)? == *digest)
+}
+
+pub fn require_same(file: &SiteFile, is_same: bool) -> Result<(), Error> {
+    is_same
+        .then_some(())
+        .ok_or_else(|| Error::Failed(format!("{}: {CHANGED_UNSEEN}", file.path.display())))
+}
