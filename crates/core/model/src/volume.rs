@@ -25,7 +25,8 @@ pub const MARKER: &str = crate::export::FILE_NAME;
 impl Volume {
     /// Whether it has lost neither its disk nor all its files since it was `known`.
     pub fn has_kept(self, known: Self) -> bool {
-        self.has_disk_of(known) && !self.has_lost_files(known) }
+        self.has_disk_of(known) && !self.has_lost_files(known)
+    }
 
     pub fn has_disk_of(self, known: Self) -> bool {
         self.mount_state >= known.mount_state && self.mount_depth >= known.mount_depth

@@ -45,7 +45,11 @@ pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf,
         let hash = blake3::hash(format!("{storage} {folder:?}").as_bytes());
         let (identity, empty) = (Digest(hash.into()), stamp_if_empty(folder));
         let stamp = empty.unwrap_or_default();
-        let mount_depth = folder.canonicalize().map_or(0, |real| mount_depth(&real, &mounts)); (folder.clone(), Volume { identity, mount_state, mount_depth, has_files: empty.is_none(), stamp })
+        let mount_depth = folder.canonicalize().map_or(0, |real| mount_depth(&real, &mounts));
+        (
+            folder.clone(),
+            Volume { identity, mount_state, mount_depth, has_files: empty.is_none(), stamp },
+        )
     });
     Ok(identified.collect())
 }
@@ -59,7 +63,7 @@ fn stamp_if_empty(folder: &Path) -> Option<u64> {
     let mut stamp = 0u64;
     // Only root may read the one that is at the top of a disk.
     let is_users = |entry: &DirEntry| entry.depth() != 1 || entry.file_name() != "lost+found";
-for entry in WalkDir::new(folder).same_file_system(true).into_iter().filter_entry(is_users) {
+    for entry in WalkDir::new(folder).same_file_system(true).into_iter().filter_entry(is_users) {
         let entry = entry.ok().filter(|it| it.depth() == 0 || it.file_type().is_dir())?;
         let metadata = entry.path().metadata().ok()?;
         let nanoseconds = (metadata.mtime() as u64).wrapping_mul(1_000_000_000);
@@ -79,7 +83,8 @@ fn storage(folder: &Path, mounts: &[MountInfo], boot: &str) -> io::Result<(Strin
 }
 
 fn mount_depth(real: &Path, mounts: &[MountInfo]) -> usize {
-    let above = mounts.iter().map(|mount| &mount.mount_point).filter(|point| real.starts_with(point));
+    let above =
+        mounts.iter().map(|mount| &mount.mount_point).filter(|point| real.starts_with(point));
     above.map(|point| point.iter().skip(1).count()).max().unwrap_or(0)
 }
 
@@ -106,7 +111,8 @@ mod tests {
 
     #[test]
     fn a_disk_is_missed_that_was_mounted_inside_another() {
-        let lines = ["1 0 8:1 / /data rw - ext4 /dev/sda rw", "2 1 8:2 / /data/in rw - ext4 /dev/sdb rw"];
+        let lines =
+            ["1 0 8:1 / /data rw - ext4 /dev/sda rw", "2 1 8:2 / /data/in rw - ext4 /dev/sdb rw"];
         let mounts = lines.map(|line| MountInfo::from_line(line).unwrap());
         let [without, with] = [1, 2].map(|count| Volume {
             identity: Digest([0; 32]),

@@ -1,7 +1,7 @@
 //! Has a local job use one state of each of its files. A stamp shows that cheaply. Bytes decide where
 //! a stamp may miss a write, or has moved only as far as a `chmod` moves it.
 
-use std::{collections::HashSet,  sync::Mutex};
+use std::{collections::HashSet, sync::Mutex};
 
 use gridspan_model::{Digest, job::SiteFile};
 use gridspan_protocol::recovery::CHANGED_UNSEEN;

@@ -167,9 +167,9 @@ fn every_way_in_gives_a_defect_or_a_rule_the_verdict_of_a_plain_run() {
         usize,
         (String, i32, &str, bool),
     )| {
-        let input = "-i 'part*' --split su:cdp --expect-chunks 4";
+        let input = "job.toml -i 'part*' --split su:cdp";
         workstation.run(&format!(
-            "set -e; mkdir {number}; cd {number}; cp ../first part1; cp ../second part2
+            "set -e; mkdir {number}; cd {number}; cp ../first part1; cp ../second part2; echo expect-chunks = 4 >job.toml
              gridspan run --id model{number} --tasks 1 --result m=sum:u32 -- printf 1234
              gridspan submit --id old{number} {input} --reduce concat -- sh -c 'until [ -e {gate}{number} ]; do sleep .05; done; cat'
              gridspan cancel old{number}; touch {gate}{number}; {defect}"

@@ -38,7 +38,7 @@ impl Chain<'_> {
 
     fn install(&mut self, job: &str) {
         self.story.push(format!("the program of {job} gets version {}", self.edits));
-        let program = format!("#!/bin/sh\necho $(cat) {job}{}", self.edits);
+        let program = format!("#!/bin/sh\nprintf '%-31s\\n' \"$(xargs) {job}{}\"", self.edits);
         static DRAFT: Mutex<()> = Mutex::new(());
         let _alone = DRAFT.lock();
         self.sites.install(&format!("{job}{}", self.number), &program);
@@ -57,7 +57,7 @@ impl Chain<'_> {
         ["a", "b", "c"].into_iter().for_each(|job| self.install(job));
         let kind = ["", "--intermediate"].choose(&mut self.random).unwrap();
         self.require(&Self::command("a", "survey@ --split bytes:5 --intermediate"));
-        self.require(&Self::command("b", &format!("job:a@ --split file {kind}")));
+        self.require(&Self::command("b", &format!("job:a@ --split bytes:32 {kind}")));
         self.disturb("a");
         self.attempt("timeout 200 gridspan wait b@");
     }
@@ -103,7 +103,7 @@ impl Chain<'_> {
             self.edit();
         }
         let input = ["job:a@", "job:b@", "job:a@ job:b@"].choose(&mut self.random).unwrap();
-        self.attempt(&Self::command("c", &format!("{input} --split file")));
+        self.attempt(&Self::command("c", &format!("{input} --split bytes:32")));
         self.disturb("c");
         let fetch = "timeout 200 gridspan wait c@ && gridspan fetch c@ -o /dev/stdout";
         let result = self.attempt(fetch).or_else(|| {

@@ -242,8 +242,13 @@ mod tests {
             };
             let place = HostFolder { address: host.clone(), host, folder: folder.into() };
             let identity = Digest([number; 32]);
-            let volume =
-                Volume { identity, mount_state: MountState::Plain, has_files: true, stamp: 0, mount_depth: 0 };
+            let volume = Volume {
+                identity,
+                mount_state: MountState::Plain,
+                has_files: true,
+                stamp: 0,
+                mount_depth: 0,
+            };
             let exports = [(place, volume)].into();
             let files = files.map(|files| vec![("/".into(), files.iter().map(input).collect())]);
             listing_merge

@@ -110,7 +110,8 @@ mod tests {
                     identity: Digest([volume; 32]),
                     mount_state: MountState::Mounted,
                     has_files: true,
-                    stamp: 0, mount_depth: 0,
+                    stamp: 0,
+                    mount_depth: 0,
                 },
             )
         };
