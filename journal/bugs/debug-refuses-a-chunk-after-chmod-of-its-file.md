@@ -10,4 +10,4 @@
 
 **Test** `jobs/one_chunk.rs`, `a_chunk_can_be_debugged_after_a_chmod_of_its_file`.
 
-**Cost** A rewrite whose time was put back is not noticed by `debug`.
+**Cost** A rewrite whose time was put back was not noticed by `debug`, [until later](debug-hands-over-other-bytes-than-the-job-saw.partly.md).

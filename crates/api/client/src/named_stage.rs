@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeSet, num::NonZeroUsize};
 
 use gridspan_model::{
-    Needs, Site,
+    Site,
     export::Rules,
     job::{STAGE_PREFIX, Split, Stage},
 };
@@ -90,9 +90,6 @@ impl Client {
         }
         let files = WantedInput::whole(selection(&job.inputs, &Split::File, self.site));
         let rules: Rules = self.list(&files, false).await??.rules;
-        rules
-            .confine(&mut Needs { sites: self.sites.iter().copied().collect(), ..Needs::default() })
-            .map_err(Error::Forbidden)?;
         let cluster = self.cluster().await?;
         let is_any_away =
             cluster.sites.iter().any(|status| !cluster.network.reachable.contains(&status.leader));
@@ -104,6 +101,7 @@ impl Client {
         let mut able = cluster.sites;
         able.retain(|status| {
             status.nodes > 0
+                && status.is_open
                 && cluster.network.reachable.contains(&status.leader)
                 && rules.computes_at(status.site)
                 && (named.is_empty() || named.contains(&status.site))
@@ -111,7 +109,7 @@ impl Client {
         if able.len() < copies {
             let names = Vec::from_iter(able.iter().map(|status| status.site.to_string()));
             return Err(refusal(format!(
-                "--copies {copies}: only {} of the sites in reach have nodes and may hold the survey ({})",
+                "--copies {copies}: only {} of the sites in reach have nodes, take your jobs and may hold the survey ({})",
                 able.len(),
                 names.join(", ")
             )));

@@ -32,6 +32,12 @@ use crate::{Client, Error, Location, gateways::Gateways};
 /// As many as Linux follows in one path.
 const MAX_LINKS: usize = 40;
 
+/// The site whose file the calling rank sees at this path, if the job has not changed it.
+pub(crate) fn origin(path: &Path) -> Option<Site> {
+    let site = env::var(FOLDER_SITE_VARIABLE).ok()?.parse().ok()?;
+    original_stamp(path).map(|_| site)
+}
+
 impl Client {
     pub(crate) fn is_in_rank(&self) -> bool {
         matches!(self.gateways, Gateways::Relayed(_))
@@ -39,8 +45,7 @@ impl Client {
 
     /// The other site whose file the calling rank sees at this path, if the job has not changed it.
     pub(crate) fn distant_origin(&self, path: &Path) -> Option<Site> {
-        let site = env::var(FOLDER_SITE_VARIABLE).ok()?.parse().ok()?;
-        (self.is_in_rank() && site != self.site && original_stamp(path).is_some()).then_some(site)
+        origin(path).filter(|&site| self.is_in_rank() && site != self.site)
     }
 
     /// Refuses inputs that are not on the site's disks as the calling rank sees them. One that is

@@ -22,7 +22,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use crate::{
     Client, Error, JobStatus, Location, OutputFile, ValidJob, client::unexpected,
-    environment::parts, output_kind,
+    environment::parts, output_kind, rank_view,
 };
 
 /// The files that exist already, and that writing a job's results to some path would replace.
@@ -34,12 +34,19 @@ impl Replaced {
     pub(crate) fn by(path: &Path, output: &Output, site: Site) -> Self {
         let named = output.named().into_iter().map(|(result, _)| path.join(&result.name));
         let paths = named.chain([path.to_owned()]).flat_map(std::path::absolute);
-        let source = FileSource::unrestricted(site);
         let files = paths.filter_map(|path| {
             let metadata = path.metadata().ok().filter(Metadata::is_file)?;
-            Some((source.site_file(path, &metadata), metadata))
+            // A rank sees the files of its job's folder at any site.
+            let sites = BTreeSet::from_iter(rank_view::origin(&path).into_iter().chain([site]));
+            let at = move |site| {
+                (
+                    FileSource::unrestricted(site).site_file(path.clone(), &metadata),
+                    metadata.clone(),
+                )
+            };
+            Some(sites.into_iter().map(at))
         });
-        Self(files.collect())
+        Self(files.flatten().collect())
     }
 
     pub(crate) fn is_empty(&self) -> bool {

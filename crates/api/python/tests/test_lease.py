@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import gridspan
 import numpy
@@ -102,3 +103,18 @@ def test_an_unsaved_step_does_not_mix_sites_that_differ_in_its_chunks_own_tables
             time.sleep(0.1)
         # Only north has the folder.
         assert lease.submit(shot, save=False, **dict(ONE, tasks=4)).result() == [4]
+
+
+def test_a_steps_output_spares_a_file_that_only_its_kernel_names() -> None:
+    model = Path("steps-model.bin").absolute()
+    model.write_text("fast")
+    backwards = str(model)[::-1]
+
+    def measure(_: gridspan.Chunk) -> list[int]:
+        return [len(Path(backwards[::-1]).read_text())]
+
+    with gridspan.lease(slots=1, sites="north") as lease:
+        with pytest.raises(gridspan.InvalidJob, match="would replace it"):
+            lease.submit(measure, save=False, output=model, **ONE).result()
+        for _ in range(2):
+            assert lease.submit(measure, save=False, output="steps-length.bin", **ONE).result() == [4]

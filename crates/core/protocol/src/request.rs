@@ -320,6 +320,8 @@ pub struct SiteStatus {
     pub slots: u64,
     /// It has chunks that are not saved yet, or ranks.
     pub busy: bool,
+    /// It is not drained, and its policy lets the user who asks run there now.
+    pub is_open: bool,
 }
 
 /// One job, in a [`ClusterStatus`].

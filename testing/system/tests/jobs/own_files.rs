@@ -117,6 +117,21 @@ fn an_output_spares_what_is_read_after_its_submission_and_not_what_is_only_looke
 }
 
 #[test]
+fn a_ranks_job_spares_its_input_at_whichever_site_the_rank_runs() {
+    let workstation = Workstation::new();
+    workstation.run(&format!("mkdir work; cp {BINARY} eight work"));
+    let night = |output| {
+        format!(
+            "cd work; gridspan mpirun -n 1 --sites east sh -c \
+             \"./gridspan run -i 'north:$PWD/eig*' --split file --reduce concat -o {output} -- wc -c\""
+        )
+    };
+    workstation.fails(&night("eight"), 2, &["would replace it"]);
+    workstation.run(&night("count"));
+    assert_eq!(workstation.run("cat work/eight work/count"), "abcdefgh8\n");
+}
+
+#[test]
 fn the_name_of_a_new_folder_of_results_is_synced() {
     let workstation = Workstation::new();
     workstation.run(

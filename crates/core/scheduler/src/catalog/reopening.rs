@@ -181,15 +181,15 @@ impl Catalog {
     }
 
     /// If `job` computes lost outputs again, and stamps do not show that its input is still that of the
-    /// others, it computes them all.
+    /// others, it computes them all. So it does if an earlier release made those.
     pub(super) fn widen_doubtful_repair(&mut self, job: JobId) {
         let is_doubtful = |entry: &Entry| {
             let (Some(before), Some(work)) = (&entry.before_repair, entry.divisible()) else {
                 return false;
             };
-            work.chain.whole.is_some()
-                && work.survey.is_exported()
-                && (entry.kept.verifies_input(work) || before.kept.is_input_touched)
+            let may_have_changed = work.survey.is_exported()
+                && (entry.kept.verifies_input(work) || before.kept.is_input_touched);
+            work.chain.whole.is_some() && (may_have_changed || before.kept.is_discredited)
         };
         if self.job(job).is_some_and(is_doubtful) {
             self.reopen(job, Reopening::Overrule(Vec::new()));

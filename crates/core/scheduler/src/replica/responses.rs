@@ -75,6 +75,8 @@ impl LeaderView<'_> {
         let replicas = members.peers().collect::<BTreeSet<_>>().into_iter();
         let site_status = |leader: Peer| SiteStatus {
             site: leader.site,
+            is_open: self.scheduler.admits(leader, user.user())
+                && self.membership.is_none_or(|known| !known.draining.contains(&leader.site)),
             leader,
             nodes: self.scheduler.nodes(leader.site),
             slots: self.scheduler.cores(leader.site),

@@ -311,12 +311,7 @@ impl ScheduledJob {
             .iter()
             .find(|(_, inventory)| inventory.chunks.count() == self.tree.chunks());
         self.inputs = whole.map(|(_, inventory)| inventory.holding.inputs);
-        let holdings = || inventories.iter().map(|(_, inventory)| &inventory.holding);
-        // Tiles and a result outlast the partials that have gone into them.
-        let is_combined =
-            holdings().any(|holding| holding.result.is_some() || holding.tile_steps > 0);
-        let earlier = self.first_nan.filter(|_| is_combined);
-        self.first_nan = holdings().filter_map(|holding| holding.first_nan).chain(earlier).min();
+        self.first_nan = reducers::first_nan(self.first_nan, inventories);
         let copies = inventories.iter().map(|(_, inventory)| inventory.progress());
         let copies = copies.fold(0, u64::wrapping_add);
         if copies != self.copies.0 {

@@ -166,6 +166,11 @@ impl Scheduler {
         Some(fit::Refusal { why, restarting })
     }
 
+    /// False if this leader's policy is known to bar the user.
+    pub fn admits(&self, leader: Peer, user: gridspan_model::User) -> bool {
+        self.gangs.availability(leader).is_none_or(|site| site.tenancy.terms.admits(user))
+    }
+
     /// Whether the site has chunks of any job that are not saved yet.
     pub fn has_share(&self, site: Site) -> bool {
         self.jobs.values().any(|run| run.has_unsaved_chunks(site))

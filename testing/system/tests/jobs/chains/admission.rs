@@ -154,13 +154,13 @@ fn every_way_in_gives_a_defect_or_a_rule_the_verdict_of_a_plain_run() {
     // A user's own files are bound by no rules, and a local job has no earlier one.
     let cases = [
         ("true".into(), 0, "", true),
-        ("cp ../unset part1; cp ../unset part2".into(), 2, "never set", true),
+        (" cp ../unset part2".into(), 2, "never set", true),
         ("cp ../shared part2".into(), 2, "a chunk in each", true),
         ("truncate -s 244 part2".into(), 2, "the input has 3", true),
         ("truncate -s 300 part2".into(), 2, "part2", true),
         (": >part2".into(), 2, "part2", true),
         (rule(r#"users = ["ada"]"#), 3, "does not let", false),
-        (rule(r#"sites = ["nowhere"]"#), 3, "only the sites", false),
+        (rule(r#"sites = ["nowhere"]"#), 2, "site", false),
     ];
     let gate = workstation.gate().display().to_string();
     let check = |(number, (defect, code, words, binds_local)): (

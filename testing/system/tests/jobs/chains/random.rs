@@ -117,7 +117,8 @@ impl Chain<'_> {
         };
         let numbers = result.lines().map(|row| row[..1].parse::<usize>().unwrap());
         assert!(numbers.eq(input.split(' ').flat_map(|_| 1..=CHUNKS)), "{result}{story}");
-        let versions = BTreeSet::from_iter(result.lines().flat_map(|row| row.split(' ').skip(1)));
+        let versions =
+            BTreeSet::from_iter(result.lines().flat_map(|row| row.split_whitespace().skip(1)));
         let sources = BTreeSet::from_iter(versions.iter().map(|version| &version[..1]));
         assert_eq!(versions.len(), sources.len(), "versions are mixed:\n{result}{story}");
         true

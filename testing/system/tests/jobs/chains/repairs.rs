@@ -91,3 +91,17 @@ fn kept_outputs_never_mix_two_states_of_an_input_with_one_date() {
     sites.workstation.run("touch -r eight date && printf nnnnnnnn >eight && touch -r date eight");
     read_after_a_loss(&sites.workstation, "n");
 }
+
+#[test]
+fn all_outputs_are_computed_again_once_the_program_of_their_command_is_upgraded() {
+    let sites = Sites::new();
+    let filter = |version| format!("#!/bin/sh\necho $GRIDSPAN_CHUNK {version}");
+    sites.install("filter", &filter("old"));
+    let program = sites.path("filter").display().to_string();
+    sites.workstation.run(&format!(
+        "gridspan run --id a --intermediate --tasks 8 --reduce concat -- env {program}"
+    ));
+    sites.install("filter", &filter("new"));
+    empty_caches(&sites.workstation, &["north", "west"]);
+    read_after_a_loss(&sites.workstation, "new");
+}

@@ -176,4 +176,7 @@ fn no_work_of_release_0_5_is_taken_over() {
     catalog.apply(Command::TakeOverAt(InForce(ProtocolVersion(6)), Vec::new()));
     inherit_one_chunk(&mut catalog, 2);
     assert_eq!(inherited(&catalog, 3), 0);
+    let repair = ChainStep::Repair { lost: JobId(1), site: "b".parse().unwrap(), reader: None };
+    catalog.apply(Command::Chain(repair));
+    assert_eq!(catalog.jobs[&JobId(5)].spec, kept_job());
 }
