@@ -72,13 +72,6 @@ class AbsentValue(Absent):
     __eq__ = __ne__ = __hash__ = _use
 
 
-class AbsentText(AbsentValue, str):
-    """Stands for a string that a copy may pass through `str`."""
-
-    def __str__(self) -> str:
-        return self
-
-
 for _operator in [*_OTHERS.split(), *(side + name for name in _BINARY.split() for side in ("", "r"))]:
     setattr(Absent, f"__{_operator}__", _use)
 

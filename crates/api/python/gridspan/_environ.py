@@ -54,7 +54,6 @@ _OF_THE_MACHINE = re.compile(
     r"PATH|HOME|LD_LIBRARY_PATH|PYTHONPATH|TE?MP|XDG_(CACHE_HOME|RUNTIME_DIR)|\w*(CACHE|TMP)_?DIR"
     r"|MPLCONFIGDIR|\w+_(LOGGING|LOG_?LEVEL)"
 )
-_STAND_INS = _absent.AbsentValue, _absent.AbsentText
 _STANDARD = sys.stdlib_module_names
 _READERS = frozenset({"environ", "getenv"})
 # The steps that follow one of those if it is given a constant name, with at most a constant default.
@@ -105,7 +104,9 @@ def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool) -> 
         if name not in sent and not name.startswith("GRIDSPAN_")
     ]
     inherited = [name for name in names if name not in changed]
-    named = [name for name in inherited if name in strings]
+    parts = [text for text in strings if reads_any and text.isupper() and (len(text) > 2 or "_" in text)]
+    prefixes, suffixes = tuple(parts), tuple(text for text in parts if text.startswith("_"))
+    named = [name for name in inherited if name in strings or name.startswith(prefixes) or name.endswith(suffixes)]
     settings = [name for name in names if name in changed and not _OF_THE_PROCESS.fullmatch(name)]
     # Packages set variables too as they are imported, and do so again on a node.
     written = {*strings, *names_in([_script()])} if settings else set()
@@ -149,7 +150,7 @@ def _watch() -> None:
     @functools.wraps(start)
     def start_without_stand_ins(*arguments: Any, **options: Any) -> None:
         if isinstance(given := options.get("env"), dict):
-            options["env"] = {name: value for name, value in given.items() if type(value) not in _STAND_INS}
+            options["env"] = {name: value for name, value in given.items() if type(value) is not _absent.AbsentValue}
         start(*arguments, **options)
 
     popen.__init__ = start_without_stand_ins
@@ -162,7 +163,7 @@ class _Listed(str):
 def _read(environ: Any, name: str) -> Any:
     if name in _wrong:
         if type(name) is _Listed and os.fsencode(name) not in environ._data:
-            return (_absent.AbsentText if name in _unsent[0].others else _absent.AbsentValue)(_refusal([name]))
+            return _absent.AbsentValue(_refusal([name]))
         if name in _unsent[0].set_by_user:
             _check([name], environ._data, _is_asked_by_user_or_package)
         else:
@@ -172,7 +173,7 @@ def _read(environ: Any, name: str) -> Any:
 
 def _write(environ: Any, name: str, value: Any) -> None:
     """A copy of the environment may be put back with its stand-ins."""
-    if type(value) not in _STAND_INS or type(name) is not _Listed:
+    if type(value) is not _absent.AbsentValue or type(name) is not _Listed:
         _WRITE(environ, name, value)
     elif os.fsencode(name) in environ._data:
         del environ[name]
@@ -182,7 +183,7 @@ def _list(environ: Any) -> Any:
     _check(_set_by_program, environ._data, _is_asked_by_user)
     names = list(_LIST(environ))
     if environ is os.environ and _is_asked_directly():
-        names += [_Listed(name) for name in _wrong if name not in _unsent[0].changed and name not in names]
+        names += [_Listed(name) for name in _wrong if name in _unsent[0].named and name not in names]
     return iter(names)
 
 

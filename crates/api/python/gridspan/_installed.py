@@ -30,7 +30,8 @@ def seeded_state(generator: Any) -> Any:
     """`None` if it was never given a seed. Each kernel then draws numbers of its own."""
     if generator is _at(_GENERATORS[0]) and (words := _words.of_the_user()):
         # Python's own does not show that.
-        return generator.getstate() if any("seed" in word or word == "setstate" for word in words) else None
+        parts = {part for word in words for part in word.lower().split("_")}
+        return generator.getstate() if parts & {"seed", "seeds", "reseed", "setseed", "setstate"} else None
     is_unseeded = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None) is not None
     return None if is_unseeded else generator.__getstate__()
 

@@ -141,8 +141,8 @@ def _is_setting(place: Place, words: Collection[str] | None, imported: object) -
         keys.pop()
     # A public table is there to be set, though the package also fills it from its defaults and its files.
     is_public = imported is not None and steps[-1][0] and not keys[-2].startswith("_")
-    if is_public and str(imported).startswith("'"):
-        # What began as a string is neither a count nor a flag.
+    if is_public and type(holder) is not dict and str(imported).startswith("'"):
+        # What began as a string is neither a count nor a flag, and such a table works out what follows from it.
         return words is None or keys[-1] in words
     targets = [keys[-1], *(f"{table}[]" for table in keys[-2:-1] if not is_public)]
     package = module.partition(".")[0]
@@ -163,7 +163,7 @@ class _Store(NamedTuple):
     """An assignment within one of a package's functions."""
 
     setter: str | None
-    """The function's name, if it stores what it was given and returns nothing, which a cache would."""
+    """The function's name, if it only stores what it was given. A cache also asks for that, or returns something."""
 
 
 def _stores(module: str, target: str) -> list[_Store]:
@@ -183,13 +183,18 @@ def _stores_in(source: str) -> Mapping[str, list[_Store]]:
         loops = (ast.walk(node.target) for node in nodes if isinstance(node, ast.For))
         given.update(name.id for names in loops for name in names if isinstance(name, ast.Name))
         shared = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
-        returns = any(isinstance(node, ast.Return) and node.value for node in nodes)
+        found: list[tuple[str, bool]] = []
         for node in nodes:
             if isinstance(node, (ast.Assign, ast.AnnAssign, ast.AugAssign)):
-                is_given = not returns and not isinstance(node, ast.AugAssign) and _bare_name(node.value) in given
+                is_given = not isinstance(node, ast.AugAssign) and _bare_name(node.value) in given
                 for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
-                    for name in _names_stored(target, shared):
-                        stores[name].append(_Store(function.name if is_given else None))
+                    found += [(name, is_given) for name in _names_stored(target, shared)]
+        tests = (ast.walk(node.test) for node in nodes if isinstance(node, ast.If))
+        asked = {name for parts in tests for part in parts for name in _names_stored(part, shared)}
+        returns = any(isinstance(node, ast.Return) and node.value for node in nodes)
+        is_setter = not returns and all(is_given and name not in asked for name, is_given in found)
+        for name, _ in found:
+            stores[name].append(_Store(function.name if is_setter else None))
     return stores
 
 
@@ -202,7 +207,7 @@ def _bare_name(value: ast.expr | None) -> str | None:
     return None
 
 
-def _names_stored(target: ast.expr, shared: Collection[str]) -> Iterator[str]:
+def _names_stored(target: ast.AST, shared: Collection[str]) -> Iterator[str]:
     match target:
         case ast.Name(id=name) if name in shared:
             yield name

@@ -191,7 +191,7 @@ PROGRAMS = {
     ),
     "an optional file that a folder lacks": ("import solver\nlook = solver.has_b", OPTIONAL, None),
     "variables that are picked from a listing": (
-        UNSET + "look = lambda: [int(value) for name, value in os.environ.items() if name.lower().endswith('order')]",
+        UNSET + "look = lambda: [int(value) for name, value in os.environ.items() if name.startswith('FWI')]",
         {},
         "FWI_ORDER is not sent",
     ),
@@ -226,6 +226,19 @@ PROGRAMS = {
         "import numpy, rocks\nrocks.configure(order=8, taper='cos'), rocks.use(3), rocks.load(), rocks.number()\n"
         "rocks.options.cells, rocks.modes['safe-math'] = numpy.float64, True\nloaded = count = 0\nlook = lambda: rocks.describe()",
         {"site-packages/rocks.py": CONFIGURABLE},
+        None,
+    ),
+    "a package that notes what it has prepared": (
+        "import rocks\norder = 8\nrocks.prepare(order)\nlook = lambda: (rocks.prepare(order), rocks.weights)",
+        {
+            "site-packages/rocks.py": "_order = weights = None\ndef prepare(order):\n    global _order, weights\n"
+            "    if order != _order:\n        _order = order\n        weights = range(order)"
+        },
+        None,
+    ),
+    "variables that are filtered by their values": (
+        UNSET + "look = lambda: bool({name: value for name, value in os.environ.items() if value})",
+        {},
         None,
     ),
     "a cached call that has set up an installed package": (

@@ -1,0 +1,15 @@
+# Variables that a function picked from a listing were missed
+
+**Found by** an independent test of the clients.
+
+**Seen.** 0 for 5.
+
+**Cause.** An inherited variable was listed only if the code had a prefix of it that ended in `_`.
+
+**Fix.** Any prefix in capitals counts, and a suffix that begins with `_`.
+
+**What is left.** Other ways to pick one. To list every variable was tried and undone: it refused functions that only filter the environment (`python-filter-of-the-environment-is-refused`), and a stand-in that was a string reached results (`python-listed-variable-reaches-the-result-as-a-refusals-text`).
+
+**Test.** `test_a_program` with "variables that are picked from a listing", in `crates/api/python/tests/test_exactness.py`.
+
+**Cost.** None.
