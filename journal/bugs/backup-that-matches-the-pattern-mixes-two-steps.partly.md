@@ -13,3 +13,5 @@ Without such files, a backup by renaming is still cut before the new `state` is 
 **Test.** `whatever_a_step_writes_it_is_cut_before_its_first_change_and_nowhere_else` in `crates/core/folder/src/tests/cuts.rs`.
 
 **Cost.** None.
+
+**A later fix.** A rename that only adds an ending without digits, as from `state` to `state.old`, now begins the next step (`checkpoints::a_backup_begins_the_next_step`). A backup of any other name still makes the same calls as a draft.

@@ -71,6 +71,12 @@ struct Writer {
     written: BTreeMap<InodeId, RangeSet<u64>>,
     /// The first that it finished since the ranks started. A step of several files begins with that one.
     first: Option<PathBuf>,
+    /// Its latest change only gives an earlier step's file the name of a backup.
+    is_backing_up: bool,
+    /// Since it last finished a file it has made a change that may have begun the next step.
+    may_have_begun: bool,
+    /// How many files it finished in the last step that is known to have ended.
+    usual_files: Option<usize>,
     aftermath: Option<Aftermath>,
     /// It has begun its next restart file before the other ranks had finished theirs.
     is_ahead: bool,
@@ -79,6 +85,17 @@ struct Writer {
     /// Those before its latest set, and before the one before.
     calls: Calls,
     earlier_calls: Calls,
+}
+
+impl Writer {
+    fn is_whole(&self) -> bool {
+        self.usual_files.is_some_and(|usual| self.finished.len() >= usual)
+    }
+
+    fn note_end_of_step(&mut self) {
+        self.usual_files =
+            Some(self.finished.len()).filter(|&files| files > 0).or(self.usual_files);
+    }
 }
 
 /// What has been done to other files since a restart file was finished.
@@ -165,14 +182,49 @@ impl Arming {
                 && writers().all(|writer| writer.first != path)
         };
         self.is_armed()
+            && self.finishers().all(|writer| !writer.may_have_begun)
+            && (!self.is_ambiguous(tree, rank, role, intent)
+                || self.finishers().all(Writer::is_whole))
             && (role == Role::State
                 || self.begins(tree, rank, intent) && !may_be_tidying() && !may_be_late())
+    }
+
+    /// Whether a change that seems to begin a marked step names no later one, and so may come
+    /// between two parts. It is believed once the step has as many files as the one before.
+    fn is_ambiguous(&self, tree: &Tree, rank: Rank, role: Role, intent: &Intent) -> bool {
+        let is_later = |place| {
+            let names = self.writers.get(&rank).map(|writer| &writer.names);
+            let found = self.files.step_at(tree, place).zip(names);
+            found.is_some_and(|(name, names)| {
+                names.iter().all(|other| name.is_of_another_step(other))
+            })
+        };
+        self.files.is_marked()
+            && match intent {
+                _ if role == Role::State => true,
+                Intent::Operate(Operation::Remove { .. }) => true,
+                Intent::Operate(
+                    Operation::Make { at, .. }
+                    | Operation::Link { at, .. }
+                    | Operation::Move { to: at, .. },
+                ) => !is_later(at),
+                _ => false,
+            }
     }
 
     /// If the change `fires` a cut, that must be concluded before the change is made. One that has
     /// [`Role::Restart`] is unfinished until its rank [ends](Self::end) it.
     pub fn announce(&mut self, tree: &Tree, rank: Rank, role: Role, intent: &Intent, fires: bool) {
-        let begins = role == Role::State || self.begins(tree, rank, intent);
+        let mut begins = role == Role::State || self.begins(tree, rank, intent);
+        if begins && self.is_ambiguous(tree, rank, role, intent) && !fires {
+            let writer = self.writers.entry(rank).or_default();
+            begins = writer.is_whole();
+            writer.may_have_begun = true;
+            // The files at stake are then other ranks'.
+            if writer.finished.is_empty() {
+                self.writers.values_mut().for_each(|writer| writer.may_have_begun = true);
+            }
+        }
         if begins {
             self.was_begun_by_state = role == Role::State;
             if let &Intent::Truncate(inode, 0) = intent {
@@ -180,9 +232,11 @@ impl Arming {
             }
         }
         let writer = self.writers.entry(rank).or_default();
+        writer.is_backing_up = is_backup(intent);
         writer.unfinished += u32::from(role == Role::Restart);
         if begins && !fires && !writer.finished.is_empty() {
             (writer.is_ahead, writer.aftermath) = (true, None);
+            writer.note_end_of_step();
             writer.finished.clear();
             writer.names.clear();
             writer.written.clear();
@@ -263,11 +317,14 @@ impl Arming {
             }
             Intent::Operate(operation) => match &tree.decide(operation.clone()) {
                 Ok((_, Some(Change::Make { at, .. } | Change::Link { at, .. }))) => is_next(at),
-                Ok((_, Some(Change::Move { from, to, .. }))) if is_restart(to) => match tree.at(to)
+                Ok((_, Some(Change::Move { from, to, .. })))
+                    if is_restart(to) && !is_backup(intent) =>
                 {
-                    Some(old) => is_present(old) || is_first(old) && !is_restart(from),
-                    None => is_next(to) && !is_restart(from),
-                },
+                    match tree.at(to) {
+                        Some(old) => is_present(old) || is_first(old) && !is_restart(from),
+                        None => is_next(to) && !is_restart(from),
+                    }
+                }
                 Ok((inode, Some(_))) => is_present(*inode),
                 _ => false,
             },
@@ -279,12 +336,15 @@ impl Arming {
         let name = finished.and_then(|inode| self.files.step_at(tree, &tree.place_of(inode)?));
         let writer = self.writers.entry(rank).or_default();
         writer.unfinished = writer.unfinished.saturating_sub(1);
-        let Some(inode) = finished else { return };
+        let Some(inode) = finished.filter(|_| !std::mem::take(&mut writer.is_backing_up)) else {
+            return;
+        };
         if writer.finished.is_empty() {
             writer.steps += 1;
             writer.earlier_calls = writer.calls;
         }
         writer.finished.insert(inode);
+        writer.may_have_begun = false;
         writer.first = writer.first.take().or_else(|| tree.path_of(inode));
         if let Some(name) = name {
             if let Some(other) = writer.names.iter().find(|other| name.is_unclear_beside(other)) {
@@ -335,15 +395,12 @@ impl Arming {
         let all = |holds: &dyn Fn(&Writer) -> bool| self.finishers().all(holds);
         let is_of_another_step =
             |name: &StepName| first.names.iter().all(|other| name.is_of_another_step(other));
-        let by_names_or_counts = || match all(&|writer| writer.names.iter().any(StepName::is_known))
-        {
-            true => all(&|writer| !writer.names.iter().any(is_of_another_step)),
-            false => all(&|writer| (writer.steps, writer.calls) == (first.steps, first.calls)),
-        };
+        if self.files.is_marked() {
+            return all(&|writer| !writer.names.iter().any(is_of_another_step));
+        }
         all(&|writer| writer.calls.collective == first.calls.collective)
             && (all(&|writer| writer.calls.collective > writer.earlier_calls.collective)
-                && !self.files.is_marked()
-                || by_names_or_counts())
+                || all(&|writer| (writer.steps, writer.calls) == (first.steps, first.calls)))
     }
 
     /// Must be shown each change of the log before `tree` has it.
@@ -405,8 +462,11 @@ impl Arming {
         let mut aftermaths = Vec::from_iter(self.others.take());
         for writer in self.writers.values_mut() {
             aftermaths.extend(writer.aftermath.take());
-            let Writer { unfinished, calls, first, is_numbering, .. } = std::mem::take(writer);
-            *writer = Writer { unfinished, calls, first, is_numbering, ..Writer::default() };
+            writer.note_end_of_step();
+            let Writer { unfinished, calls, first, is_numbering, usual_files, .. } =
+                std::mem::take(writer);
+            *writer =
+                Writer { unfinished, calls, first, is_numbering, usual_files, ..Writer::default() };
         }
         self.history = History::default();
         match aftermaths.iter_mut().find_map(|aftermath| aftermath.spoiled_by.take()) {
@@ -414,4 +474,13 @@ impl Arming {
             None => Ok(aftermaths.into_iter().flat_map(|aftermath| aftermath.grown).collect()),
         }
     }
+}
+
+/// A draft that is renamed into place makes the same calls as a file that is renamed to a backup
+/// before the next is written. Only the names differ: a backup's is the file's with an ending.
+fn is_backup(intent: &Intent) -> bool {
+    let Intent::Operate(Operation::Move { from, to, .. }) = intent else { return false };
+    let [from, to] = [from, to].map(|place| place.name.to_string_lossy());
+    let ending = to.strip_prefix(&*from);
+    ending.is_some_and(|ending| !ending.is_empty() && !ending.contains(char::is_numeric))
 }

@@ -55,6 +55,14 @@ impl Locks {
         self.conflict(wanted).is_some_and(|held| self.closing.contains(&(held.inode, held.owner)))
     }
 
+    /// Whether to wait for this `fcntl` lock would close a ring of owners that wait for each other.
+    pub fn would_deadlock(&self, wanted: &Lock, waiting: &[&Lock]) -> bool {
+        let holder = |lock: &Lock| Some(self.conflict(lock)?.owner);
+        let next = |owner: &LockOwner| holder(waiting.iter().find(|lock| lock.owner == *owner)?);
+        let mut holders = std::iter::successors(holder(wanted), next).take(waiting.len() + 1);
+        !wanted.owner.is_flock && holders.any(|owner| owner == wanted.owner)
+    }
+
     /// Another owner's lock that is in the way.
     pub fn conflict(&self, wanted: &Lock) -> Option<Lock> {
         let (inode, kind) = (wanted.inode, wanted.kind?);

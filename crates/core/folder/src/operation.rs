@@ -69,6 +69,7 @@ pub enum Refusal {
     OtherDevice,
     /// The user's site will not show it, or the folder cannot hold it, for this reason.
     Denied(String),
+    Deadlock,
 }
 
 impl Tree {

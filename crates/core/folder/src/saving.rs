@@ -250,6 +250,7 @@ impl Tree {
         let missed = self
             .missed
             .iter()
+            .filter(|at| self.at(at).is_none())
             .filter_map(|at| Some(RawPath::new(self.users_path(at.folder)?.join(&*at.name))));
         let seen = self.seen.as_ref().map(|seen| {
             let seen = seen.iter().filter_map(|id| self.found.get(id));

@@ -39,7 +39,7 @@ pub struct Tree {
     /// by path, since the rows may go into other files before these are removed.
     #[serde(default)]
     pub(crate) repeated: BTreeSet<RawPath>,
-    /// The names that ranks have looked for in vain, and have not given to anything since.
+    /// The names that ranks have looked for in vain.
     #[serde(default)]
     pub(crate) missed: BTreeSet<Place>,
     /// The folders that ranks have listed.
@@ -269,7 +269,6 @@ impl Tree {
 
     pub fn apply(&mut self, Logged { rank, time, change }: &Logged, freed: &mut Vec<Freed>) {
         self.note_repeats(change);
-        change.touches().2.inspect(|given| _ = self.missed.remove(given));
         match change {
             Change::Missed(at) => self.missed.extend(self.at(at).is_none().then(|| at.clone())),
             &Change::Seen(inode) => self.seen.iter_mut().for_each(|seen| _ = seen.insert(inode)),

@@ -46,8 +46,9 @@ pub enum ChannelToProxy {
     Block(BlockWanted),
     /// Joins the site's tree of readers. The parent comes back, as an `Option<Reader>`.
     Parent(Reader),
-    /// This rank is in `gridspan_checkpoint()`. Answered with `()` when it may go on.
-    Arrive(Rank),
+    /// This rank is in `gridspan_checkpoint()`, perhaps with a reason to take none. Answered with
+    /// `()` when it may go on.
+    Arrive(Rank, Option<String>),
     /// A rank will call that no more. Not answered.
     Leave,
     /// A rank's latest collective calls within the site, to be compared with other ranks'.
@@ -84,7 +85,7 @@ pub enum ChannelToLauncher {
     Input,
     /// A block of what a rank here has written. It comes back as a sent file.
     Block(PieceId, u64),
-    /// Answered once it is done, with whether a restart file that seems finished is still open there.
+    /// Answered once it is done, with any reason why no cut may be made now.
     Sweep(Sweep),
     /// Answered with `()` once it is done.
     Recall(Recall),
@@ -107,7 +108,7 @@ pub enum Sweep {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CutCall {
     /// As [`ChannelToProxy::Arrive`], with a clock that covers what the rank has written.
-    Arrive(Rank, Clock),
+    Arrive(Rank, Option<String>, Clock),
     Leave,
     Sweep(Sweep),
 }

@@ -91,12 +91,13 @@ impl Watch {
         flags >= 0
             && flags & libc::O_ACCMODE != libc::O_RDONLY
             && fs::read_link(format!("/proc/self/fd/{descriptor}"))
-                .is_ok_and(|it| self.matches(&it))
+                // `socket:[7]` may match, and this library itself closes those.
+                .is_ok_and(|it| it.is_absolute() && self.matches(&it))
     }
 
     /// A restart goes on after this file, so rows that were still buffered would be in no output.
     fn prepare_to_finish(&self) {
-        buffers::flush();
+        NODE.get().inspect(|node| answer(node.flush_buffers()));
         let collective = COLLECTIVE_CALLS.load(Relaxed);
         let messages = MESSAGES.load(Relaxed);
         if let Some(node) = NODE.get().filter(|_| self.is_for_each && collective + messages > 0) {
@@ -127,6 +128,7 @@ unsafe extern "C" fn fclose(file: *mut libc::FILE) -> c_int {
         // The program must still learn if this stream's own bytes cannot be written.
         let has_failed = watch.is_some() && libc::fflush(file) != 0;
         watch.filter(|_| !has_failed).into_iter().for_each(Watch::prepare_to_finish);
+        crate::streams::forget(libc::fileno(file));
         let code = next!("fclose", unsafe extern "C" fn(*mut libc::FILE) -> c_int)(file);
         if has_failed { libc::EOF } else { code }
     }

@@ -25,6 +25,7 @@ mod pmi;
 pub mod sessions;
 mod sockets;
 mod spinning;
+mod streams;
 mod ticks;
 pub mod timing;
 mod ucx;

@@ -3,7 +3,14 @@
 //! A restart goes on after the checkpoint, so rows that had not left the process by then would be in
 //! no output.
 
-use std::ffi::{c_int, c_void};
+use std::{
+    env,
+    ffi::{c_int, c_void},
+    fs,
+    os::unix::fs::MetadataExt,
+};
+
+use crate::protocol::{CHECKPOINT_VARIABLE, UnflushedFile};
 
 unsafe extern "C" {
     fn _IO_list_lock();
@@ -18,7 +25,8 @@ unsafe extern "C" {
 }
 
 /// Flushes `std::cout`, Fortran's units, and C's and Python's streams to files and to the standard output.
-pub fn flush() {
+/// Returns the files that this leaves unfinished.
+pub(crate) fn flush() -> Vec<UnflushedFile> {
     type Flush = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
     // SAFETY: the symbol is `std::ostream::flush`, whose one argument is the stream.
     unsafe {
@@ -29,7 +37,41 @@ pub fn flush() {
     }
     flush_streams();
     crate::fortran::flush_units();
-    crate::python::flush_files();
+    let compressed = crate::python::flush_files().unwrap_or_default();
+    // SAFETY: the preloaded library defines the function so.
+    let holds_rows = unsafe {
+        let found = libc::dlsym(libc::RTLD_DEFAULT, c"gridspan_stream_holds_rows".as_ptr());
+        std::mem::transmute::<*mut c_void, Option<extern "C" fn(c_int) -> bool>>(found)
+    };
+    let unflushed = |descriptor| {
+        let is_compressed = compressed.contains(&descriptor);
+        (is_compressed || holds_rows?(descriptor)).then(|| describe(descriptor, is_compressed))?
+    };
+    written_files().into_iter().filter_map(unflushed).collect()
+}
+
+/// `None` for a file that no checkpoint holds, such as one in `$TMPDIR`.
+fn describe(descriptor: c_int, is_compressed: bool) -> Option<UnflushedFile> {
+    let link = format!("/proc/self/fd/{descriptor}");
+    let path = fs::read_link(&link).ok()?;
+    // SAFETY: zeros are a valid record, which the call only fills in.
+    let is_served = unsafe {
+        let mut system: libc::statfs = std::mem::zeroed();
+        libc::fstatfs(descriptor, &mut system) == 0 && system.f_type == libc::FUSE_SUPER_MAGIC
+    };
+    let mut saved = ["PWD", CHECKPOINT_VARIABLE].into_iter().filter_map(env::var_os);
+    (is_served || saved.any(|folder| path.starts_with(folder))).then_some(())?;
+    let inode = fs::metadata(link).ok()?.ino();
+    Some(UnflushedFile { name: path.display().to_string(), inode, is_compressed })
+}
+
+/// The descriptors through which this process can write to files.
+pub(crate) fn written_files() -> Vec<c_int> {
+    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    // SAFETY: only reads the descriptor's flags.
+    let access = |it: c_int| unsafe { libc::fcntl(it, libc::F_GETFL) } & libc::O_ACCMODE;
+    descriptors.filter(|&it| access(it) != libc::O_RDONLY && is_file(it)).collect()
 }
 
 /// Has `std::cout` keep nothing back, for a rank that is not told when a checkpoint is taken. Only
@@ -81,7 +123,7 @@ fn is_output(descriptor: c_int) -> bool {
     descriptor == libc::STDOUT_FILENO || is_file(descriptor)
 }
 
-pub(crate) fn is_file(descriptor: c_int) -> bool {
+fn is_file(descriptor: c_int) -> bool {
     // SAFETY: zeros are a valid `stat`, which the call only fills in.
     unsafe {
         let mut found: libc::stat = std::mem::zeroed();

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use crate::buffers::is_file;
+use crate::buffers::written_files;
 
 /// The standard error and output. Other units are found by their files, since not all can be flushed:
 /// one that reads a pipe would drop what it has read ahead, and an internal one would crash.
@@ -55,9 +55,10 @@ enum Unit {
 }
 
 impl Unit {
-    fn number(&self) -> Option<c_int> {
+    fn flush(&self, flush: Flush) {
         let (inquire, descriptor) = match *self {
-            Self::Numbered(number) => return Some(number),
+            // SAFETY: the library passes over a unit that is not open.
+            Self::Numbered(number) => return unsafe { flush(&number) },
             Self::OfDescriptor(inquire, descriptor) => (inquire, descriptor),
         };
         let file = format!("/proc/self/fd/{descriptor}");
@@ -79,8 +80,33 @@ impl Unit {
         };
         // SAFETY: the library uses only the fields that the flags name.
         unsafe { inquire(&mut inquiry) };
-        // The library's own thread fills such a unit's buffer without the unit's lock.
-        (number != -1 && asynchronous != *b"YES").then_some(number)
+        match number {
+            -1 => {}
+            _ if asynchronous == *b"YES" => flush_asynchronous(number),
+            _ => Self::Numbered(number).flush(flush),
+        }
+    }
+}
+
+/// The library's own thread fills such a unit's buffer without the unit's lock. Unlike the
+/// intrinsic, the statement `flush(unit, iostat=status)` waits for that thread.
+fn flush_asynchronous(unit: c_int) {
+    #[repr(C)]
+    struct Statement {
+        flags: c_int,
+        unit: c_int,
+        before_status: [usize; 4],
+        status: *mut c_int,
+    }
+    const HAS_STATUS: c_int = 1 << 5;
+    type Run = unsafe extern "C" fn(*mut Statement);
+    // SAFETY: in this version the symbol is that statement, which uses only the fields that are set.
+    unsafe {
+        let name = c"_gfortran_st_flush".as_ptr();
+        let found = libc::dlvsym(libc::RTLD_DEFAULT, name, c"GFORTRAN_8".as_ptr());
+        if let Some(run) = std::mem::transmute::<*mut c_void, Option<Run>>(found) {
+            run(&mut Statement { flags: HAS_STATUS, unit, before_status: [0; _], status: &mut 0 });
+        }
     }
 }
 
@@ -94,12 +120,7 @@ fn units_of_files() -> Vec<Unit> {
     }
     // SAFETY: in this version the symbol is that statement.
     let inquire = unsafe { std::mem::transmute::<*mut c_void, Inquire>(found) };
-    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    let descriptors = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    // SAFETY: only reads the descriptor's flags.
-    let access = |it: c_int| unsafe { libc::fcntl(it, libc::F_GETFL) } & libc::O_ACCMODE;
-    let written = descriptors.filter(|&it| access(it) != libc::O_RDONLY && is_file(it));
-    written.map(|it| Unit::OfDescriptor(inquire, it)).collect()
+    written_files().into_iter().map(|it| Unit::OfDescriptor(inquire, it)).collect()
 }
 
 pub fn flush_units() {
@@ -141,9 +162,7 @@ fn flush_until_one_is_locked(
         // Not `gettid`, since `/proc` may show another namespace's ids.
         own_id.get_or_init(|| fs::read_link("/proc/thread-self").ok());
         while let Some(unit) = units.get(next.fetch_add(1, SeqCst)) {
-            let Some(unit) = unit.number() else { continue };
-            // SAFETY: the library passes over a unit that is not open.
-            unsafe { flush(&unit) };
+            unit.flush(flush);
         }
     };
     let worker = thread::Builder::new().spawn(work).ok()?;

@@ -17,6 +17,7 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixStream},
     },
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 pub use gridspan_model::mpi::{Incarnation, Rank};
@@ -96,9 +97,17 @@ impl Node {
         std::process::abort()
     }
 
+    /// Empties the program's buffers, and tells the node of those that cannot be emptied.
+    pub fn flush_buffers(&self) -> io::Result<()> {
+        static HAS_TOLD_OF_ANY: AtomicBool = AtomicBool::new(false);
+        let files = buffers::flush();
+        let is_news = HAS_TOLD_OF_ANY.swap(!files.is_empty(), Relaxed) || !files.is_empty();
+        if is_news { self.ask(&Request::Unflushed(files)) } else { Ok(()) }
+    }
+
     /// Returns once all ranks have called it, and their files are in a checkpoint.
     pub fn checkpoint(&self) -> io::Result<()> {
-        buffers::flush();
+        self.flush_buffers()?;
         let stream = self.send(&Request::Checkpoint)?;
         let mut answer = libc::pollfd { fd: stream.as_raw_fd(), events: libc::POLLIN, revents: 0 };
         // SAFETY: the preloaded library defines the function so, and `poll` is given one entry.

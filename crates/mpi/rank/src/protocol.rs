@@ -84,6 +84,17 @@ pub enum Request {
     /// The rank may be finishing a restart file after so many blocking collective calls of all ranks,
     /// and so many sends and receives since the last of those. Answered with `()`.
     Progress { collective: u64, messages: u64 },
+    /// Comes before a checkpoint or the end of a restart file. Answered with `()`.
+    Unflushed(Vec<UnflushedFile>),
+}
+
+/// A file for which a rank holds bytes that only the program itself can write out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnflushedFile {
+    pub name: String,
+    pub inode: u64,
+    /// It is whole only once it is closed. Any other is after its next write.
+    pub is_compressed: bool,
 }
 
 /// How many calls a rank reports at once.

@@ -91,6 +91,14 @@ fn any_lock_guards_any_file_however_it_ends() {
 }
 
 #[test]
+fn random_programs_without_races_get_the_answers_of_a_real_folder() {
+    let (lab, name) = (lab_of_two_slots_a_node(), "habits/generated");
+    println!("SEED={} replays this", std::env::var("SEED").unwrap_or("1".into()));
+    let ours = across_sites(&lab, name, "--sites north -N 2");
+    assert_eq!(ours.differences(&on_one_machine(name)), [""; 0]);
+}
+
+#[test]
 fn ranks_of_one_node_see_each_others_writes_and_their_dates() {
     let (lab, name) = (lab_of_two_slots_a_node(), "habits/one_node");
     let ours = across_sites(&lab, name, "--sites north -N 2");

@@ -76,7 +76,10 @@ fn compare_with_a_crash(mpi: &str, ways: [&'static str; 4]) {
         job.wait_for_lines(3 * 7);
         end_from(&mut job, 1, 5);
         let said = user.read(&format!("{way}.err"));
-        let named = format!("rows twice: {way}/table.0, {way}/table.1, {way}/table.2\n");
+        let mut names =
+            [format!("{way}/table.0, {way}/table.1, {way}/table.2"), "standard output".into()];
+        names.sort();
+        let named = format!("rows twice: {}\n", names.join(", "));
         assert!(said.contains(&named), "{said}");
         // The cut falls just after `MPI_File_open`, for which Open MPI has made a lock file.
         user.run(&format!("rm -f {way}/*.lock"));
@@ -165,25 +168,38 @@ fn a_link_from_a_ranks_own_folder_into_the_jobs_stays_a_link() {
 fn a_line_that_has_not_ended_is_in_the_checkpoint() {
     let user = &User::at("north");
     let script = [":>state; printf %04000d 0; :>state", "echo 1"];
-    let job = across_restart((user, "line"), "--checkpoint-on state", script, (1, 0));
+    let job = across_restart((user, "line"), "--checkpoint-on state", script, (1, 5));
     assert!(job.output() == "0".repeat(4000) + "1\n");
+
+    // The ranks' lines stay apart, both in a run that goes on and in a restart.
+    let part = "printf %2000s | tr ' ' $GRIDSPAN_RANK";
+    let take = user.lab.checkpoint();
+    let first = at_first(&format!("{part}; {take}; {part}; echo; {part}; {take}; exec sleep 600"));
+    fs::write(user.path("parts.sh"), format!("{first}; {part}; echo")).unwrap();
+    let mut job = user.start("parts", "-n 2 bash parts.sh");
+    end_from(&mut job, 2, 0);
+    assert!(sorted(&job.output()) == ["0", "0", "1", "1"].map(|rank| rank.repeat(4000)));
 }
 
-/// Each program takes whatever it finds for a whole step. On one machine it is killed before its `rest`.
+/// The program takes whatever it finds for a whole step. On one machine it is killed before its `rest`.
 #[test]
 fn a_program_that_trusts_half_a_step_finds_the_same_half_after_a_crash_on_one_machine() {
     let user = &User::at("north");
-    for (id, start, rest) in [
-        ("header", "echo 0 cells >state", "printf 1 1<>state"),
-        ("backup", "echo 1 >state; mv state state.old", "echo 2 >state"),
-    ] {
-        let look = "grep -H . state*";
-        let crash = format!("bash -c '{start}; kill -9 $$; {rest}'");
-        let alone = user.run(&format!("mkdir {id}-alone; cd {id}-alone; {crash}; {look}"));
-        let script = [&format!("{start}; {rest}"), look];
-        let job = across_restart((user, id), "--checkpoint-on 'state*'", script, (1, 0));
-        assert_eq!(job.output(), alone, "{id}");
-    }
+    let (start, rest) = ("echo 0 cells >state", "printf 1 1<>state");
+    let look = "grep -H . state*";
+    let crash = format!("bash -c '{start}; kill -9 $$; {rest}'");
+    let alone = user.run(&format!("mkdir alone; cd alone; {crash}; {look}"));
+    let script = [&format!("{start}; {rest}"), look];
+    let job = across_restart((user, "header"), "--checkpoint-on 'state*'", script, (1, 0));
+    assert_eq!(job.output(), alone);
+}
+
+#[test]
+fn a_backup_begins_the_next_step() {
+    let user = &User::at("north");
+    let script = ["echo 1 >state; mv state state.old; echo 2 >state", "grep -H . state*"];
+    let job = across_restart((user, "backup"), "--checkpoint-on 'state*'", script, (1, 0));
+    assert_eq!(job.output(), "state:1\n");
 }
 
 #[test]
@@ -343,13 +359,58 @@ fn buffers_are_flushed_also_if_the_pattern_marks_the_step() {
 }
 
 #[test]
-fn rows_in_a_cpp_file_stream_are_lost_just_as_in_a_crash_on_one_machine() {
+fn no_checkpoint_lacks_the_rows_of_a_cpp_stream() {
     let user = &User::at("north");
-    user.run(&format!("c++ -o solver {SOURCES}/file_stream.cpp && mkdir alone"));
-    let alone = user.run("cd alone; ! ../solver early && ../solver && cat table");
-    let script = ["../solver", "../solver; cat table"];
-    let job = across_restart((user, "stream"), "--checkpoint-on state", script, (2, 0));
-    assert_eq!([job.output(), alone], ["3\n", "3\n"]);
+    user.run(&format!("c++ -o solver {SOURCES}/file_stream.cpp"));
+    let watch = "--checkpoint-on state";
+    for (way, options, number) in [
+        ("held", watch, 0),
+        ("flushed", watch, 2),
+        ("late", watch, 2),
+        ("moved", "", 2),
+        ("called", "", 0),
+    ] {
+        // A table that grows after the restart file is always named.
+        let code = if way == "late" { 5 } else { 0 };
+        let run = format!("../solver {way}");
+        let job = across_restart(
+            (user, way),
+            options,
+            [&run, &format!("{run}; cat table")],
+            (number, code),
+        );
+        assert_eq!(job.output(), "1\n2\n3\n", "{way}");
+        assert_eq!(user.read(&format!("{way}.err")).contains("table has rows in"), number == 0);
+    }
+}
+
+#[test]
+fn no_checkpoint_lacks_the_rows_of_an_archive_or_an_asynchronous_unit() {
+    let user = &User::at("north");
+    let python = r#"
+import gzip
+for step in 1, 2, 3:
+    table = gzip.open("table", "at")
+    print(step, file=table)
+    if step == 1: table.close()
+    with gzip.open("state", "wt") as state: print(step, file=state)
+"#;
+    fs::write(user.path("packed.py"), python).unwrap();
+    let script = ["/usr/bin/python3 ../packed.py", "zcat -f table state"];
+    let options = "--checkpoint-on state --restart-files table";
+    let job = across_restart((user, "packed"), options, script, (1, 0));
+    assert_eq!(job.output(), "1\n1\n");
+    wait_for_words(&job, "table is packed");
+
+    let fortran = "open(10, file='table', asynchronous='yes'); write(10, *, asynchronous='yes') 1; wait(10)\n\
+                   do i = 1, 2; open(9, file='state'); write(9, *) i; close(9); end do\nend\n";
+    fs::write(user.path("unit.f90"), fortran).unwrap();
+    user.run("gfortran -pthread -o write unit.f90");
+    let script = ["../write", "xargs <table"];
+    assert_eq!(
+        across_restart((user, "unit"), "--checkpoint-on state", script, (1, 0)).output(),
+        "1\n"
+    );
 }
 
 #[test]

@@ -1,17 +1,25 @@
-// Each of three steps adds a row to a file stream, which is never flushed, and writes the restart file.
-// The first start is killed: with an argument just before the last restart file, and otherwise after it.
+// Each of three steps adds a row to a file stream, and writes the restart file. The argument says
+// when the stream is flushed. The first start is killed after the second step.
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
+#include <string>
 
-int main(int count, char **) {
+extern "C" int gridspan_checkpoint() __attribute__((weak));
+
+int main(int, char **words) {
+    std::string way = words[1];
     int step = 0;
     std::ifstream("state") >> step;
-    bool is_first = step == 0;
-    std::ofstream table("table", std::ios::app);
+    std::ofstream table;
+    if (way == "moved") table = std::ofstream("table", std::ios::app);
+    else table.open("table", std::ios::app);
     while (step++ < 3) {
         table << step << '\n';
-        if (is_first && step == 3 && count > 1) raise(SIGKILL);
+        if (way == "flushed" || way == "moved") table.flush();
         std::ofstream("state") << step;
+        if (way == "late") table.flush();
+        if (way == "moved" || way == "called") gridspan_checkpoint();
+        if (step == 2 && *std::getenv("GRIDSPAN_RESTARTS") == '0') std::ofstream("state"), raise(SIGKILL);
     }
-    if (is_first) raise(SIGKILL);
 }

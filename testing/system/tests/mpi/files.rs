@@ -186,6 +186,8 @@ fn an_id_knows_exports_linked_files_and_the_folders_that_its_job_made() {
         ("read", "cat ../mo$(echo del)", "rm ../model"),
         ("made", "mkdir -p out; touch out/own; ls out", "touch out/new"),
         ("missed", "mkdir -p in; ! cat in/go", "touch in/go"),
+        ("passing", "[ ! -e flag ]; :>flag; rm flag", "touch flag"),
+        ("rewritten", "[ -e flag ] && :>flag", "rm flag"),
         ("linked", "cat tw$(echo in)", keep_date),
         ("mode", "[ ! -x tw$(echo in) ]", "chmod +x twin"),
     ] {

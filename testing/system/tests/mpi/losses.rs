@@ -43,6 +43,8 @@ fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
     let own = "-n 1 --checkpoint-on state sh -c 'mv survey $GRIDSPAN_CHECKPOINT; exit 3'";
     user.fails(own, 3, "survey");
     assert_eq!(user.read("survey"), "shots\n");
+    user.fails(&own.replace("exit 3", "true"), 5, "survey");
+    assert_eq!(user.read("survey"), "shots\n");
     let filter = "cp survey /tmp; false </tmp/survey >survey";
     user.fails(&format!("--id filter -n 1 sh -c '{filter}'"), 1, "survey.before-filter");
     assert_eq!(user.read("survey.before-filter"), "shots\n");
@@ -389,4 +391,29 @@ fn nothing_that_went_wrong_at_the_edges_exits_with_0() {
     fs::write(user.path("window.c"), window).unwrap();
     user.run("mpicc.mpich -o window window.c");
     user.fails("-n 2 ./window", 1, "misplaces a window");
+}
+
+#[test]
+fn a_disk_that_has_room_again_at_the_end_costs_a_restart_with_a_shared_folder_too() {
+    let user = User::with_small_disks("north");
+    for end in ["true", "exit 3"] {
+        user.run("echo shots >table");
+        let fill = "[ $GRIDSPAN_RESTARTS != 0 ] || { cat /dev/zero >$TMPDIR/all; sleep 1; }";
+        let rewrite = "sort table >$TMPDIR/sorted; rm -f $TMPDIR/all; mv $TMPDIR/sorted table";
+        let end = format!("[ $GRIDSPAN_RESTARTS != 0 ] || {end}");
+        user.mpirun(&format!("-n 1 sh -c '{fill}; {rewrite}; {end}'"));
+        assert_eq!(user.read("table"), "shots\n");
+    }
+}
+
+#[test]
+fn an_empty_lock_file_may_be_opened_again_while_the_job_runs() {
+    let user = User::at("north");
+    user.run(":>lock");
+    let wait = format!("until [ -e {} ]; do sleep 0.05; done", user.gate());
+    let mut job = user.start("job", &format!("-n 1 sh -c 'flock lock echo begun; {wait}'"));
+    job.wait_for_lines(1);
+    user.run(":>lock");
+    user.open_gate();
+    job.expect_exit(0);
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod checkpoints;
 mod conflicts;
+mod crashes;
 mod deliveries;
 mod environment;
 mod errors;

@@ -71,3 +71,14 @@ fn shares_are_read_and_written_but_show_nothing_beside_them(user: &User) {
     ));
     assert_eq!(said, "tight\nin\n.solverrc data job\ntight\nagain\nout\n.ssh new\n");
 }
+
+#[test]
+fn an_urgent_job_for_a_drained_site_holds_up_no_ranks() {
+    let user = User::at("north");
+    let gateway = user.lab.options().hosts_at("west".parse().unwrap()).remove(0);
+    let mut drain = user.lab.exec_on(gateway.site, gateway.name, "gridspan");
+    drain.args(["drain", "west", "--home"]).arg(user.lab.folder().home(&gateway));
+    assert!(drain.status().unwrap().success());
+    user.run("gridspan submit --sites west --priority 1 --tasks 4 --reduce concat -- echo shot");
+    user.run("timeout 60 gridspan mpirun -n 2 --sites north true");
+}

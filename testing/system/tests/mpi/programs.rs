@@ -65,7 +65,8 @@ fn lammps_loses_the_site_that_wrote_its_checkpoint_and_finishes_from_that_checkp
     wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"].as_u64() > Some(0));
     user.lab.event(r#"{ do = "kill", what = "site", site = "north" }"#);
     user.open_gate();
-    job.expect_exit(0);
+    job.expect_exit(5);
+    assert!(user.read("melt.err").contains("rows twice: standard output\n"));
 
     let incarnations = &job.status()["mpi"]["incarnations"];
     let step = 25 * incarnations[1]["from_checkpoint"].as_u64().unwrap();

@@ -52,6 +52,7 @@ static void save(char step) {
   /* As parallel HDF5 does, to see whether the file is open already. */
   if (!MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_RDWR, MPI_INFO_NULL, &file)) MPI_File_close(&file);
   if (MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file)) exit(8);
+  MPI_File_set_size(file, 0), meet();
   MPI_File_write_at(file, rank, &step, 1, MPI_CHAR, MPI_STATUS_IGNORE);
   MPI_File_close(&file);
 }

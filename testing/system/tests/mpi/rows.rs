@@ -47,7 +47,7 @@ fn the_rows_of_all_ranks_are_cut_just_before_the_next_restart_file() {
         job.wait_for_lines(6 * 7);
         wait_until("the checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
         job.kill_rank(3);
-        job.expect_exit(0);
+        job.expect_exit(5);
         let output = job.output();
         for rank in 0..6 {
             let rows = output.lines().filter_map(|it| it.strip_prefix(&format!("rank {rank} ")));
@@ -57,7 +57,7 @@ fn the_rows_of_all_ranks_are_cut_just_before_the_next_restart_file() {
                 "starts, step 1, step 2, step 3, step 4, step 5, starts, step 4, step 5, step 6"
             );
         }
-        assert!(user.read(&format!("{mpi}.err")).contains("may be in the output twice"));
+        assert!(user.read(&format!("{mpi}.err")).contains("rows twice: standard output"));
         user.run("rm restart");
     }
 }

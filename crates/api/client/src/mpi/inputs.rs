@@ -141,13 +141,14 @@ fn outdated(id: &str, path: &Path, what: &str) -> Error {
 /// A path that the job has changed, and that is now neither as it was before nor as the job left it.
 /// One that ranks have not read counts too: they may have looked for it before they made it.
 fn changed_again(saved: &ChangeSet, directory: &Path) -> Option<PathBuf> {
-    let read = BTreeSet::from_iter(saved.inputs.iter().map(|(path, _)| &**path));
+    let found = saved.inputs.iter().chain(saved.seen.iter().flatten());
+    let found = BTreeSet::from_iter(found.map(|(path, _)| &**path));
     let left = saved.changes.iter().filter_map(|change| Some((&change.path, change.now.as_ref()?)));
     let left = BTreeMap::from_iter(left);
     let is_known = |path: &Path, change: &Change| {
         let Ok(Some(now)) = original(path) else {
             // A mere output is delivered again.
-            return change.now.is_none() || !read.contains(path);
+            return change.now.is_none() || !found.contains(path);
         };
         let entry = change.now.as_ref().and_then(|entry| match &entry.content {
             Content::HardLink(first) => left.get(first).copied(),

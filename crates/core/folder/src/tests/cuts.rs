@@ -248,7 +248,8 @@ fn a_step_of_several_restart_files_is_cut_before_its_first() {
     }
 }
 
-/// Each list has a bar wherever a cut fires. `R` is the rank, and a name after a minus is removed.
+/// Each list has a bar wherever a cut fires. `R` is the rank, a name after a minus is removed,
+/// and a plus changes the rest of the restart state.
 #[test]
 fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() {
     let (on, each): (fn(_) -> _, fn(_) -> _) = (Trigger::On, Trigger::Each);
@@ -269,6 +270,10 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
         (on, "r.{step}", "r.0.5 | r.0.75 | r.1", false),
         (on, "r.{step}.*", "r.0.5.1 r.0.5.2 r.0.7.1 r.0.7.2 | r.1.1 r.1.2", false),
         (on, "d0?_{step}", "d01_01-31_18:00 d02_01-31_18:00 | d01_02-01_00:00", false),
+        (on, "r.{step}.*", "+ r.1.u + r.1.v + r.2.u + r.2.v | + r.3.u + r.3.v | +", false),
+        (on, "r.{step}.*", "r.1.t -r.1.t r.1.t r.1.u | r.2.t -r.2.t r.2.t r.2.u | r.3.t", false),
+        (on, "r.{step}", "r.1 -r.1 r.2 | -r.2 r.3 | -r.3", false),
+        (each, "r.?.{step}", "r.R.1 -r.R.1 r.R.2 | -r.R.2 r.R.3 | + r.R.4", false),
         (each, "0/r.{step}.*", "r.0.R | r.1.R | r.2.R", false),
         (each, "0/r.*", "r.R.1.1 r.R.1.2 r.R.2.1", true),
         (each, "r.?.{step}.?", "r.R.1.1 r.R.1.2 | r.R.2.1", false),
@@ -281,6 +286,10 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
                 let name = word.replace('R', &rank.to_string());
                 let fired = match name.strip_prefix('-') {
                     Some(name) => job.discard(rank, &format!("0/{name}")),
+                    None if name == "+" => {
+                        let field = Intent::Continue(job.find("1/a").unwrap().0);
+                        job.announce(rank, Role::State, field)
+                    }
                     None => job.save(rank, &format!("0/{name}"), 0),
                 };
                 found.extend(fired.map(|_| "|"));
@@ -355,4 +364,13 @@ fn a_rank_that_skips_a_step_is_not_paired_with_the_others_earlier_one() {
         }
         assert_eq!(cuts, Vec::from_iter(expected.into_iter().map(|step| [step; 2])), "{pattern}");
     }
+}
+
+#[test]
+fn files_of_one_marked_step_may_follow_different_collective_calls() {
+    let mut job = Job::watching(Trigger::Each("r.{step}.*".into()), &[]);
+    for (rank, name, calls) in [(0, "r.1.a", 1), (1, "r.1.b", 1), (0, "r.1.index", 2)] {
+        assert_eq!(job.save(rank, name, calls), None);
+    }
+    assert_eq!(job.save(1, "r.2.b", 3), Some(Ok(())));
 }

@@ -17,7 +17,10 @@ use serde::{Deserialize, Serialize};
 /// A file set's list is one entry of the log, and must fit a frame with room to spare.
 pub const MAX_FILES: usize = 50_000;
 
-/// The same, for files with long names: a frame has 16 MiB.
+/// Stands for what the ranks print, among the names of [`Loss::Repeated`].
+pub const STANDARD_OUTPUT: &str = "standard output";
+
+/// As [`MAX_FILES`], for files with long names: a frame has 16 MiB.
 const MAX_LIST_BYTES: usize = (16 << 20) - (64 << 10);
 
 /// A message names this many lost files for each reason, and counts the rest.
@@ -250,7 +253,7 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
         ),
         (
             Loss::Repeated,
-            "the job went on from a restart file, and appended again to files that had grown after \
+            "the job went on from a restart file, and added again to outputs that had grown after \
              it, as it would after a crash on one cluster. These may have some rows twice",
         ),
     ];

@@ -7,7 +7,9 @@ pub mod record;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use call::*;
-pub use contents::{Contents, FileGroup, FolderId, Layout, Loss, MAX_FILES, Shape};
+pub use contents::{
+    Contents, FileGroup, FolderId, Layout, Loss, MAX_FILES, STANDARD_OUTPUT, Shape,
+};
 use gridspan_model::{
     JobId, Needs, Peer, Resources,
     mpi::{Incarnation, Mpi, Part},

@@ -70,6 +70,11 @@ impl AvailabilityTable {
             let blind = work.in_place.as_ref().map_or(0, |terms| terms.blind.slots);
             let free = free.saturating_sub(blind);
             let present = availability.slots(needs, |_| true).saturating_sub(blind);
+            if view.draining.contains(&site) {
+                found.promised += present;
+                found.promise.get_or_insert_with(|| format!("{site} is drained"));
+                continue;
+            }
             let grant = Grant::of(view, site, availability, (job, needs));
             found.offers.extend(reachable.contains(&site).then_some((leader, free.min(grant.now))));
             found.slots += present.min(grant.alone);

@@ -343,8 +343,11 @@ impl GangJob {
             },
         };
         let (is_short, waited) = (found.slots < needed, now - self.waiting_since);
-        self.stands_aside = is_short
-            && (halted.is_none() && now - self.fitted > COUNTING_TIME || found.promised > 0);
+        if halted.is_some() && !is_short {
+            self.fitted = now;
+        }
+        let short_for = (now - self.fitted).min(waited);
+        self.stands_aside = is_short && (short_for > COUNTING_TIME || found.promised > 0);
         self.job_record.progress.is_queued = !is_short;
         self.job_record.progress.waiting_for = Some(match () {
             _ if is_short => {

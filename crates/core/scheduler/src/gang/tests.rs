@@ -45,6 +45,7 @@ struct Consortium {
     cut_off: BTreeSet<usize>,
     /// Another job has every node.
     is_full: bool,
+    draining: BTreeSet<gridspan_model::Site>,
     tenancy: Arc<gridspan_protocol::site::Tenancy>,
 }
 
@@ -148,7 +149,7 @@ impl Consortium {
             catalog: &self.catalog,
             network,
             voters: &[replica],
-            draining: &Default::default(),
+            draining: &self.draining,
             wall_clock: self.now.0,
         };
         let commands = self.gang_scheduler.advance(self.now, view, |_| false);
@@ -558,4 +559,31 @@ fn a_job_waits_for_its_sites_hours_through_a_change_of_their_leaders() {
     consortium.tenancy = Arc::default();
     consortium.pass(1);
     assert_eq!(consortium.launches(0), [(0, 0)]);
+}
+
+#[test]
+fn a_job_for_a_site_that_is_lost_or_drained_lets_others_start_and_waits_for_it() {
+    for is_drained in [false, true] {
+        let mut all = Consortium::running();
+        let submit = |all: &mut Consortium, site: &str| {
+            let mut spec = JobSpec::clone(&all.catalog.job(JOB).unwrap().spec);
+            let Work::Mpi(work) = &mut spec.work else { unreachable!() };
+            let work = Arc::make_mut(work);
+            (work.ranks, work.sites, spec.name) = (2, vec![gateway(site).site], site.into());
+            all.catalog.apply(Command::Submit(Arc::new(spec)));
+            all.pass(2);
+        };
+        let runs = |all: &Consortium| {
+            [2, 3].map(|job| all.catalog.job(JobId(job)).unwrap().gang.live().is_some())
+        };
+        all.draining.extend(is_drained.then(|| gateway("b").site));
+        submit(&mut all, "b");
+        all.cut_off.extend((!is_drained).then_some(1));
+        all.pass(2 * LIMIT.as_secs());
+        submit(&mut all, "a");
+        assert_eq!(runs(&all), [false, true], "{is_drained}");
+        (all.cut_off, all.draining) = Default::default();
+        all.pass(2);
+        assert_eq!(runs(&all), [true, true], "{is_drained}");
+    }
 }

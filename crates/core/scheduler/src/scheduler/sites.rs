@@ -176,6 +176,7 @@ impl Sites {
         let fits = |kind: &Arc<Resources>| kind.slots(needs) > 0;
         view.network.reachable.iter().map(|peer| peer.site).any(|site| {
             needs.allows_site(site)
+                && !view.draining.contains(&site)
                 && self.nodes(site) >= needs.nodes.get().into()
                 && self.node_kinds(site).is_some_and(|kinds| kinds.iter().any(fits))
         })

@@ -15,8 +15,8 @@ pub async fn join(launcher: &RankLauncher, rank: Rank) {
     if let Err(error) = hand_in(launcher, rank).await {
         return give_up(launcher, error).await;
     }
-    let meet =
-        async { wire::read(&mut launcher.mux.open(&ChannelToProxy::Arrive(rank)).await?).await };
+    let arrival = ChannelToProxy::Arrive(rank, launcher.unflushed.take_objection(rank));
+    let meet = async { wire::read(&mut launcher.mux.open(&arrival).await?).await };
     // Without its site proxy, the rank is about to be killed.
     let Ok(()) = meet.await else { return std::future::pending().await };
 }
@@ -30,7 +30,7 @@ async fn hand_in(launcher: &RankLauncher, rank: Rank) -> Result<()> {
         folder.return_copy(rank, false).await?;
         folder.publish_for(Some(rank)).await;
     }
-    launcher.flushes.flush_all_of(rank).await;
+    launcher.flushes.mark_restart_point(Some(rank)).await;
     Ok(())
 }
 
@@ -43,22 +43,36 @@ pub async fn leave(launcher: &RankLauncher) {
     }
 }
 
+/// Why the restart files that seem finished must not make a checkpoint now.
+pub async fn objection(launcher: &RankLauncher) -> Option<String> {
+    let folder = launcher.folder.get()?;
+    if folder.keeps_restart_file_open().await {
+        let why = "a restart file was still open when the next was begun, and may not be whole";
+        return Some(format!("{why}. Close it first"));
+    }
+    launcher.unflushed.lasting_objection(folder).await
+}
+
 pub async fn obey(launcher: &RankLauncher, sweep: Sweep) {
     if let Some(folder) = launcher.folder.get() {
         folder.write_through(sweep == Sweep::Prepare);
         if sweep == Sweep::Arm {
             folder.withdraw_permits(None);
+            launcher.flushes.mark_restart_point(None).await;
         }
         if matches!(sweep, Sweep::Arm | Sweep::Prepare) {
             folder.publish_for(None).await;
         }
     }
     let Sweep::Taken(number) = sweep else { return };
-    launcher.flushes.mark_checkpoint(number).await;
-    if let Err(error) = require_room(launcher).await {
+    let outputs = launcher.flushes.mark_checkpoint(number).await;
+    let file = async {
+        require_room(launcher).await?;
+        snapshots::file(launcher, number, outputs).await
+    };
+    if let Err(error) = file.await {
         return give_up(launcher, error).await;
     }
-    snapshots::file(launcher, number).await;
     reads::require_admitted(launcher).await;
     launcher.say(FromRankLauncher::Taken(number)).await;
     snapshots::wait_for_room(launcher).await;

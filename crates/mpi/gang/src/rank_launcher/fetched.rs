@@ -127,7 +127,13 @@ pub async fn restore_checkpoint(launcher: &RankLauncher) -> Result<()> {
     for (&rank, folder) in &launcher.spec.ranks {
         let root = launcher.scratch.checkpoint(rank);
         fs::create_dir(&root)?;
-        for (name, &file) in folder {
+        let folder = &mut folder.clone();
+        if let Some(file) = folder.remove(Path::new(super::snapshots::UNENDED_LINE)) {
+            let copy = tempfile::NamedTempFile::new_in(launcher.scratch.copies())?;
+            fetch(launcher, file, copy.path()).await?;
+            launcher.flushes.restore(rank, fs::read(copy)?);
+        }
+        for (name, &file) in &*folder {
             ensure!(
                 stays_inside(name),
                 "the checkpoint names {name:?}, which is outside its folder"

@@ -21,6 +21,7 @@ mod room;
 mod scratch;
 mod service;
 mod snapshots;
+mod unflushed;
 mod workspace;
 
 use std::{
@@ -97,6 +98,7 @@ struct RankLauncher {
     /// The shared folder, once it is being mounted.
     folder: OnceLock<Arc<folder::Folder>>,
     flushes: Flushes,
+    unflushed: unflushed::Unflushed,
     /// What each rank has said in `MPI_Finalize`.
     waiting: Mutex<BTreeMap<Rank, Waiting>>,
     /// Each rank's process that is between `MPI_Init` and `MPI_Finalize`, by the id that it sees.
@@ -225,6 +227,7 @@ impl RankLauncher {
             software: OnceLock::new(),
             folder: OnceLock::new(),
             flushes: Flushes::default(),
+            unflushed: <_>::default(),
             waiting: Mutex::default(),
             in_mpi: Mutex::default(),
             with_library: Mutex::default(),
@@ -265,7 +268,12 @@ impl RankLauncher {
     /// Called when the ranks have ended.
     async fn publish_files(&self) {
         if let Some(folder) = self.folder.get() {
-            if let Err(error) = folder.return_copies(self.is_cancelled().await).await {
+            let is_cancelled = self.is_cancelled().await;
+            // A file that was cut short in `$TMPDIR` may have been moved into the folder.
+            if folder.is_mounted() && !is_cancelled && self.room.has_been_full() {
+                self.cordon(self.locate(&anyhow::anyhow!("the node's disk has been full"))).await;
+            }
+            if let Err(error) = folder.return_copies(is_cancelled).await {
                 self.give_up_on_disk(error.context("the ranks' files cannot be read")).await;
             }
             folder.publish_all().await;
@@ -290,7 +298,7 @@ impl RankLauncher {
             return self.say(FromRankLauncher::Lost(why)).await;
         }
         let failure = failure(exit_code, message);
-        match self.node.services.is_disk_full(None).await {
+        match self.may_have_lacked_room().await {
             true => self.cordon(format!("{}, and its disk is full", failure.message)).await,
             false => self.say(FromRankLauncher::Failed(failure)).await,
         }

@@ -1,6 +1,16 @@
 //! Sends on what a rank prints, in whole lines so that ranks do not cut into each other's.
 
-use std::{fs::File, io::Read, os::fd::AsFd, sync::Mutex, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::Read,
+    os::fd::AsFd,
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::{Bytes, BytesMut};
 use gridspan_model::mpi::Rank;
@@ -46,19 +56,29 @@ struct Forwarders {
     all: Vec<(Option<Rank>, mpsc::UnboundedSender<Flush>)>,
     /// The latest checkpoint, which some ranks may start after.
     taken: u64,
+    /// The lines that ranks had begun at the checkpoint from which they start.
+    restored: BTreeMap<Rank, Vec<u8>>,
 }
 
-/// A request to send all that has been printed. A task answers it by dropping it.
+/// A request to send all whole lines that have been printed.
 struct Flush {
     reason: Reason,
-    _answer: oneshot::Sender<()>,
+    answer: oneshot::Sender<Standing>,
+}
+
+/// Where one rank's output stands.
+pub struct Standing {
+    /// The start of a line. A checkpoint keeps it, since to show it would mix it with other ranks'.
+    pub unended: Bytes,
+    /// It has printed since its restart state was whole, and may print the same after a restart.
+    pub is_ahead: bool,
 }
 
 #[derive(Clone, Copy)]
 enum Reason {
     WholeLines,
-    /// The start of a line goes too.
-    Everything,
+    /// A restart would go on from here.
+    RestartPoint,
     /// What is printed next belongs after this checkpoint.
     Checkpoint(u64),
 }
@@ -69,25 +89,37 @@ impl Flushes {
         self.ask(Reason::WholeLines, |_| true).await;
     }
 
-    /// The same for one rank's standard output, even if its last line has not ended.
-    pub async fn flush_all_of(&self, rank: Rank) {
-        self.ask(Reason::Everything, |source| source == Some(rank)).await;
+    /// A restart would have this rank, or every rank, go on from where it is now.
+    pub async fn mark_restart_point(&self, rank: Option<Rank>) {
+        self.ask(Reason::RestartPoint, |source| source.is_some() && rank.or(source) == source)
+            .await;
     }
 
     /// A restart from this checkpoint undoes what the ranks print from now on.
-    pub async fn mark_checkpoint(&self, number: u64) {
+    pub async fn mark_checkpoint(&self, number: u64) -> BTreeMap<Rank, Standing> {
         lock(&self.0).taken = number;
-        self.ask(Reason::Checkpoint(number), |source| source.is_some()).await;
+        self.ask(Reason::Checkpoint(number), |source| source.is_some()).await
     }
 
-    async fn ask(&self, reason: Reason, is_asked: impl Fn(Option<Rank>) -> bool) {
+    /// What the rank prints first will continue this line.
+    pub fn restore(&self, rank: Rank, unended: Vec<u8>) {
+        lock(&self.0).restored.insert(rank, unended);
+    }
+
+    async fn ask(
+        &self,
+        reason: Reason,
+        is_asked: impl Fn(Option<Rank>) -> bool,
+    ) -> BTreeMap<Rank, Standing> {
         let mut answers = Vec::new();
-        for (_, forwarder) in lock(&self.0).all.iter().filter(|(source, _)| is_asked(*source)) {
-            let (_answer, answer) = oneshot::channel();
-            let _ = forwarder.send(Flush { reason, _answer });
-            answers.push(answer);
+        for &(source, ref forwarder) in
+            lock(&self.0).all.iter().filter(|(source, _)| is_asked(*source))
+        {
+            let (answer, answered) = oneshot::channel();
+            let _ = forwarder.send(Flush { reason, answer });
+            answers.push(async move { source.zip(answered.await.ok()) });
         }
-        futures::future::join_all(answers).await;
+        futures::future::join_all(answers).await.into_iter().flatten().collect()
     }
 }
 
@@ -96,11 +128,13 @@ impl Flushes {
 struct Sender<'a> {
     launcher: &'a RankLauncher,
     stream: Stream,
+    sent_bytes: &'a AtomicUsize,
 }
 
 impl Sender<'_> {
     async fn send(self, bytes: Bytes) {
         if !bytes.is_empty() {
+            self.sent_bytes.fetch_add(bytes.len(), Relaxed);
             self.launcher.say(FromRankLauncher::Printed(self.stream, bytes)).await;
         }
     }
@@ -119,16 +153,22 @@ pub fn forward(
     forwarders.all.push((rank, forwarder));
     let taken = launcher.spec.checkpoint.max(forwarders.taken);
     let stream = rank.map_or(Stream::Error, |_| Stream::Output(taken));
-    send_all(Sender { launcher, stream }, pipe, requests, ended)
+    let restored = rank.and_then(|rank| forwarders.restored.remove(&rank)).unwrap_or_default();
+    async move {
+        let sender = Sender { launcher, stream, sent_bytes: &AtomicUsize::new(0) };
+        send_all(sender, pipe, restored[..].into(), requests, ended).await
+    }
 }
 
 async fn send_all(
     mut sender: Sender<'_>,
     mut source: pipe::Receiver,
+    mut pending: BytesMut,
     mut requests: mpsc::UnboundedReceiver<Flush>,
     ended: CancellationToken,
 ) {
-    let mut pending = BytesMut::new();
+    let restored_bytes = pending.len();
+    let mut bytes_at_restart_point = restored_bytes;
     loop {
         let stop = async {
             tokio::select! {
@@ -136,7 +176,9 @@ async fn send_all(
                 request = requests.recv() => request,
             }
         };
-        let Some(Some(request)) = send_lines(sender, &mut source, &mut pending, stop).await else {
+        let Some(Some(request)) =
+            send_lines(sender, &mut source, &mut pending, restored_bytes, stop).await
+        else {
             break;
         };
         // Only a real read makes a terminal hand on all that was written to it. A rank that never
@@ -146,57 +188,42 @@ async fn send_all(
             let _ = Read::take(File::from(source), FINAL_OUTPUT_BYTES).read_to_end(&mut waiting);
             pending.extend(waiting);
         }
-        let end = match request.reason {
-            Reason::Everything => pending.len(),
-            Reason::WholeLines => whole_lines(&pending),
-            Reason::Checkpoint(_) => finish_line(&mut source, &mut pending).await,
-        };
-        sender.send(pending.split_to(end).freeze()).await;
-        if let Reason::Checkpoint(number) = request.reason {
-            sender.stream = Stream::Output(number);
-            sender.send(pending.split_to(whole_lines(&pending)).freeze()).await;
+        sender.send(pending.split_to(whole_lines(&pending)).freeze()).await;
+        let printed_bytes = sender.sent_bytes.load(Relaxed) + pending.len();
+        let mut unended = Bytes::new();
+        match request.reason {
+            Reason::WholeLines => {}
+            Reason::RestartPoint => bytes_at_restart_point = printed_bytes,
+            Reason::Checkpoint(number) => {
+                sender.stream = Stream::Output(number);
+                unended = Bytes::copy_from_slice(&pending);
+            }
         }
+        let is_ahead = printed_bytes > bytes_at_restart_point;
+        let _ = request.answer.send(Standing { unended, is_ahead });
     }
     let mut rest = Vec::new();
     let _ =
         timeout(FINAL_OUTPUT_TIME, source.take(FINAL_OUTPUT_BYTES).read_to_end(&mut rest)).await;
-    send_lines(sender, &rest[..], &mut pending, std::future::pending::<()>()).await;
-}
-
-/// How much of what is pending belongs before a checkpoint: all that has been printed, and the rest
-/// of its last line if that comes soon, so that no other rank's rows cut into it.
-async fn finish_line(source: &mut pipe::Receiver, pending: &mut BytesMut) -> usize {
-    let printed = pending.len();
-    let Some(last) = printed.checked_sub(1) else { return 0 };
-    let line_end = async {
-        let mut searched = last;
-        loop {
-            if let Some(place) = pending[searched..].iter().position(|&byte| byte == b'\n') {
-                return searched + place + 1;
-            }
-            searched = pending.len();
-            pending.reserve(READ_BYTES);
-            if searched > LONGEST_LINE_BYTES || !matches!(source.read_buf(pending).await, Ok(1..)) {
-                return printed;
-            }
-        }
-    };
-    timeout(PROMPT_PATIENCE, line_end).await.unwrap_or(printed)
+    send_lines(sender, &rest[..], &mut pending, 0, std::future::pending::<()>()).await;
 }
 
 /// Sends lines to the end of `source`, unless told to `stop`, which leaves the start of a line
-/// `pending`.
+/// `pending`. The `restored_bytes` of a line wait for however long their rank takes to start.
 async fn send_lines<T>(
     sender: Sender<'_>,
     mut source: impl AsyncRead + Unpin,
     pending: &mut BytesMut,
+    restored_bytes: usize,
     stop: impl Future<Output = T>,
 ) -> Option<T> {
     let (mut is_open, mut stop) = (true, std::pin::pin!(stop));
     while is_open {
         pending.reserve(READ_BYTES);
         let searched = pending.len();
-        let read = timeout(limits(pending).0, source.read_buf(pending));
+        let has_printed = sender.sent_bytes.load(Relaxed) + searched > restored_bytes;
+        let patience = if has_printed { limits(pending).0 } else { Duration::MAX };
+        let read = timeout(patience, source.read_buf(pending));
         let read = tokio::select! {
             biased;
             reason = &mut stop => return Some(reason),

@@ -99,11 +99,11 @@ pub async fn answer_site_proxy(launcher: Arc<RankLauncher>, incoming: Incoming) 
             }
             (ChannelToLauncher::Sweep(sweep), mut channel) => {
                 cuts::obey(&launcher, sweep).await;
-                let is_open = match launcher.folder.get().filter(|_| sweep == Sweep::Prepare) {
-                    Some(folder) => folder.keeps_restart_file_open().await,
-                    None => false,
+                let objection = match sweep {
+                    Sweep::Prepare => cuts::objection(&launcher).await,
+                    _ => None,
                 };
-                wire::write(&mut channel, &is_open).await?;
+                wire::write(&mut channel, &objection).await?;
                 channel.shutdown().await
             }
             (ChannelToLauncher::Recall(recall), mut channel) => {
@@ -198,6 +198,10 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
         Request::Progress { collective, messages } => {
             let calls = gridspan_folder::Calls { collective, messages };
             launcher.folder.get().inspect(|folder| folder.note_calls(from, calls));
+            wire::write(&mut stream, &()).await
+        }
+        Request::Unflushed(files) => {
+            super::unflushed::note(launcher, from, files).await;
             wire::write(&mut stream, &()).await
         }
         Request::ClientApi => relay(launcher, &mut stream, ChannelToProxy::ClientApi).await,

@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    io::{self, Read},
+    io::{self, Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, OnceLock, Weak},
@@ -16,17 +16,18 @@ use gridspan_model::{
     job::Blob,
     mpi::{File, Folder, Rank},
 };
-use gridspan_protocol::gang::{Contents, FileGroup, FileSet, Layout};
+use gridspan_protocol::gang::{Contents, FileGroup, FileSet, Layout, Loss, STANDARD_OUTPUT};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
 use super::{
     RankLauncher,
     listing::{self, Listing},
+    printing::Standing,
     private,
 };
 use crate::{
-    identify, lock,
+    identify, identify_bytes, lock,
     protocol::{FromRankLauncher, Stream},
     tasks::blocking,
 };
@@ -37,6 +38,9 @@ const MAX_UNSAVED: usize = 32;
 
 /// Ranks that have waited for this long are told why.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(60);
+
+/// Among a rank's files, this name has the line that it had begun to print. No real file has it.
+pub const UNENDED_LINE: &str = "";
 
 /// The copies of checkpoints that one rank launcher holds until they are saved.
 pub struct Snapshots {
@@ -60,6 +64,7 @@ struct State {
 struct Checkpoint {
     snapshots: BTreeMap<Rank, Snapshot>,
     scratch_sizes: BTreeSet<u64>,
+    is_output_ahead: bool,
 }
 
 #[derive(Clone, Default)]
@@ -67,6 +72,16 @@ struct Snapshot {
     folder: Folder,
     layout: Layout,
     copies: Vec<Arc<TempPath>>,
+}
+
+impl State {
+    fn add(&mut self, snapshot: &mut Snapshot, name: PathBuf, file: File, copy: TempPath) {
+        let known = self.copies.entry(file.blob).or_default();
+        let copy = known.upgrade().unwrap_or_else(|| Arc::new(copy));
+        *known = Arc::downgrade(&copy);
+        snapshot.folder.insert(name, file);
+        snapshot.copies.push(copy);
+    }
 }
 
 impl Snapshots {
@@ -106,6 +121,9 @@ impl Snapshots {
         state.copies.retain(|_, copy| copy.strong_count() > 0);
         let checkpoint = state.checkpoints.get(&number).context("a checkpoint is missing")?;
         contents.scratch_sizes.extend(&checkpoint.scratch_sizes);
+        contents
+            .lost
+            .extend(checkpoint.is_output_ahead.then(|| (Loss::Repeated, STANDARD_OUTPUT.into())));
         for (&rank, snapshot) in &checkpoint.snapshots {
             contents.folders.insert(FileGroup::Rank(rank), snapshot.folder.clone());
             contents.layouts.insert(rank, snapshot.layout.clone());
@@ -131,12 +149,28 @@ pub async fn take(launcher: &RankLauncher, rank: Rank) -> Result<()> {
 }
 
 /// Keeps what the ranks have handed in as this checkpoint's.
-pub async fn file(launcher: &RankLauncher, number: u64) {
+pub async fn file(
+    launcher: &RankLauncher,
+    number: u64,
+    outputs: BTreeMap<Rank, Standing>,
+) -> Result<()> {
     let scratch_sizes = blocking(private::sizer(launcher)).await;
+    let is_output_ahead = outputs.values().any(|output| output.is_ahead);
     let state = &mut *lock(&launcher.snapshots.state);
-    state
-        .checkpoints
-        .insert(number, Checkpoint { snapshots: state.handed_in.clone(), scratch_sizes });
+    let mut snapshots = state.handed_in.clone();
+    for (rank, output) in outputs.into_iter().filter(|(_, output)| !output.unended.is_empty()) {
+        let mut copy = NamedTempFile::new_in(launcher.scratch.copies())?;
+        copy.write_all(&output.unended)?;
+        let file = File { blob: identify_bytes(&output.unended[..])?, executable: false };
+        state.add(
+            snapshots.entry(rank).or_default(),
+            UNENDED_LINE.into(),
+            file,
+            copy.into_temp_path(),
+        );
+    }
+    state.checkpoints.insert(number, Checkpoint { snapshots, scratch_sizes, is_output_ahead });
+    Ok(())
 }
 
 /// The wait ends, since the scheduler asks for the latest checkpoint once it has saved the last.
@@ -233,11 +267,7 @@ async fn copy(
     let mut snapshot = Snapshot { layout, ..Snapshot::default() };
     let mut state = lock(&launcher.snapshots.state);
     for (name, (file, copy)) in copied {
-        let known = state.copies.entry(file.blob).or_default();
-        let copy = known.upgrade().unwrap_or_else(|| Arc::new(copy));
-        *known = Arc::downgrade(&copy);
-        snapshot.folder.insert(name, file);
-        snapshot.copies.push(copy);
+        state.add(&mut snapshot, name, file, copy);
     }
     Ok(snapshot)
 }

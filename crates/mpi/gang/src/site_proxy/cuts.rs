@@ -32,6 +32,8 @@ pub struct Cuts {
     latest: sync::Mutex<u64>,
     /// The ranks that are inside `gridspan_checkpoint()`.
     arrived: Mutex<BTreeSet<Rank>>,
+    /// Why one of them must not be saved as it is.
+    objection: Mutex<Option<String>>,
     /// Counts the calls that all ranks have made. `None` once a rank will make no more.
     meetings: watch::Sender<Option<u64>>,
     /// A rank of this site has said so.
@@ -41,15 +43,15 @@ pub struct Cuts {
 
 impl Cuts {
     pub fn new(checkpoint: u64) -> Self {
-        let (arrived, has_left, has_explained) = Default::default();
+        let (arrived, objection, has_left, has_explained) = Default::default();
         let (latest, meetings) = (sync::Mutex::new(checkpoint), watch::Sender::new(Some(0)));
-        Self { latest, arrived, meetings, has_left, has_explained }
+        Self { latest, arrived, objection, meetings, has_left, has_explained }
     }
 }
 
 /// Returns once the checkpoint for which this rank of the site has called is taken.
-pub async fn arrive(proxy: &Arc<SiteProxy>, rank: Rank) {
-    require(proxy, leader(proxy), CutCall::Arrive(rank, clock(proxy))).await;
+pub async fn arrive(proxy: &Arc<SiteProxy>, rank: Rank, objection: Option<String>) {
+    require(proxy, leader(proxy), CutCall::Arrive(rank, objection, clock(proxy))).await;
 }
 
 pub async fn leave(proxy: &Arc<SiteProxy>) {
@@ -72,14 +74,11 @@ pub async fn announce(proxy: &Arc<SiteProxy>, rank: Rank, role: Role, intent: In
         );
         explain(proxy, &why);
     }
-    let is_open = may_fire && sweep(proxy, Sweep::Prepare).await;
-    let fires = may_fire && !is_open;
+    let objection = if may_fire { sweep(proxy, Sweep::Prepare).await } else { None };
+    let fires = may_fire && objection.is_none();
     sequencer::with_arming(proxy, |arming, tree| arming.announce(tree, rank, role, &intent, fires));
-    if is_open {
-        explain(
-            proxy,
-            "a restart file was still open when the next was begun, and may not be whole. Close it first",
-        );
+    if let Some(why) = objection {
+        explain(proxy, &why);
         sweep(proxy, Sweep::Skipped).await;
     }
     if !fires {
@@ -130,19 +129,22 @@ pub async fn serve(proxy: &Arc<SiteProxy>, from: Peer, mut stream: Stream) -> io
     stream.shutdown().await
 }
 
-async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> (Clock, bool) {
+async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> (Clock, Option<String>) {
     match call {
-        CutCall::Arrive(rank, clock) => {
+        CutCall::Arrive(rank, objection, clock) => {
             catch_up(proxy, &clock).await;
+            if objection.is_some() {
+                *lock(&proxy.cuts.objection) = objection;
+            }
             meet(proxy, rank).await;
         }
         CutCall::Leave => _ = proxy.cuts.meetings.send_replace(None),
         CutCall::Sweep(sweep) => {
-            let is_open = sweep_site(proxy, sweep).await;
-            return (clock(proxy), is_open);
+            let objection = sweep_site(proxy, sweep).await;
+            return (clock(proxy), objection);
         }
     }
-    (clock(proxy), false)
+    (clock(proxy), None)
 }
 
 async fn meet(proxy: &Arc<SiteProxy>, rank: Rank) {
@@ -170,6 +172,9 @@ async fn meet(proxy: &Arc<SiteProxy>, rank: Rank) {
 /// Every rank has published its own files.
 fn take_called(proxy: &Arc<SiteProxy>) -> futures::future::BoxFuture<'_, ()> {
     Box::pin(async move {
+        if let Some(why) = lock(&proxy.cuts.objection).take() {
+            return explain(proxy, &why);
+        }
         let mut latest = proxy.cuts.latest.lock().await;
         if proxy.folder.is_some() {
             sequencer::cut(proxy, true).expect("no file spoils a checkpoint that ranks call for");
@@ -191,24 +196,24 @@ fn explain(proxy: &SiteProxy, why: &str) {
 }
 
 /// Returns once all nodes have obeyed, and the log has what they have published.
-/// Tells whether a restart file that seems finished is still open on any.
-async fn sweep(proxy: &Arc<SiteProxy>, sweep: Sweep) -> bool {
+/// Gives the reason of any that objects to a cut.
+async fn sweep(proxy: &Arc<SiteProxy>, sweep: Sweep) -> Option<String> {
     let sites = proxy.launch.parts.iter().map(|part| async move {
-        let (clock, is_open) = require(proxy, part.gateway, CutCall::Sweep(sweep)).await;
+        let (clock, objection) = require(proxy, part.gateway, CutCall::Sweep(sweep)).await;
         catch_up(proxy, &clock).await;
-        is_open
+        objection
     });
-    join_all(Vec::from_iter(sites)).await.contains(&true)
+    join_all(Vec::from_iter(sites)).await.into_iter().flatten().next()
 }
 
-async fn sweep_site(proxy: &SiteProxy, sweep: Sweep) -> bool {
+async fn sweep_site(proxy: &SiteProxy, sweep: Sweep) -> Option<String> {
     let nodes = proxy.launchers.values().map(|launcher| async move {
         let mut node =
             proxy.mux_of(launcher.ranks[0])?.open(&ChannelToLauncher::Sweep(sweep)).await?;
-        wire::read::<bool>(&mut node).await
+        wire::read::<Option<String>>(&mut node).await
     });
     match try_join_all(Vec::from_iter(nodes)).await {
-        Ok(answers) => answers.contains(&true),
+        Ok(answers) => answers.into_iter().flatten().next(),
         Err(error) => {
             // The node's own death is the better reason, if it is known by now.
             tokio::time::sleep(crate::protocol::HEARTBEAT).await;
@@ -221,7 +226,7 @@ async fn sweep_site(proxy: &SiteProxy, sweep: Sweep) -> bool {
 }
 
 /// No checkpoint can be taken without the answer, so the job is halted if none comes.
-async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> (Clock, bool) {
+async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> (Clock, Option<String>) {
     match ask(proxy, gateway, call).await {
         Ok(clock) => clock,
         Err(error) => {
@@ -231,7 +236,11 @@ async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> (Clock
     }
 }
 
-async fn ask(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> io::Result<(Clock, bool)> {
+async fn ask(
+    proxy: &Arc<SiteProxy>,
+    gateway: Peer,
+    call: CutCall,
+) -> io::Result<(Clock, Option<String>)> {
     if gateway == proxy.me() {
         return Ok(answer(proxy, call).await);
     }

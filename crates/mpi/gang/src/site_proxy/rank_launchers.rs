@@ -73,11 +73,11 @@ async fn answer(proxy: Arc<SiteProxy>, node: NodeId, incoming: Incoming) -> io::
         ChannelToProxy::IsCancelled => {
             wire::write(&mut channel, &proxy.cancelled.is_cancelled()).await?
         }
-        ChannelToProxy::Arrive(rank) if proxy.node_of.get(&rank) == Some(&node) => {
-            cuts::arrive(&proxy, rank).await;
+        ChannelToProxy::Arrive(rank, objection) if proxy.node_of.get(&rank) == Some(&node) => {
+            cuts::arrive(&proxy, rank, objection).await;
             wire::write(&mut channel, &()).await?
         }
-        ChannelToProxy::Arrive(_) => return Err(io::ErrorKind::PermissionDenied.into()),
+        ChannelToProxy::Arrive(..) => return Err(io::ErrorKind::PermissionDenied.into()),
         ChannelToProxy::Leave => cuts::leave(&proxy).await,
         ChannelToProxy::Calls(rank, calls) => {
             let disagreement = lock(&proxy.calls).compare(rank, calls);

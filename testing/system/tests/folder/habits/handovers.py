@@ -1,5 +1,6 @@
 """Two ranks hand files and locks over to each other, and note what they find."""
 
+import contextlib
 import fcntl
 import os
 import struct
@@ -68,7 +69,39 @@ def a_close_during_the_wait_for_a_lock() -> None:
             fcntl.lockf(shared, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-for habit in offsets_after_a_cut, a_close_moves_a_date, locks_refused_after_a_close, a_close_during_the_wait_for_a_lock:
+def a_lock_that_must_not_wait() -> None:
+    with open("task", "a") as task:
+        if world.rank == 0:
+            fcntl.flock(task, fcntl.LOCK_EX)
+        world.Barrier()
+        began = time.monotonic()
+        for _ in range(30 * world.rank):
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(task, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        assert time.monotonic() - began < 30, "each refusal has waited for a second"
+        world.Barrier()
+
+
+def deadlocks() -> int:
+    with open(f"own.{world.rank}", "a") as own, open(f"own.{1 - world.rank}", "a") as other:
+        fcntl.lockf(own, fcntl.LOCK_EX)
+        world.Barrier()
+        try:
+            fcntl.lockf(other, fcntl.LOCK_EX)
+            found = 0
+        except OSError as error:
+            found = error.errno
+    return world.allreduce(found)
+
+
+for habit in (
+    offsets_after_a_cut,
+    a_close_moves_a_date,
+    locks_refused_after_a_close,
+    a_close_during_the_wait_for_a_lock,
+    a_lock_that_must_not_wait,
+    deadlocks,
+):
     try:
         found = repr(habit())
     except BlockingIOError:

@@ -191,6 +191,9 @@ impl Folder {
                 {
                     self.note_input(id, found);
                 }
+                if is_new && flags & libc::O_DSYNC != 0 {
+                    self.require_bytes(id, rank);
+                }
                 let role = match flags & libc::O_ACCMODE {
                     libc::O_RDONLY => None,
                     _ => self.role_in(&Intent::Continue(id)).await,

@@ -43,8 +43,8 @@ impl Folder {
         waiting: Option<CancellationToken>,
     ) -> Outcome<()> {
         self.publish_guarded().await;
-        // Linux reports the end of an `flock` only some time after the holder's `close` returns.
-        let waits = waiting.is_some() || wanted.owner.is_flock;
+        // Linux reports no close of a folder, so the sequencer cannot tell that its lock is ending.
+        let waits = waiting.is_some() || lock(&self.handles).file(wanted.inode).is_none();
         let request = || Request::Submit(0, Submission::Lock { lock: wanted.clone(), waits });
         while let Err(refusal) = self.proxy.ask(request()).await {
             match (refusal, &waiting) {
@@ -81,8 +81,7 @@ impl Folder {
             self.unlock_where(inode, is_ended).await;
         }
         let notices = lock(&self.handles).lockers(inode).map(|lockers| {
-            let own =
-                lockers.iter().filter(|&(owner, &through)| through == number && !owner.is_flock);
+            let own = lockers.iter().filter(|&(_, &through)| through == number);
             let notices = own.map(|(&owner, _)| Submission::MayUnlock(inode, owner));
             Vec::from_iter(notices.map(|notice| self.proxy.ask(Request::Submit(0, notice))))
         });

@@ -334,6 +334,7 @@ impl Folder {
             Refusal::NotEmpty => Errno::ENOTEMPTY,
             Refusal::Loop => Errno::EINVAL,
             Refusal::OtherDevice => Errno::EXDEV,
+            Refusal::Deadlock => Errno::EDEADLK,
             Refusal::Locked => Errno::EAGAIN,
             Refusal::Denied(why) if why == gridspan_folder::TOO_LONG => {
                 self.refuse(Errno::ENAMETOOLONG, &why)

@@ -115,6 +115,10 @@ impl OpenFile {
         self.state.lock().await.bytes
     }
 
+    pub async fn last_write(&self) -> Modified {
+        self.state.lock().await.drafted
+    }
+
     /// The stamp of the user's file that this began as, unless the job has changed its contents.
     pub async fn original_stamp(&self, folder: &Folder) -> Outcome<u64> {
         let mut state = self.state.lock().await;

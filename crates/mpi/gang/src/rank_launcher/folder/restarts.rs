@@ -14,7 +14,7 @@ use fuser::Errno;
 use futures::future::{join_all, try_join_all};
 use gridspan_folder::{Calls, InodeId, Intent, Operation, Role, Tree};
 use gridspan_model::{
-    folder::Kind,
+    folder::{Kind, Modified},
     mpi::{Rank, Trigger},
 };
 use tokio::{sync::OnceCell, time::sleep};
@@ -110,6 +110,9 @@ impl Folder {
         if finished.is_some() {
             self.withdraw_permits(Some(rank));
             self.publish_for(Some(rank)).await;
+            if let Some(launcher) = self.launcher.upgrade() {
+                launcher.flushes.mark_restart_point(Some(rank)).await;
+            }
         }
         let calls = lock(&self.restarts.calls).get(&rank).copied().unwrap_or_default();
         let _ = self.proxy.ask(Request::Submit(rank, Submission::End { finished, calls })).await;
@@ -154,6 +157,13 @@ impl Folder {
         let permit = Permit { role: Role::Restart, announced, was_emptied: false };
         permits.entry((rank, id)).or_insert(permit);
         is_new
+    }
+
+    /// MPI-IO makes a new file on one rank, and closes it before all open it.
+    pub(super) fn require_bytes(&self, id: InodeId, rank: Rank) {
+        lock(&self.restarts.permits)
+            .entry((rank, id))
+            .and_modify(|permit| permit.was_emptied = true);
     }
 
     /// Comes before each change through a handle.
@@ -224,6 +234,13 @@ impl Folder {
             sleep(RELEASE_STEP).await;
         }
         true
+    }
+
+    /// When this node last wrote to a file. `None` unless the rank has it open for writing.
+    pub async fn last_write(&self, id: InodeId, rank: Rank) -> Option<Modified> {
+        let is_open = lock(&self.handles).is_written_by(id, rank, None);
+        let file = lock(&self.handles).file(id).filter(|_| is_open)?;
+        Some(file.last_write().await)
     }
 
     /// The next change to the rest of the restart state, by this rank or by any, must be announced.

@@ -144,9 +144,7 @@ pub async fn list(
     let mut scratch_sizes = std::mem::take(&mut *contents.scratch_sizes);
     let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
     let mut tree = tree_of(proxy, folder, file_set).await;
-    if file_set != FileSet::Outputs {
-        scratch_sizes.extend(tree.own_sizes());
-    }
+    scratch_sizes.extend(tree.own_sizes());
     if !matches!(file_set, FileSet::Checkpoint(_)) {
         tree.drop_own_folders();
     }
@@ -177,7 +175,9 @@ pub async fn list(
     }
     // A copy is of every file, and nobody knows which of them ranks have read.
     if file_set != FileSet::Printed && !is_copied {
-        let read = tree.read_files().map(|it| (it.path.to_path_buf(), it.original.clone()));
+        // All ranks have found an empty file empty, whatever has become of it.
+        let read = tree.read_files().filter(|file| file.original.bytes > 0);
+        let read = read.map(|it| (it.path.to_path_buf(), it.original.clone()));
         let last = (file_set == FileSet::Outputs).then_some(proxy.launch.work.outage_limit);
         let replaced = tree.replaced().collect();
         let Ok(unchecked) = proxy.base.verify(&Vec::from_iter(read), &replaced, last).await else {

@@ -111,6 +111,7 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
         }
         Submission::Lock { lock, waits } => match turn.set_lock(&lock) {
             true => Ok(Reply::Done),
+            false if waits && turn.would_deadlock(&lock) => Err(Refusal::Deadlock),
             false if waits || turn.order.locks.may_soon_admit(&lock) => {
                 turn.order.queue.push((site, number, lock));
                 return proxy.spawn(end_wait(proxy.clone(), site, number));
@@ -276,6 +277,11 @@ impl<'a> Turn<'a> {
             );
             self.proxy.fail(message);
         }
+    }
+
+    fn would_deadlock(&self, wanted: &Lock) -> bool {
+        let waiting = Vec::from_iter(self.order.queue.iter().map(|(.., lock)| lock));
+        self.order.locks.would_deadlock(wanted, &waiting)
     }
 
     /// Also serves the queue, since even a lock that is taken or refused may free something.
