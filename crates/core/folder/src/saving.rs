@@ -315,6 +315,18 @@ impl Tree {
         !gone.is_empty()
     }
 
+    /// Whether ranks have read a file of the user's that had one of these sizes, and have put another
+    /// in its place. Only its date tells the same file, moved back, from a successor that is as long.
+    pub fn has_replaced_one_of(&self, sizes: &BTreeSet<u64>) -> bool {
+        let dates = self.paths().into_iter().map(|(path, id)| (path, self.inodes[&id].modified));
+        let dates = BTreeMap::from_iter(dates);
+        self.gone_originals().any(|Found { path, original }| {
+            sizes.contains(&original.bytes)
+                && self.read.contains(path)
+                && dates.get(path) != Some(&original.modified)
+        })
+    }
+
     /// Whether a file of the user's is gone, and no file with bytes has taken its place. One that a
     /// rank has renamed in its copy of the folder comes back as a new file of its length and date.
     pub fn lacks_an_original(&self) -> bool {

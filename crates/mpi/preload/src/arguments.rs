@@ -69,6 +69,46 @@ pub enum Arguments {
     },
 }
 
+impl Even {
+    fn bytes(self) -> Option<u64> {
+        match self {
+            Self(_, 0, _) => Some(0),
+            Self(_, count, datatype) => {
+                u64::try_from(count).ok()?.checked_mul(Datatype::bytes_of(datatype)? as u64)
+            }
+        }
+    }
+}
+
+impl Blocks {
+    /// The length of one rank's block.
+    fn bytes(self, rank: Rank) -> Option<u64> {
+        fn entry<T: Copy>(array: *const T, rank: Rank) -> Option<T> {
+            // SAFETY: MPI demands an entry for each rank.
+            (!array.is_null()).then(|| unsafe { *array.add(rank as usize) })
+        }
+        let (address, counts, datatype) = match self {
+            Self::Even(block) => return block.bytes(),
+            Self::Uneven(address, counts, _, datatype) => (address, counts, datatype),
+            Self::Mixed(address, counts, _, datatypes) => {
+                (address, counts, entry(datatypes, rank)?)
+            }
+        };
+        let count = match counts {
+            Numbers::Narrow(array) => entry(array, rank)?.into(),
+            #[cfg(large_counts)]
+            Numbers::Wide(array) => entry(array, rank)?,
+        };
+        Even(address, count, datatype).bytes()
+    }
+
+    fn is_in_place(self) -> bool {
+        let (Self::Even(Even(address, ..)) | Self::Uneven(address, ..) | Self::Mixed(address, ..)) =
+            self;
+        address == MPI.in_place
+    }
+}
+
 impl Arguments {
     pub fn order_matters(&self) -> bool {
         matches!(*self, Self::Reduce { datatype, operator, .. }
@@ -77,10 +117,6 @@ impl Arguments {
 
     /// As much of the signature as costs next to nothing, for a call that the vendor may run.
     pub fn summary(&self, kind: Kind, on: &Communicator) -> Signature {
-        let sized = |Even(_, count, datatype)| match count {
-            0 => Some(0),
-            _ => u64::try_from(count).ok()?.checked_mul(Datatype::bytes_of(datatype)? as u64),
-        };
         let (root, block) = match *self {
             Self::Broadcast(block, root) => (Some(root), Some(block)),
             Self::Scatter(Blocks::Even(all), mine, root)
@@ -103,8 +139,47 @@ impl Arguments {
         Signature {
             kind,
             root: root.map(|root| root as Rank),
-            bytes: block.and_then(sized),
+            bytes: block.and_then(Even::bytes),
             counts: 0,
+        }
+    }
+
+    /// Shows the sender, the receiver and the length of each block between this rank and another,
+    /// in a call whose [`summary`](Self::summary) cannot hold those.
+    pub fn for_each_uneven_block(&self, on: &Communicator, mut show: impl FnMut(Rank, Rank, u64)) {
+        let me = on.me;
+        let others = (0..on.size() as Rank).filter(|&rank| rank != me);
+        let mut show = |from, to, bytes: Option<u64>| show(from, to, bytes.unwrap_or(0));
+        match *self {
+            Self::Scatter(Blocks::Even(_), ..)
+            | Self::Gather(_, Blocks::Even(_), _)
+            | Self::Allgather(_, Blocks::Even(_))
+            | Self::Alltoall(_, Blocks::Even(_))
+            | Self::Barrier
+            | Self::Broadcast(..)
+            | Self::Reduce { .. } => {}
+            Self::Scatter(_, mine, root) if root as Rank != me => {
+                show(root as Rank, me, mine.bytes())
+            }
+            Self::Gather(mine, _, root) if root as Rank != me => {
+                show(me, root as Rank, mine.bytes())
+            }
+            Self::Scatter(all, ..) => others.for_each(|rank| show(me, rank, all.bytes(rank))),
+            Self::Gather(_, all, _) => others.for_each(|rank| show(rank, me, all.bytes(rank))),
+            Self::Allgather(mine, all) => {
+                let sent = if mine.0 == MPI.in_place { all.bytes(me) } else { mine.bytes() };
+                for rank in others {
+                    show(me, rank, sent);
+                    show(rank, me, all.bytes(rank));
+                }
+            }
+            Self::Alltoall(from, to) => {
+                let from = if from.is_in_place() { to } else { from };
+                for rank in others {
+                    show(me, rank, from.bytes(rank));
+                    show(rank, me, to.bytes(rank));
+                }
+            }
         }
     }
 
@@ -177,10 +252,7 @@ impl Reader {
     }
 
     fn alltoall(&mut self, from: Blocks, to: Blocks) -> Option<Exchange> {
-        let (Blocks::Even(Even(address, ..))
-        | Blocks::Uneven(address, ..)
-        | Blocks::Mixed(address, ..)) = from;
-        let (overwrites, receives) = (address == MPI.in_place, addressed(self.row(to)?));
+        let (overwrites, receives) = (from.is_in_place(), addressed(self.row(to)?));
         if matches!(to, Blocks::Even(_)) {
             self.sized(&receives[0].1);
         }

@@ -32,7 +32,7 @@ pub unsafe fn dispatch(
     let Some(communicator) = (unsafe { Communicator::of(process, handle) }) else {
         return vendor();
     };
-    within_site::note(communicator, || arguments.summary(kind, communicator));
+    within_site::note(communicator, kind, &arguments);
     if communicator.size() == process.world.site_of.len() {
         count_collective_call();
     }
@@ -93,7 +93,7 @@ pub unsafe fn dispatch_request(
     let ours = || unsafe {
         let process = Process::get().filter(|_| !request.is_null())?;
         let communicator = Communicator::of(process, handle)?;
-        within_site::note(communicator, || arguments.summary(kind, communicator));
+        within_site::note(communicator, kind, &arguments);
         (communicator.name.get().is_some() && is_ours(communicator, &arguments)).then_some(())?;
         let (signature, task) = arguments.describe(kind, communicator)?;
         request.write(requests::make((handle, communicator), signature, task, form));

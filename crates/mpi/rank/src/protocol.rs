@@ -3,6 +3,7 @@
 use std::{
     io::{self, Read, Write},
     net::{Ipv4Addr, SocketAddrV4},
+    ops::Range,
     time::Duration,
 };
 
@@ -104,7 +105,8 @@ pub const RECENT_CALLS: usize = 64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecentCall {
     pub communicator: String,
-    pub number: u64,
+    /// Equal calls in a row count as one.
+    pub numbers: Range<u64>,
     pub what: String,
 }
 

@@ -18,6 +18,10 @@ int main(int count, char **arguments) {
     else if (strcmp(what, "block") == 0)
         MPI_Gatherv(mine, 1 + odd, MPI_INT, all, (int[]){1, 1, 1, 1, 1, 1, 1, 1, 1},
                     (int[]){0, 1, 2, 3, 4, 5, 6, 7, 8}, MPI_INT, 0, MPI_COMM_WORLD);
+    else if (strcmp(what, "short") == 0)
+        MPI_Gatherv(mine, 2 - odd, MPI_INT, all, (int[]){2, 2, 2}, (int[]){0, 2, 4}, MPI_INT, 0, MPI_COMM_WORLD);
+    else if (odd && strcmp(what, "ahead") == 0)
+        for (int call = 0; call < 70; call++) MPI_Bcast(mine, 0, MPI_INT, rank, MPI_COMM_WORLD);
     else if (!odd)
         MPI_Barrier(MPI_COMM_WORLD);
     else if (strcmp(what, "kind") == 0)

@@ -134,10 +134,13 @@ fn ranks_that_disagree_within_one_site_stop_the_job_and_are_named() {
     let lab = lab();
     for mpi in MPIS {
         compile(&lab, &format!("mpicc.{mpi}"), "disagree.c");
-        // The first would end well, and the second never.
+        let short = "! timeout 120 gridspan mpirun -n 3 --sites north ./program short 1 2>&1";
+        assert!(lab.run("north", short).contains("ranks disagree"), "{mpi}");
+        // The first would end well, and the others never.
         for (how, complaint) in [
             ("root 2", "rank 2 called MPI_Bcast of 4 bytes with root 2"),
             ("skip 1", "rank 1 called MPI_Finalize"),
+            ("ahead 1", "rank 1 called MPI_Bcast of 0 bytes"),
         ] {
             let job = format!("timeout 120 gridspan mpirun -n 3 --sites north ./program {how}");
             let output = lab.attempt("north", &job);

@@ -11,6 +11,7 @@ import signal
 import sys
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 KILLS = 7
 STEPS = 3 * KILLS + 3
@@ -55,7 +56,7 @@ def load() -> int:
     if way.startswith("numbered") and names:
         latest = max(int(name.split(".")[1]) for name in names)
         names = [name for name in names if int(name.split(".")[1]) == latest]
-    first, second = [int(record) for name in names for record in open(name)] if names else (0, 0)
+    first, second = [int(record) for name in names for record in Path(name).read_text().split()] if names else (0, 0)
     assert first == second, "the restart files are of two steps"
     return first
 
@@ -63,7 +64,7 @@ def load() -> int:
 libc = ctypes.CDLL(None)
 libc.fopen.restype = ctypes.c_void_p
 stream = ctypes.c_void_p(libc.fopen(b"stdio", b"a"))
-table = open("python", "a")
+table = open("python", "a")  # noqa: SIM115
 writers = [table.write, lambda row: libc.fputs(row.encode(), stream), sys.stdout.write]
 chance.shuffle(writers)
 # A writer that skips most steps has nothing to double at most checkpoints.

@@ -45,6 +45,9 @@ fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
     assert_eq!(user.read("survey"), "shots\n");
     user.fails(&own.replace("exit 3", "true"), 5, "survey");
     assert_eq!(user.read("survey"), "shots\n");
+    let sized = "mv survey $TMPDIR; truncate -s 6 survey; exit 3";
+    user.fails(&format!("--id sized -n 1 sh -c '{sized}'"), 3, "survey.before-sized");
+    assert_eq!(user.run("mv survey.before-sized survey; cat survey"), "shots\n");
     let filter = "cp survey /tmp; false </tmp/survey >survey";
     user.fails(&format!("--id filter -n 1 sh -c '{filter}'"), 1, "survey.before-filter");
     assert_eq!(user.read("survey.before-filter"), "shots\n");

@@ -8,6 +8,7 @@ use std::{
     collections::VecDeque,
     ffi::c_int,
     mem::MaybeUninit,
+    ops::Range,
     ptr::null_mut,
     sync::{Mutex, MutexGuard},
     thread,
@@ -19,6 +20,7 @@ use gridspan_rank::protocol::{RECENT_CALLS, RecentCall, Request};
 
 use super::{Kind, Signature};
 use crate::{
+    arguments::Arguments,
     communicator::{Communicator, CommunicatorId},
     process::{self, Process},
     vendor::*,
@@ -37,7 +39,7 @@ struct Notes {
     /// All members of a communicator add a hash of each call, and its rank 0 takes off as many as
     /// there are members. So the site's checksums add up to 0 if all agree.
     checksum: u64,
-    recent: VecDeque<(CommunicatorId, u64, Signature)>,
+    recent: VecDeque<(CommunicatorId, Range<u64>, Signature)>,
 }
 
 fn notes() -> MutexGuard<'static, Notes> {
@@ -49,25 +51,37 @@ fn is_checked(process: &Process) -> bool {
 }
 
 /// Notes a call, unless its communicator spans sites.
-pub fn note(on: &Communicator, signature: impl FnOnce() -> Signature) {
+pub fn note(on: &Communicator, kind: Kind, arguments: &Arguments) {
     if on.spans_sites() || on.size() == 1 || !is_checked(on.process) {
         return;
     }
-    let (signature, number) = (signature(), on.next_noted_call());
+    let (signature, number) = (arguments.summary(kind, on), on.next_noted_call());
     let Signature { kind, root, bytes, .. } = signature;
     let words = [number, kind as u64, root.map_or(u64::MAX, u64::from), bytes.unwrap_or(u64::MAX)];
     let mix =
         |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
     let hash = words.into_iter().fold(u64::from(on.in_world[0]) << 32, mix);
-    let share =
+    let mut share =
         if on.me == 0 { hash.wrapping_mul(1u64.wrapping_sub(on.size() as u64)) } else { hash };
+    // A block's sender adds what its receiver takes off.
+    arguments.for_each_uneven_block(on, |from, to, bytes| {
+        let term = (mix(mix(hash, from.into()), to.into()) | 1).wrapping_mul(bytes);
+        share = if from == on.me { share.wrapping_add(term) } else { share.wrapping_sub(term) };
+    });
     let mut notes = notes();
     notes.checksum = notes.checksum.wrapping_add(share);
     notes.count += 1;
-    if notes.recent.len() == RECENT_CALLS {
+    match (on.name.get(), notes.recent.back_mut()) {
+        (Some(name), Some((last, numbers, same)))
+            if (name, signature, number) == (&*last, *same, numbers.end) =>
+        {
+            numbers.end += 1
+        }
+        (name, _) => notes.recent.extend(name.map(|&name| (name, number..number + 1, signature))),
+    }
+    if notes.recent.len() > RECENT_CALLS {
         notes.recent.pop_front();
     }
-    notes.recent.extend(on.name.get().map(|&name| (name, number, signature)));
     if notes.count == 1 {
         watch(on.process);
     }
@@ -79,7 +93,7 @@ pub fn finish(world: &Communicator) {
     if !is_checked(process) {
         return;
     }
-    note(world, || Signature { kind: Kind::Finalize, root: None, bytes: None, counts: 0 });
+    note(world, Kind::Finalize, &Arguments::Barrier);
     let (mut own, mut sum) = (notes().checksum, 0u64);
     // SAFETY: this is the function's signature, and each buffer holds one word.
     must(waiting(|| unsafe {
@@ -97,9 +111,9 @@ pub fn finish(world: &Communicator) {
 
 fn report(process: &Process) {
     let recent = notes().recent.clone();
-    let calls = recent.iter().map(|(communicator, number, signature)| RecentCall {
+    let calls = recent.iter().map(|(communicator, numbers, signature)| RecentCall {
         communicator: communicator.to_string(),
-        number: *number,
+        numbers: numbers.clone(),
         what: signature.to_string(),
     });
     let _ = process.node.ask::<()>(&Request::Calls(calls.collect()));

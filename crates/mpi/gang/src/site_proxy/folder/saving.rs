@@ -225,7 +225,9 @@ fn may_be_in_scratch(
         // A job that ends well has finished whatever it has put in a file's place.
         FileSet::Outputs => (is_likely || may_be_any) && tree.lacks_an_original(),
         FileSet::Printed => {
-            is_likely || may_be_any && (tree.lacks_an_original() || tree.has_replaced_an_original())
+            is_likely
+                || tree.has_replaced_one_of(sizes)
+                || may_be_any && (tree.lacks_an_original() || tree.has_replaced_an_original())
         }
     }
 }
