@@ -414,6 +414,7 @@ fn a_model_that_kernels_only_read_must_not_change_in_a_writable_folder_either() 
         ("found", "", "cat $shared/models/velocity", true),
         ("named", &*named, "cat $1; echo >>$shared/models/log", true),
         ("own", &*named, "cat $1; echo >>$1", false),
+        ("grown", "", "cat $shared/models/velocity", false),
         ("replaced", "", "cd $shared/models; cat velocity; sed -i s/$/./ velocity", false),
     ] {
         fs::write(&model, "old\n").unwrap();
@@ -422,7 +423,8 @@ fn a_model_that_kernels_only_read_must_not_change_in_a_writable_folder_either() 
             "echo >>$shared/{id}; [ $(wc -l <$shared/{id}) -lt 4 ] || GRIDSPAN_CHUNK=3 hold"
         );
         sites.kernel(&format!("{hold}; {script}"));
-        sites.meanwhile(id, argument, || fs::write(&model, "new\n").unwrap());
+        let text = if id == "grown" { "old\nmore\n" } else { "new\n" };
+        sites.meanwhile(id, argument, || fs::write(&model, text).unwrap());
         let wait = format!("gridspan wait {id}");
         match is_input {
             true => sites.workstation.fails(&wait, 1, &["models/velocity"]),

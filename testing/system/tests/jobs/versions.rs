@@ -456,7 +456,8 @@ fn modes_and_dates_are_compared_for_a_kernel_that_asks_for_them_and_for_no_other
         job.expect("new");
     }
     for (id, script) in [
-        ("plain", "[ -f old ] && [ -s new ] && cat new"),
+        ("plain", "date +%T >&2; [ -f old ] && [ -s new ] && cat new"),
+        ("both", "[ ~ -nt /tmp ]; [ -f old ] && [ -f new ] && cat old >&2 && cat new"),
         ("agreed", "[ last -nt old ] && cat last"),
     ] {
         let job = submit(id, script);

@@ -6,6 +6,7 @@
 
 use std::{
     collections::HashMap,
+    io::Read,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -15,7 +16,7 @@ use std::{
 
 use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings, View, is_systems};
 use gridspan_gang::rank_launcher::Misread;
-use gridspan_model::{JobId, Peer, User, job::Kernel};
+use gridspan_model::{Digest, JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
@@ -268,6 +269,21 @@ impl Watcher {
         self.reader.ranks_view.is_none() && self.writings.may_be_input(sighted, found, was_input)
     }
 
+    /// Such a file is a list to which a kernel on another node has added. It blocks.
+    fn has_only_grown(&self, sighted: &Sighted, scope: &Scope) -> bool {
+        let known = self.admitted.lock().unwrap().paths.get(sighted).copied();
+        let Some((Found::File { bytes: bytes @ 1.., .. }, state)) = known else { return false };
+        let start = || {
+            let file = scope.view.open(&sighted.path).ok()?;
+            (file.metadata().ok()?.len() > bytes).then_some(())?;
+            Some(Digest(
+                blake3::Hasher::new().update_reader(file.take(bytes)).ok()?.finalize().into(),
+            ))
+        };
+        self.may_be_input(sighted, sighted.find())
+            && start().is_some_and(|start| state.contents == Some(start))
+    }
+
     /// It blocks.
     fn examine(
         &self,
@@ -282,6 +298,9 @@ impl Watcher {
             None => Vec::from_iter(paths.iter().map(|path| Class::of(scope, path))),
         };
         for ((sighted, then), Class { rule, uses }) in paths.into_iter().zip(classes) {
+            if sighted.reach == Reach::Writable && self.has_only_grown(&sighted, scope) {
+                self.writings.add(vec![sighted.path.clone()]);
+            }
             let of_input =
                 self.may_be_input(&sighted, then).then(|| self.writings.rule_for(&sighted, scope));
             let is_input = of_input.flatten().is_some();

@@ -5,7 +5,7 @@
 
 use super::wording::Wording;
 
-const OF_DATES: [&str; 10] = [
+const OF_DATES: [&str; 9] = [
     "-nt",
     "-ot",
     "-newer",
@@ -15,7 +15,6 @@ const OF_DATES: [&str; 10] = [
     "st_mtime_ns",
     "getctime",
     "st_ctime",
-    "%T",
 ];
 const OF_MODES: [&str; 4] = ["-perm", "st_mode", "S_IMODE", "filemode"];
 

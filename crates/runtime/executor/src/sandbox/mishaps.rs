@@ -153,7 +153,7 @@ impl ProcessWatch {
                 seen.follow(call.thread);
                 if call.number == libc::SYS_execve {
                     let program = call.path(call.arguments[0]).unwrap_or_default();
-                    seen.pipelines.note_start(call.thread, &program);
+                    seen.pipelines.note_start(call.thread);
                     seen.followed.entry(call.thread).and_modify(|known| {
                         known.only_waits = program.ends_with("bin/sleep");
                         known.wanted =

@@ -6,7 +6,7 @@
 //! | the script has asked for the status | `set -o pipefail`, `{ solver \|\| true; } \| filter` |
 //! | the status is an answer | `grep x log \| wc -l` |
 //! | the program is only asked about itself | `solver --version \| tail -1`, `solver \| grep -q GPU` |
-//! | it is the system's, and its complaints are thrown away | `cat optional 2>/dev/null \| filter` |
+//! | it is one of the system's small tools, and its complaints are thrown away | `cat optional 2>/dev/null \| filter` |
 //! | its reader has had enough | `solver \| head -1` |
 
 use std::{collections::HashMap, fs, path::Path};
@@ -20,11 +20,11 @@ use super::{
     View, is_systems,
     seccomp::Call,
     signals::Status,
-    wording::{Wording, is_shell},
+    wording::{Wording, is_interpreter, is_shell},
 };
 
 /// The programs whose status says whether they have found something, and the highest that does.
-const ANSWERS: [(&str, u8); 14] = [
+const ANSWERS: [(&str, u8); 19] = [
     ("grep", 1),
     ("diff", 1),
     ("cmp", 1),
@@ -35,19 +35,33 @@ const ANSWERS: [(&str, u8); 14] = [
     ("ps", 1),
     ("pgrep", 1),
     ("printenv", 1),
+    ("tty", 1),
+    ("ldd", 1),
+    ("id", 1),
+    ("hostname", 1),
+    ("git", 128),
     ("getent", 2),
     ("ls", 2),
     ("nvidia-smi", u8::MAX),
     ("rocminfo", u8::MAX),
 ];
 
-const QUESTIONS: [&str; 7] = ["--version", "-version", "-V", "-v", "--help", "-help", "-h"];
+const QUESTIONS: [&str; 6] = ["--version", "-version", "-V", "--help", "-help", "-h"];
+
+/// The status of one of these only tells of the program that it has run, unless `timeout` has ended that.
+const WRAPPERS: [&str; 4] = ["xargs", "timeout", "time", "flock"];
+const TIMED_OUT: u8 = 124;
+
+/// These fail half way through their data, and not only for a file that is absent.
+const DECODERS: [&str; 7] = ["gzip", "pigz", "bzip2", "bzcat", "bunzip2", "xz", "zstd"];
 
 /// What one attempt's processes have done with pipes, which are known by their inodes.
 #[derive(Default)]
 pub(super) struct Pipelines {
     /// Where each running program's output went as it started. Many close it before they exit.
     outputs: HashMap<Pid, Output>,
+    /// The same for its input.
+    inputs: HashMap<Pid, u64>,
     /// The pipes that have been some process's standard input, and whether all of those have wanted
     /// the whole of it.
     read: HashMap<u64, bool>,
@@ -70,19 +84,29 @@ pub(crate) struct Failure {
 
 impl Pipelines {
     /// The process is about to run a program.
-    pub(super) fn note_start(&mut self, process: Pid, program: &Path) {
+    pub(super) fn note_start(&mut self, process: Pid) {
+        self.inputs.remove(&process);
         self.outputs.remove(&process);
         self.outputs.extend(Output::of(process).map(|output| (process, output)));
         if let Some(pipe) = pipe_at(process, 0) {
-            *self.read.entry(pipe).or_insert(true) &= !program.ends_with("head");
+            self.inputs.insert(process, pipe);
+            self.read.entry(pipe).or_insert(true);
         }
     }
 
     /// For a call of `exit_group`.
     pub(super) fn note_exit(&mut self, call: &Call, view: &View) {
-        if let Some(pipe) = pipe_at(call.thread, 0) {
+        if let Some(pipe) = self.inputs.remove(&call.thread).or_else(|| pipe_at(call.thread, 0)) {
             let reader = Wording::of(call.thread, view);
-            let only_tests = reader.name() == "grep" && reader.has_option('q');
+            let only_tests = match reader.name() {
+                "grep" => {
+                    reader.has_option('q')
+                        || reader.has_option('m')
+                        || reader.mentions(&["--quiet", "--silent"])
+                }
+                "head" => reader.mentions(&["1", "-1", "-n1"]),
+                _ => false,
+            };
             *self.read.entry(pipe).or_insert(true) &= !only_tests;
         }
         match call.arguments[0] as u8 {
@@ -98,14 +122,21 @@ impl Pipelines {
         let own = Wording::of(call.thread, view);
         // A subshell's own status is often that of its last test, and so is that of `which` or `zgrep`.
         let is_program = started.is_some() && !own.script_path.as_deref().is_some_and(is_systems);
-        let failure = if is_shell(&own.program) && !is_program {
-            self.inherited.remove(&process).filter(|failure| failure.code == code)?
+        let failure = if is_shell(&own.program) && !is_program
+            || WRAPPERS.contains(&own.name()) && code != TIMED_OUT
+        {
+            self.inherited.remove(&process)?
         } else {
             let is_answer = ANSWERS.iter().any(|&(name, most)| own.name() == name && code <= most);
             let given = own.arguments.get(usize::from(own.script_path.is_some())..);
             let is_question = matches!(given, Some([only]) if QUESTIONS.contains(&&**only));
             let program = own.script_path.as_ref().unwrap_or(&own.program);
-            let is_expected = output.is_silenced && is_systems(program);
+            let is_expected = is_systems(program)
+                && (matches!(given, Some([only]) if only == "-v")
+                    || output.is_silenced
+                        && code != TIMED_OUT
+                        && !is_interpreter(&own.program)
+                        && !DECODERS.contains(&own.name()));
             (!is_answer && !is_question && !is_expected && !has_no_reader(call)).then_some(())?;
             Failure { program: program.file_name()?.to_string_lossy().into(), code }
         };

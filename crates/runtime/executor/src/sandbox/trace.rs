@@ -5,7 +5,7 @@
 //! program that wants to can hide what it reads, and so spoil only its own user's result.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet, VecDeque},
+    collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
     io::{ErrorKind, Read},
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
@@ -80,7 +80,8 @@ pub(super) const FIRST_REAL_TIME_SIGNAL: c_int = 34;
 pub(super) const SIGNAL_CALLS: &[(c_long, u8)] =
     &[(libc::SYS_kill, 1), (libc::SYS_tgkill, 2), (libc::SYS_rt_sigqueueinfo, 1)];
 
-/// A file whose date a program asks for is held against so many of those before it.
+/// So many of the files whose dates a program asks for are held against each other. One that chooses
+/// among more has listed them.
 const MOST_RIVALS: usize = 16;
 
 /// What a call does with a path.
@@ -443,8 +444,8 @@ struct Notes {
     first_looks: HashMap<Arc<Path>, Arc<Path>>,
     /// What each thread that has looked at data asks for, until it runs another program.
     interests: HashMap<Pid, Interests>,
-    /// The latest files whose dates have been asked for.
-    rivals: VecDeque<Arc<Path>>,
+    /// The first files whose dates have been asked for.
+    rivals: Vec<Arc<Path>>,
     written: HashSet<Arc<Path>>,
     /// Where the paths lead that programs cannot redirect.
     places: HashMap<PathBuf, Option<Place>>,
@@ -476,6 +477,28 @@ struct Notes {
 }
 
 impl Notes {
+    /// Returns the files against which it has yet to be held.
+    fn add_rival(&mut self, file: &Arc<Path>) -> Vec<Arc<Path>> {
+        if self.rivals.len() >= MOST_RIVALS || self.rivals.contains(file) {
+            return Vec::new();
+        }
+        let earlier = self.rivals.clone();
+        self.rivals.push(file.clone());
+        earlier
+    }
+
+    /// For a [`Sight::Newer`]: whether programs have opened one of the two, and passed over the other.
+    fn has_chosen(&self, pair: &Sighted) -> bool {
+        let [first, second] = pair.rivals().map(|file| {
+            self.seen.contains_key(&Sighted {
+                path: file.into(),
+                sight: Sight::Opened,
+                reach: pair.reach,
+            })
+        });
+        first != second
+    }
+
     fn add_alias(&mut self, alias: (PathBuf, PathBuf)) {
         if self.aliases.len() < MOST_ALIASES {
             self.aliases.insert(alias);
@@ -608,6 +631,8 @@ impl Trace {
         let due = notes.seen.iter().filter(|(_, note)| is_due(note));
         let choice = Choice::among(notes.seen.iter().map(|(sighted, note)| (sighted, note.found)));
         let due = due.filter(|(sighted, _)| choice.may_depend_on(sighted));
+        let due =
+            due.filter(|(sighted, _)| sighted.sight != Sight::Newer || notes.has_chosen(sighted));
         let judged = |sighted: &Sighted| match sighted.sight {
             Sight::Searched if notes.imports.was_fruitless(&sighted.path) => {
                 Sighted { sight: Sight::Opened, ..sighted.clone() }
@@ -775,20 +800,14 @@ impl Trace {
         };
         let known = self.notes().interests.get(&thread).copied();
         let interests = known.unwrap_or_else(|| Interests::of(&Wording::of(thread, &self.0.view)));
-        let mut rivals = Vec::new();
         {
             let notes = &mut *self.notes();
             if notes.interests.len() >= MOST_DATED {
                 notes.interests.clear();
             }
             notes.interests.insert(thread, interests);
-            if interests.has_dates {
-                notes.rivals.retain(|other| *other != path);
-                rivals.extend(notes.rivals.iter().cloned());
-                notes.rivals.push_front(path.clone());
-                notes.rivals.truncate(MOST_RIVALS);
-            }
         }
+        let rivals = if interests.has_dates { self.notes().add_rival(&path) } else { Vec::new() };
         for rival in &rivals {
             self.insert(Sighted::of_rivals(rival.min(&path), rival.max(&path)));
         }

@@ -32,10 +32,9 @@ impl Wording {
         let program = own.join("exe").read_link().unwrap_or_default();
         let line = fs::read(own.join("cmdline")).unwrap_or_default();
         let words = line.split(|&byte| byte == 0).skip(1).filter(|word| !word.is_empty());
-        let name = name_of(&program);
         let mut script = Vec::new();
         let mut script_path = None;
-        if is_shell(&program) || INTERPRETERS.iter().any(|known| name.starts_with(known)) {
+        if is_interpreter(&program) {
             let folder = own.join("cwd").read_link().unwrap_or_default();
             let before_inline_code =
                 words.clone().take_while(|word| !matches!(word, [b'-', .., b'c']));
@@ -53,6 +52,7 @@ impl Wording {
     /// Whether one of the terms is there as a whole word, outside the script's comments.
     pub(super) fn mentions(&self, terms: &[&str]) -> bool {
         let code = self.script.lines().filter(|line| !line.trim_start().starts_with('#'));
+        let code = code.flat_map(|line| line.split(" #").next());
         let is_between = |letter: char| !letter.is_alphanumeric() && !"-_%".contains(letter);
         let lines = self.arguments.iter().map(String::as_str).chain(code);
         lines.flat_map(|line| line.split(is_between)).any(|word| terms.contains(&word))
@@ -67,6 +67,10 @@ impl Wording {
         let mut options = self.arguments.iter().filter_map(|word| word.strip_prefix('-'));
         options.any(|letters| !letters.starts_with('-') && letters.contains(letter))
     }
+}
+
+pub(super) fn is_interpreter(program: &Path) -> bool {
+    is_shell(program) || INTERPRETERS.iter().any(|known| name_of(program).starts_with(known))
 }
 
 fn name_of(program: &Path) -> &str {
