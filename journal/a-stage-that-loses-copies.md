@@ -24,9 +24,25 @@ In each table only the last option was kept. The others fail by argument.
 | Each holder pulls, and holders remind each other | This was built first. It takes a message for each stage and pair of holders, and nobody can list the stages of a site that is down |
 | **Each holder asks the log for its stages, and pulls** | An index of stages on the log's thread |
 
-An output is fetched once two looks, 10 s apart, have missed it, at background priority. A round of fetches ends at the next look, so a host that was only away stops the copying by coming back.
-What was copied meanwhile stays until the stage is removed.
+An output is fetched at background priority, and while a gateway is away only after 20 s. A round of fetches ends at the next look, so a host that was only away stops the copying by coming back.
+What was copied meanwhile is then dropped.
+
+## Letting a gateway go
+
+| option | against |
+| --- | --- |
+| Look, and dismiss if another holder is whole | Two commands each see the other's copy, and a stage with one copy could never change gateways |
+| Have the gateway hand over what it has | A dead one hands over nothing |
+| **Mark it as leaving in the membership, and wait until its site is whole without it** | It needs the log, and the mark cannot be taken back. So a site's dismissal looks once before it marks anything |
+
+## A holder that is down while the stage is made
+
+| option | against |
+| --- | --- |
+| Go on without it, and let it catch up | The log would call a stage done that has one copy |
+| **Give the slots back, and fetch nothing meanwhile** | The sound holder waits too |
 
 ## Not done
 
-A stage's holders never change, so a site that is gone for good leaves one copy fewer. Rot is found only when an output is read. No rate has been measured.
+A stage's holders never change, so a site that is gone for good leaves one copy fewer: the log does not record which other sites the user would allow.
+A holder reads 16 MiB of each stage every 10 s, so rot in a terabyte can go unseen for a week. No rate has been measured.

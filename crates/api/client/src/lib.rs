@@ -39,6 +39,7 @@ mod resume;
 mod retry;
 mod series;
 mod sharing;
+mod stage_copies;
 mod staging;
 mod stripes;
 mod submit;

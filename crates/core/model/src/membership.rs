@@ -57,7 +57,7 @@ pub struct Membership {
     /// it has heard any record.
     #[serde(default, rename = "founder_joining")]
     pub founder_joinings: BTreeSet<Member>,
-    /// Store hosts whose dismissal has begun. Their replicas read them, but neither count nor fill them.
+    /// Store hosts and gateways whose dismissal has begun. What they hold is read, but no longer counts.
     #[serde(default)]
     pub leaving: BTreeSet<Member>,
     /// `None` for a consortium's first root, and one that an earlier release made.
@@ -464,7 +464,7 @@ impl Membership {
         peers.filter(|&peer| peer.role == Role::Store && self.member(peer).is_some()).collect()
     }
 
-    /// Whether the store host's dismissal has begun. One that has joined again since is staying.
+    /// Whether the host's dismissal has begun. One that has joined again since is staying.
     pub fn is_leaving(&self, host: Peer) -> bool {
         let latest = self.joinings(host).max();
         latest.is_some_and(|joined| self.leaving.contains(&Member { peer: host, joined }))

@@ -18,6 +18,7 @@ use crate::{
     gang::{BaseReader, GangCall, GangId},
     get::Get,
     message::SessionRequest,
+    stage_copies::Scrutiny,
     thumbnail::{Grid, Subject},
 };
 
@@ -177,6 +178,13 @@ pub enum Call {
     Keep { job: JobId, chunk: Chunk, output: Blob },
     /// The same for another site that holds a stage. Answered with a `Result<(), SourceFault>`.
     KeepCopy { user: gridspan_model::User, keeping: Box<Keeping>, output: Blob },
+    /// Asks a gateway what its site has of a stage. Answered in bulk with a `Result<Holding, ApiError>`.
+    Holding(Box<crate::chain::FinishedStage>, Scrutiny),
+    /// Asks a gateway whether its site is sure not to have a kept output. Answered with a `bool`.
+    Lacks { user: gridspan_model::User, dataset: u64, output: Blob },
+    /// An operator asks for the copies of the stages that one site holds, or that any does. Answered in
+    /// bulk with a `Result<Vec<StageCopies>, ApiError>`.
+    CountStages { holder: Option<Site>, scrutiny: Scrutiny },
     /// The closing check of a job's register, from a gateway to one of its nodes.
     Compare(Box<crate::reads::Comparison>),
 }
@@ -314,6 +322,9 @@ impl Call {
             (Self::KeepCopy { .. }, Gateway, Gateway) => true,
             (Self::DivideHeld { .. }, Gateway | Replica, Gateway) => true,
             (Self::ChunkLogs { .. }, Gateway, Gateway) => true,
+            (Self::Holding(..), Gateway, Gateway) => true,
+            (Self::Lacks { .. }, Gateway | Replica, Gateway) => true,
+            (Self::CountStages { .. }, Gateway | Replica | Store, Gateway) => is_same_site,
             (Self::Get(get), ..) => get.name.may_get(caller, callee),
             (Self::Echo, Gateway, Gateway | Node) => is_same_site,
             (Self::Hold(_) | Self::Carry { .. } | Self::Upload { .. }, Gateway, Gateway) => {

@@ -73,6 +73,8 @@ pub enum ApiRequest {
     Printed { job: String, seen: BTreeMap<Printer, u64> },
     /// Answered with a [`Staging`](crate::cache::Staging) again and again, until one is finished.
     Stage { survey: Survey, needs: Needs },
+    /// Answered in bulk with a named stage's [`StageCopies`](crate::stage_copies::StageCopies).
+    StageCopies { job: String },
     /// Passed on to the gateway that has some of an MPI job's ranks.
     Console { gateway: Peer, gang: GangId, what: Console },
     /// Answered in bulk with the site's `BlindHosts` for these marks, and the slots of the other hosts.

@@ -22,5 +22,6 @@ pub mod removed_sources;
 pub mod request;
 pub mod series;
 pub mod site;
+pub mod stage_copies;
 pub mod thumbnail;
 pub mod usage;

@@ -47,8 +47,8 @@ pub enum Amendment {
         site: Site,
         draining: bool,
     },
-    /// Stops a replica or a store host from counting, for good. It keeps its certificate, so that the
-    /// others can still copy results from it.
+    /// Stops a replica, a store host or a gateway's cache from counting, for good. It keeps its
+    /// certificate, so that the others can still copy from it.
     Retire(Peer),
     /// Takes a site, a gateway or a replica off the list.
     Dismiss(MemberPattern),

@@ -174,7 +174,7 @@ impl Root {
                 );
                 charter.draining.extend(draining.then_some(site));
             }
-            Amendment::Retire(host) if host.role == Role::Store => {
+            Amendment::Retire(host) if matches!(host.role, Role::Store | Role::Gateway) => {
                 let member = self.known.member(host);
                 charter.leaving.insert(member.with_context(|| format!("there is no {host}"))?);
             }
@@ -186,6 +186,11 @@ impl Root {
             Amendment::Dismiss(whom) => dismiss(&mut charter, &self.known, whom)?,
         }
         self.sign(charter).map(|()| None)
+    }
+
+    /// Fails as the dismissal would, and changes nothing.
+    pub fn check_dismissal(&self, whom: MemberPattern) -> Result<()> {
+        dismiss(&mut draft(&self.known), &self.known, whom)
     }
 
     /// Lists the gateways and replicas that the file describes.

@@ -19,6 +19,7 @@ mod queue;
 mod services;
 mod setup;
 mod sovereignty;
+mod stages;
 mod stores;
 mod usage;
 mod users;

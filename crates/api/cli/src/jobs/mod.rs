@@ -287,8 +287,19 @@ fn report_error(error: &Error) -> u8 {
 }
 
 async fn status(id: &str, common: &CommonOptions) -> Result<(), Error> {
-    let status = common.client()?.status(id).await?;
-    common.report(json::job(&status), || text::job(&status));
+    let client = common.client()?;
+    let status = client.status(id).await?;
+    let mut json = json::job(&status);
+    let mut text = text::job(&status);
+    if let Some(copies) = client.stage_copies(id, &status).await? {
+        json["copies"] = copies.whole_copies().into();
+        text += &format!("{copies}\n");
+        if copies.is_lost {
+            json["state"] = "lost".into();
+            text = format!("{copies}\n");
+        }
+    }
+    common.report(json, || text);
     Ok(())
 }
 

@@ -207,7 +207,11 @@ async fn follow(client: &Client, id: &str) -> Result<(JobStatus, Result<Delivery
         Ok(status) => display.show(&status.job_record.progress),
         Err(error) => display.explain(format!("still waiting: {error}")),
     };
-    client.watch_and_deliver(id, observe).await
+    let (status, delivery) = client.watch_and_deliver(id, observe).await?;
+    client
+        .wait_for_copies(id, &status, |why| display.explain(format!("still waiting: {why}")))
+        .await?;
+    Ok((status, delivery))
 }
 
 async fn show_forever(progress: impl Fn() -> Progress) -> Infallible {

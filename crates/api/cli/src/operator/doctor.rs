@@ -93,6 +93,7 @@ impl Doctor {
             let mut question = Question::default();
             let look = question.judge(before, members.clone(), after.clone());
             examine_recovery(&home, question, &look, diagnosis).await;
+            examine_stages(&home, diagnosis).await;
         }
         if own.peer.role == Role::Node {
             let may_use_namespaces = home.config.node.namespaces != Some(false);
@@ -136,6 +137,22 @@ impl Doctor {
                     "mount it, or take it out of `exports` in gridspan.toml",
                 );
             }
+        }
+    }
+}
+
+async fn examine_stages(home: &Home, diagnosis: &mut Diagnosis) {
+    let wait = "empty or replace no gateway until `gridspan upgrade wait` returns";
+    match super::stages::short(home).await {
+        Err(error) => diagnosis.problem(error.to_string(), wait),
+        Ok(stages) => {
+            stages.into_iter().for_each(|stage| match (stage.is_lost, stage.is_settled()) {
+                (true, _) => diagnosis.problem(stage.to_string(), "tell its owner"),
+                (_, true) => {
+                    diagnosis.warning(stage.to_string(), "have its owner stage the survey again")
+                }
+                _ => diagnosis.problem(stage.to_string(), wait),
+            })
         }
     }
 }

@@ -87,7 +87,7 @@ pub struct Dismiss {
     at: Operator,
     /// SITE, SITE/gateway/NAME, SITE/replica/NAME or SITE/store/NAME
     whom: MemberPattern,
-    /// Cut a replica off even if the others lack results, which may then be lost
+    /// Cut it off even if the others lack results or named stages, which may then be lost
     #[arg(long)]
     abandon_results: bool,
 }
@@ -282,6 +282,12 @@ impl Dismiss {
                      heard will be shut out."
                 );
             }
+        }
+        if self.whom.role.is_none_or(|role| role == Role::Gateway)
+            && !self.whom.covers(home.credentials.peer())
+            && !self.abandon_results
+        {
+            super::stages::release(&self.at, &home, self.whom).await?;
         }
         self.at.order(Amendment::Dismiss(self.whom)).await?;
         println!("Dismissed {}.", self.whom);

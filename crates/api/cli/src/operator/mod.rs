@@ -12,6 +12,7 @@ mod members;
 mod queue;
 mod retire;
 mod site;
+mod stages;
 mod upgrade;
 mod usage;
 

@@ -49,7 +49,7 @@ pub enum Upgrade {
     Finish {
         #[command(flatten)]
         at: HomeOption,
-        /// Go on without gateways and replicas that do not answer. They must upgrade before they return
+        /// Go on without gateways, replicas and store hosts that do not answer. They must upgrade before they return
         #[arg(long)]
         without_absent: bool,
     },
@@ -60,7 +60,7 @@ struct Fleet {
     cluster: ClusterStatus,
     members: Vec<Health>,
     tally: Tally,
-    /// The gateways and replicas that did not answer.
+    /// The gateways, replicas and store hosts that did not answer.
     absent: BTreeSet<Peer>,
 }
 
@@ -76,6 +76,9 @@ impl Upgrade {
                 let count_voters = async || loop {
                     let count = Fleet::look(&home, &mut question).await?.voters()?;
                     if question.accept() {
+                        for stage in super::stages::short(&home).await? {
+                            ensure!(stage.is_settled(), "{stage}");
+                        }
                         return Ok(count);
                     }
                 };
@@ -126,7 +129,8 @@ impl Fleet {
         let Look { replicas_before, members, cluster, tally } = question.look(home).await??;
         let gateways = home.config.gateways().map(|(peer, _)| peer);
         let replicas = replicas_before.iter().chain(&cluster.replicas).map(|it| it.peer);
-        let expected = gateways.chain(replicas);
+        let stores = home.credentials.membership().map(|known| known.store_hosts());
+        let expected = gateways.chain(replicas).chain(stores.unwrap_or_default());
         let absent = expected.filter(|&peer| members.iter().all(|it| it.peer != peer)).collect();
         Ok(Self { cluster, members, tally, absent })
     }

@@ -78,6 +78,7 @@ pub fn fetch(
     let stream = (is_exported && !stays_in_file && !is_cached).then(|| open(&context, from));
     let cropped = job.clone();
     let placing = async move {
+        super::held::check_holders(&context, &job)?;
         let read = job.manifest.locate(&context.fabric, chunk).await?;
         if tracked.place.get().is_some() {
             return Ok(());

@@ -134,6 +134,15 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             heartbeat::answer_in_bulk(&mut stream, dividing).await?;
             stream.shutdown().await
         }
+        Call::Holding(stage, scrutiny) => {
+            calls::reply_in_bulk(stream, held::holding(&context, &stage, scrutiny)).await
+        }
+        Call::Lacks { user, dataset, output } => {
+            calls::reply_after(stream, cache::lacks(&context, user, dataset, output)).await
+        }
+        Call::CountStages { holder, scrutiny } => {
+            calls::reply_in_bulk(stream, held::count_stages(&context, holder, scrutiny)).await
+        }
         Call::Hold(hold) => holds::hold(&context, caller, hold, stream).await,
         Call::Upload { job, partial, from, to, user } => {
             upload::serve(&context, upload::Upload { job, partial, from, to, user }, stream).await

@@ -11,6 +11,7 @@ use gridspan_model::{
 use gridspan_protocol::{
     call::{Call, Read},
     client_api::{ApiError, Divided, Inspected},
+    stage_copies::loss_of,
 };
 use gridspan_storage::input::divide_by_size;
 use gridspan_transport::{Fabric, heartbeat};
@@ -155,8 +156,10 @@ impl Question<'_> {
             }
             _ => {}
         }
-        let access =
-            Arc::new(Access { held: Some(held.held), ..Access::new(user, &Needs::default()) });
+        let access = Arc::new(Access {
+            held: Some(held.held.clone()),
+            ..Access::new(user, &Needs::default())
+        });
         let chunk = ChunkLocation { range: 0..file.bytes, header_bytes: 0, file };
         let call =
             Call::DivideHeld { whole: Read { chunk, access }, split: split.clone(), hashes_chunks };
@@ -176,6 +179,11 @@ impl Question<'_> {
                 }
                 Err(error) => trouble = format!("{gateway}: {error}"),
             }
+        }
+        if let (Some(keeping), Held::Kept { output, .. }) = (earlier.keeping(), held.held)
+            && super::is_lost(fabric, user, keeping, output).await
+        {
+            return Err(ApiError::Invalid(loss_of(&keeping.job)).into());
         }
         let made = earlier.made.as_ref().filter(|_| earlier.is_intermediate());
         let lost = made.map(|made| (made.number, held.sites[0]));

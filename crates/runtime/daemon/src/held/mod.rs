@@ -8,17 +8,18 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use gridspan_model::{
-    Peer, Priority, Role, Site,
+    Peer, Priority, Role, Site, User,
     job::{Blob, Earlier, Held, Keeping, Listing, Made, Malformed, Manifest, Receipt, Selection},
 };
-use gridspan_protocol::client_api::ApiError;
-use gridspan_transport::Fabric;
+use gridspan_protocol::{call::Call, client_api::ApiError};
+use gridspan_transport::{Fabric, heartbeat};
 use rand::seq::IteratorRandom;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub use self::listing::{Trouble, list};
-use crate::blob_store;
+use crate::{blob_store, calls};
 
 /// An intermediate output that cannot be had for so long is computed again. A gateway that restarts
 /// is back sooner.
@@ -137,6 +138,23 @@ pub fn load(
 ) -> impl AsyncRead + Send + Unpin + use<> {
     let replicas = Vec::from_iter(fabric.config().replicas());
     blob_store::load_range(fabric, &replicas, blob, range, Priority::Normal)
+}
+
+pub fn is_dismissed(fabric: &Fabric, site: Site) -> bool {
+    fabric.credentials().membership().is_some_and(|known| known.has_dismissed(site))
+}
+
+/// Whether this is an output of a stage, and each of its holders is dismissed or sure to lack it.
+pub async fn is_lost(fabric: &Fabric, user: User, keeping: &Keeping, output: Blob) -> bool {
+    let Some(stage) = &keeping.stage else { return false };
+    let call = &Call::Lacks { user, dataset: keeping.dataset, output };
+    let lacks = |site| async move {
+        let gateway = any_gateway(fabric, site)?;
+        let stream = calls::call_member(fabric, gateway, Priority::Interactive, call).await;
+        heartbeat::listen::<bool>(&mut stream.ok()?).await.ok()
+    };
+    let members = stage.holders.iter().copied().filter(|&site| !is_dismissed(fabric, site));
+    join_all(Vec::from_iter(members.map(lacks))).await.iter().all(|&lacks| lacks == Some(true))
 }
 
 fn any_gateway(fabric: &Fabric, site: Site) -> Option<Peer> {

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Seek},
+    time::{Duration, Instant},
 };
 
 use gridspan_model::{
@@ -24,7 +25,10 @@ use crate::{
     transfer::{INTER_SITE_STALL, send_range},
 };
 
-/// Waits for as long as the site's leader, or another holder of a stage, is out of reach.
+/// A stage's chunk that its holders cannot take keeps its slot for so long. A gateway that restarts is back sooner.
+const HOLDERS_WAIT: Duration = Duration::from_secs(10);
+
+/// Waits for as long as the site's leader is out of reach.
 pub async fn hand_over(
     context: &Context,
     (job, keeping): (&NodeJob, &Keeping),
@@ -36,11 +40,18 @@ pub async fn hand_over(
     let output = blocking(move || examine(&copy, traces)).await?;
     let call = Call::Keep { job: job.id, chunk, output };
     let mut backoff = Backoff::default();
+    let began = Instant::now();
     loop {
         let why = match send(context, &call, file, output.bytes).await {
             Ok(Ok(receipt)) => return Ok(receipt),
             // Another site may have room.
             Ok(Err(SourceFault::Fatal(why))) => return Err(ChunkFault::Kernel(why)),
+            // It costs nothing to make again.
+            Ok(Err(SourceFault::OutOfReach(why)))
+                if keeping.stage.is_some() && began.elapsed() > HOLDERS_WAIT =>
+            {
+                return Err(ChunkFault::Node(why));
+            }
             Ok(Err(SourceFault::OutOfReach(why))) => why,
             Err(error) => error.to_string(),
         };

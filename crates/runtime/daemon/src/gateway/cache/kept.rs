@@ -3,15 +3,10 @@
 //! Each output ranks the cache hosts in an order of its own, and lies on the first that had room. So
 //! any gateway finds it at once, with no directory.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Digest, User,
+    User,
     job::{Blob, Keeping},
 };
 use gridspan_protocol::cache::{
@@ -20,8 +15,8 @@ use gridspan_protocol::cache::{
 use gridspan_scheduler::gateway::SourceFault;
 use tokio::time::sleep;
 
-use super::{Context, Sink, ask_each, check, chunks::list, get, hosts, usage};
-use crate::{gateway::held::keeping_of, get::Answer, transfer::INTER_SITE_STALL};
+use super::{Context, Sink, census, check, get, hosts, usage};
+use crate::{gateway::held::keeping_of, get::Answer};
 
 /// The outputs of a removed job go within twice this time.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
@@ -29,7 +24,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 const SICKNESS_POLL: Duration = Duration::from_secs(1);
 
 /// The user is in the key, since to know an output's digest must not be enough to read it.
-fn file_key(user: User, dataset: u64) -> FileKey {
+pub(super) fn file_key(user: User, dataset: u64) -> FileKey {
     let hash = blake3::derive_key("gridspan kept outputs", format!("{user}/{dataset}").as_bytes());
     FileKey(hash.as_chunks().0[0])
 }
@@ -43,17 +38,21 @@ pub fn dataset(user: User, keeping: &Keeping) -> Dataset {
     Dataset { id, kind: Kind::Kept, size: (0, 0), name: keeping.job.clone(), user }
 }
 
-fn key(user: User, dataset: u64, output: Blob) -> Key {
+pub(super) fn key(user: User, dataset: u64, output: Blob) -> Key {
     let words = output.digest.0.as_chunks().0;
     let [start, end] = [words[0], words[1]].map(u64::from_le_bytes);
     Key { file: file_key(user, dataset), start, end }
 }
 
-fn hosts_for(context: &Context, output: Blob) -> Vec<Host> {
-    let mut hosts = hosts(context);
+pub(super) fn rank(hosts: &mut [Host], output: Blob) {
     hosts.sort_by_cached_key(|host| {
         *blake3::keyed_hash(&output.digest.0, format!("{host:?}").as_bytes()).as_bytes()
     });
+}
+
+fn hosts_for(context: &Context, output: Blob) -> Vec<Host> {
+    let mut hosts = hosts(context);
+    rank(&mut hosts, output);
     // A stage's chunk is at a gateway, however many nodes there are.
     gateways_first(hosts.get_mut(1..).unwrap_or_default());
     hosts
@@ -63,7 +62,12 @@ pub(super) fn gateways_first(hosts: &mut [Host]) {
     hosts.sort_by_key(|host| matches!(host, Host::Node(_)));
 }
 
-async fn has(context: &Context, host: Host, key: Key, output: Blob) -> bool {
+pub(super) async fn has(context: &Context, host: Host, key: Key, output: Blob) -> bool {
+    examine(context, host, key, output).await == Some(true)
+}
+
+/// Whether the host has a sound copy. `None` if it cannot tell.
+pub(super) async fn examine(context: &Context, host: Host, key: Key, output: Blob) -> Option<bool> {
     // A host sends heartbeats for as long as its disk hangs.
     let until_sick = async {
         while {
@@ -73,13 +77,13 @@ async fn has(context: &Context, host: Host, key: Key, output: Blob) -> bool {
     };
     tokio::select! {
         checked = check(context, host, key) => {
-            matches!(checked, Ok(Some(version)) if version.digest == output.digest)
+            Some(checked.ok()?.is_some_and(|version| version.digest == output.digest))
         }
-        () = until_sick => false,
+        () = until_sick => None,
     }
 }
 
-/// Fails for good only if all the site's cache hosts are full.
+/// Fails for good only if all the hosts that may keep it are full.
 pub async fn put(
     context: &Context,
     user: User,
@@ -95,14 +99,25 @@ pub async fn put(
         output.bytes
     ));
     let mut hosts = hosts_for(context, output);
+    let mut away = census::away(context, &hosts);
     if keeping.stage.is_some() {
-        // A node may leave for good at any time, and a stage cannot be computed again.
-        gateways_first(&mut hosts);
+        away.retain(|&peer| census::counts(context, Host::Gateway(peer)));
+        hosts.retain(|&host| census::counts(context, host));
+        fault = SourceFault::Fatal(match hosts.is_empty() {
+            true => format!("the gateways at {site} are being dismissed"),
+            false => format!(
+                "the cache at {site} has no room to keep {} more bytes of a stage, which only gateways \
+                 hold: see `gridspan cache`, and give them more in `cache` in their gridspan.toml",
+                output.bytes
+            ),
+        });
+    } else {
+        away.retain(|peer| *peer == context.fabric.peer() || context.partners().contains(peer));
     }
-    let gateways = hosts.iter().filter(|host| matches!(host, Host::Gateway(_))).count();
-    if gateways <= context.partners().len() {
-        fault = SourceFault::OutOfReach(format!("a gateway at {site} has a slow disk"));
-        hosts.retain(|host| keeping.stage.is_none() || matches!(host, Host::Gateway(_)));
+    if let Some(gateway) = away.first() {
+        fault = SourceFault::OutOfReach(format!(
+            "{gateway} is down or has a slow disk, and no other host there has room"
+        ));
     }
     for host in hosts {
         if output.bytes == 0 || has(context, host, key, output).await {
@@ -132,14 +147,6 @@ pub async fn open(context: &Context, user: User, dataset: u64, output: Blob) -> 
         }
     }
     None
-}
-
-/// The digests of a dataset's outputs that the hosts in reach have listed.
-pub async fn digests(context: &Context, user: User, dataset: u64) -> BTreeSet<Digest> {
-    let ask = |host| list(context, host, Some(vec![file_key(user, dataset)]));
-    let answers = ask_each(hosts(context), INTER_SITE_STALL, ask).await;
-    let entries = answers.into_iter().flat_map(|(_, (_, entries))| entries);
-    entries.map(|(_, version)| version.digest).collect()
 }
 
 /// Clears the outputs of removed jobs. Each site polls, so one that was away finds out on its return.

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod blocks;
+mod census;
 mod chunks;
 mod copies;
 mod files;
@@ -37,6 +38,7 @@ use tokio::{
 pub use self::{
     ahead::confirm_ahead,
     blocks::BlockCache,
+    census::{Census, lacks},
     chunks::{Found, SurveyCache},
     files::{FileCache, load_upload},
     sink::{Sink, keep_later},

@@ -54,6 +54,9 @@ pub async fn serve(
         ApiRequest::Stage { survey, needs } => {
             super::cache::stage(context, user, survey, needs, stream).await
         }
+        ApiRequest::StageCopies { job } => {
+            heartbeat::answer_in_bulk(stream, super::held::count_stage(context, user, job)).await
+        }
         ApiRequest::Upload(blob) => blob_store::upload(context, user, blob, stream).await,
         ApiRequest::Step(site, part) => {
             return super::steps::forward(context, user, (site, part), stream).await;

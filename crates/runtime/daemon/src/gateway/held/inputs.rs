@@ -12,13 +12,14 @@ use std::{
 use gridspan_model::{
     ChunkSet, JobId, Peer, Role, Site,
     export::Access,
-    job::{Earlier, Malformed, Survey},
+    job::{Earlier, Held, Malformed, Survey},
 };
 use gridspan_protocol::{
     call::Read,
     chain::{ChainRequest, ChainStep},
     client_api::ApiError,
     request::{Request, Response},
+    stage_copies::loss_of,
 };
 use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::Fabric;
@@ -152,6 +153,12 @@ impl HeldInputs {
         let is_lost = earlier.keeping().is_some() && since.elapsed() >= LOST_AFTER;
         if is_lost && let Ok(_alone) = recovering.try_lock() {
             self.recover(context, job, place, site).await?;
+            if let (Some(keeping), &Some(Held::Kept { output, .. })) =
+                (earlier.keeping(), &read.access.held)
+                && crate::held::is_lost(&context.fabric, job.owner.user(), keeping, output).await
+            {
+                return Err(SourceFault::Fatal(loss_of(&keeping.job)));
+            }
         }
         if !is_lost || !earlier.is_intermediate() {
             return Err(SourceFault::OutOfReach(format!("{earlier}: {why}")));

@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use futures::future::try_join_all;
 use gridspan_blob::Medium;
 use gridspan_model::{
-    Chunk, JobId, Priority, Route, Site, User,
+    Chunk, JobId, Peer, Priority, Route, Site, User,
     blocks::Blocks,
     job::{Blob, Keeping, MAX_CHUNK_BYTES, Receipt},
 };
@@ -89,6 +89,24 @@ async fn receive(context: &Context, output: Blob, stream: &mut Stream) -> io::Re
         .ok_or(io::ErrorKind::InvalidData.into())
 }
 
+/// No chunk of a stage is fetched while one of its holders could not take it.
+pub fn check_holders(context: &Context, job: &GatewayJob) -> Result<(), SourceFault> {
+    let stage = job.work.chain.keeping.as_ref().and_then(|keeping| keeping.stage.as_ref());
+    let mut holders = stage.into_iter().flat_map(|stage| &stage.holders);
+    holders.try_for_each(|&holder| gateway_of_holder(context, holder).map(drop))
+}
+
+fn gateway_of_holder(context: &Context, holder: Site) -> Result<Peer, SourceFault> {
+    if crate::held::is_dismissed(&context.fabric, holder) {
+        return Err(SourceFault::Fatal(format!(
+            "{holder} was to hold the stage, and has been dismissed: remove the stage, and make it again"
+        )));
+    }
+    gateway_of(context, holder).ok_or_else(|| {
+        SourceFault::OutOfReach(format!("{holder} is to hold the stage, and is out of reach"))
+    })
+}
+
 async fn send_copy(
     context: &Context,
     job: &GatewayJob,
@@ -97,7 +115,7 @@ async fn send_copy(
     buffered: &Buffered,
 ) -> Result<(), SourceFault> {
     let silent = |why: &dyn std::fmt::Display| SourceFault::OutOfReach(format!("{holder}: {why}"));
-    let gateway = gateway_of(context, holder).ok_or_else(|| silent(&"it is out of reach"))?;
+    let gateway = gateway_of_holder(context, holder)?;
     let sending = async {
         let route = job.manifest.access.route(Route::Any);
         let mut stream = context.fabric.open(gateway, Priority::Normal, route)?;

@@ -3,6 +3,7 @@
 //! They travel like an exported file's chunks. Only the two ends differ: the reader chooses among
 //! the sites that hold a file, and the holder reads it from a replica or from its site's cache.
 
+mod counting;
 mod inputs;
 mod keeping;
 mod rules;
@@ -16,11 +17,12 @@ use gridspan_protocol::client_api::ApiError;
 use gridspan_scheduler::gateway::SourceFault;
 
 pub use self::{
+    counting::{count_stage, count_stages, holding},
     inputs::{HeldInputs, chunks_at_home},
-    keeping::{keep, keep_copy},
+    keeping::{check_holders, keep, keep_copy},
     rules::{keeping_of, present_keeping, require_released},
     serving::{divide, serve},
-    upkeep::keep_stages_whole,
+    upkeep::{Upkeep, keep_stages_whole},
 };
 use super::Context;
 

@@ -1,16 +1,18 @@
-//! Keeps a site's copy of a stage whole, by fetching what it has lost from the other holders.
+//! Keeps a site's copy of a stage whole, and on the gateways that stay. What they lack comes from the
+//! site's other hosts, or from the other holders.
 //!
 //! A site that has lost all its disks no longer knows of the stage, so its leader asks the log.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    io,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
-    JobId, Needs, Priority, Route, Site,
+    JobId, Needs, Peer, Priority, Route, Site,
     export::Access,
     job::{Blob, ChunkLocation, Held, SiteFile},
 };
@@ -21,25 +23,59 @@ use gridspan_protocol::{
     request::{Request, Response},
 };
 use gridspan_scheduler::gateway::SourceFault;
-use tokio::time::{Instant, sleep, sleep_until};
+use rand::seq::SliceRandom;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::until_gone;
 use crate::{
-    gateway::{Context, buffer, cache::kept, peers::gateway_of, relay},
+    gateway::{
+        Context, buffer,
+        cache::{Census, kept},
+        peers::gateway_of,
+        relay,
+    },
     get::Answer,
     held::latest_receipts,
 };
 
-/// An output is fetched once two looks in a row have missed it, so a host that restarts costs nothing.
+/// While a gateway is away for less than this, nothing is copied in its place.
 const LEAST_PAUSE: Duration = Duration::from_secs(10);
 /// A look lists every output, so a large stage is looked at less often.
 const PAUSE_EACH: Duration = Duration::from_micros(100);
-/// The pause doubles up to this while nothing can be fetched or kept.
+/// The pause between fetches doubles up to this while the site cannot keep them.
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
 /// Hides the round trips, and takes little of the room for jobs' chunks.
 const OUTPUTS_AT_ONCE: usize = 4;
+
+/// So much of each stage is read between two looks, to find rot: about a terabyte a week.
+const SCRUB_BYTES: u64 = 16 << 20;
+
+/// What a gateway's upkeep of stages shares with those who ask about it.
+#[derive(Default)]
+pub struct Upkeep {
+    hurried: Notify,
+    obstacles: Mutex<BTreeMap<JobId, String>>,
+}
+
+impl Upkeep {
+    /// Somebody waits for a copy, so the next look is now.
+    pub(super) fn hurry(&self) {
+        self.hurried.notify_waiters();
+    }
+
+    pub(super) fn obstacle(&self, stage: JobId) -> Option<String> {
+        self.obstacles.lock().unwrap().get(&stage).cloned()
+    }
+
+    async fn rest_until(&self, next_look: Instant) {
+        _ = timeout_at(next_look, self.hurried.notified()).await;
+    }
+}
 
 /// A stage, at one of the sites that hold it.
 struct Holding {
@@ -52,9 +88,10 @@ pub async fn keep_stages_whole(context: Arc<Context>) {
     let me = context.fabric.peer();
     let mut tasks = BTreeMap::<JobId, AbortOnDropHandle<()>>::new();
     loop {
-        sleep(LEAST_PAUSE).await;
+        context.upkeep.rest_until(Instant::now() + LEAST_PAUSE).await;
         let leads = context.leader_of(me.site) == Some(me);
         tasks.retain(|_, task| leads && !task.is_finished());
+        context.upkeep.obstacles.lock().unwrap().retain(|job, _| tasks.contains_key(job));
         while leads
             && let Ok(Some(stage)) =
                 next_stage(&context, Some(me.site), tasks.keys().copied().collect()).await
@@ -63,7 +100,7 @@ pub async fn keep_stages_whole(context: Arc<Context>) {
             let holding = Holding { context: context.clone(), stage };
             let task = tokio::spawn(async move {
                 tokio::select! {
-                    () = holding.keep_whole(), if !holding.other_holders().is_empty() => {}
+                    () = holding.keep_whole() => {}
                     () = holding.until_removed() => {}
                 }
             });
@@ -108,39 +145,76 @@ impl Holding {
                 Err(_) => sleep(LEAST_PAUSE).await,
             }
         };
+        let Self { context, stage } = self;
         let least_pause = LEAST_PAUSE + PAUSE_EACH * outputs.len() as u32;
-        let (mut pause, mut missed) = (least_pause, BTreeSet::new());
+        let mut unread = outputs.iter().cycle().skip(rand::random_range(0..=outputs.len()));
+        let mut next_read = Instant::now() + LEAST_PAUSE;
+        let mut all_present_at = Instant::now();
+        // The gateways that could keep no more, when that was, and how long to leave them alone.
+        let mut refused: Option<(Vec<Peer>, Instant, Duration)> = None;
         loop {
-            let next_look = Instant::now() + pause;
-            let found =
-                kept::digests(&self.context, self.stage.user, self.stage.keeping.dataset).await;
-            let missing = || outputs.iter().copied().filter(|it| !found.contains(&it.digest));
-            let lost = Vec::from_iter(missing().filter(|it| missed.contains(&it.digest)));
-            missed = missing().map(|output| output.digest).collect();
-            pause = match lost.is_empty() || self.restore(lost, next_look).await {
-                true => least_pause,
-                false => (2 * pause).min(LONGEST_PAUSE).max(least_pause),
-            };
-            sleep_until(next_look).await;
+            let now = Instant::now();
+            let next_look = now + least_pause;
+            let mut census = Census::take(context, stage.user, stage.keeping.dataset).await;
+            let mut due = Vec::new();
+            while next_read < now && due.len() < outputs.len() {
+                let &output = unread.next().expect("it goes round");
+                next_read += LEAST_PAUSE.mul_f64(output.bytes as f64 / SCRUB_BYTES as f64);
+                due.push(output);
+            }
+            next_read = next_read.max(now);
+            census.read(context, &due).await;
+            census.drop_spares(context, &outputs).await;
+            let holding = census.holding(context, &outputs);
+            if holding.away.is_empty() {
+                all_present_at = now;
+            }
+            refused.take_if(|(gateways, ..)| *gateways != holding.counted);
+            let lacking = holding.safe.gaps(0..outputs.len() as u64).into_iter().flatten();
+            let lacking = Vec::from_iter(
+                lacking.map(|number| (outputs[number as usize], holding.found.contains(number))),
+            );
+            let may_be_restarting =
+                !holding.away.is_empty() && now - all_present_at < 2 * LEAST_PAUSE;
+            let is_resting = refused.as_ref().is_some_and(|(_, at, pause)| at.elapsed() < *pause);
+            if !(lacking.is_empty() || may_be_restarting || is_resting) {
+                let outcome = self.restore(lacking, Instant::now() + least_pause).await;
+                let mut obstacles = context.upkeep.obstacles.lock().unwrap();
+                let pause = refused.take().map_or(least_pause, |(.., pause)| 2 * pause);
+                obstacles.remove(&stage.job);
+                if let Err(fault) = outcome {
+                    obstacles.insert(stage.job, io::Error::from(fault).to_string());
+                    refused = Some((holding.counted, now, pause.min(LONGEST_PAUSE)));
+                }
+            }
+            context.upkeep.rest_until(next_look).await;
         }
     }
 
-    /// Begins none after `next_look`, by when their host may be back. Says whether that went well.
-    async fn restore(&self, lost: Vec<Blob>, next_look: Instant) -> bool {
-        let (stage, count) = (&self.stage.keeping.job, lost.len());
-        let restoring = stream::iter(lost)
-            .take_until(sleep_until(next_look))
-            .map(|output| self.restore_one(output))
+    /// Each output comes with whether another host of this site has it. Begins none after `until`, by
+    /// when their gateway may be back. The error is why this site cannot keep them.
+    async fn restore(
+        &self,
+        mut lacking: Vec<(Blob, bool)>,
+        until: Instant,
+    ) -> Result<(), SourceFault> {
+        // Those that nobody gives must not take all the time, look after look.
+        lacking.shuffle(&mut rand::rng());
+        let (stage, count) = (&self.stage.keeping.job, lacking.len());
+        let restoring = stream::iter(lacking)
+            .take_until(sleep_until(until))
+            .map(|(output, is_here)| self.restore_one(output, is_here))
             .buffer_unordered(OUTPUTS_AT_ONCE)
             .try_fold(0, async |sum, is_restored| Ok(sum + u64::from(is_restored)));
         let restored = Box::pin(restoring).await;
-        tracing::warn!(stage, count, ?restored, "the site has lost outputs of a stage");
-        matches!(restored, Ok(1..))
+        tracing::warn!(stage, count, ?restored, "the site's gateways lack outputs of a stage");
+        restored.map(drop)
     }
 
-    /// False if no other holder gives it, and an error if this site cannot keep it.
-    async fn restore_one(&self, output: Blob) -> Result<bool, SourceFault> {
-        for site in self.other_holders() {
+    /// False if no holder gives it, and an error if this site cannot keep it.
+    async fn restore_one(&self, output: Blob, is_here: bool) -> Result<bool, SourceFault> {
+        let here = is_here.then_some(self.context.fabric.peer().site);
+        for site in here.into_iter().chain(self.other_holders()) {
             if let Some(copy) = self.fetch(site, output).await {
                 kept::put(&self.context, self.stage.user, &self.stage.keeping, output, &copy)
                     .await?;

@@ -1,0 +1,129 @@
+//! A named stage may be the only copy of a survey.
+
+use std::fs;
+
+use gridspan_lab::testing::wait_until;
+use serde_json::Value;
+
+use crate::world::*;
+
+const CHUNKS: usize = 16;
+const READ: &str =
+    "timeout 60 gridspan run -i stage:s --reduce concat -o copy -- cat; cmp copy survey";
+
+impl World {
+    /// The survey then leaves its export.
+    fn stage(&self, options: &str) {
+        self.run(USER, &format!(
+            "head -c {CHUNKS}0000 /dev/urandom >export/survey
+             gridspan stage --name s -i export/survey --split bytes:10000 {options}; mv export/survey .
+             gridspan cache --clear"
+        ));
+    }
+
+    fn wipe(&mut self, who: &str) {
+        self.kill(who);
+        self.run(who, "rm -r $GRIDSPAN_HOME.data/cache");
+    }
+
+    fn objects(&self, who: &str) -> usize {
+        fs::read_dir(self.home(who).with_extension("data").join("cache/objects"))
+            .map_or(0, Iterator::count)
+    }
+}
+
+#[test]
+fn a_stages_only_copy_outlives_the_gateway_that_had_it() {
+    let mut world = World::whole("");
+    world.stage("--sites b --copies 1");
+    world.add("b/gateway/g1");
+    world.run(AUTHORITY, "gridspan dismiss b/gateway/g0");
+    world.wipe("b/gateway/g0");
+    assert_eq!(world.objects("b/gateway/g1"), CHUNKS);
+    world.run(USER, READ);
+}
+
+#[test]
+fn a_site_is_not_dismissed_with_a_stages_last_sound_copy() {
+    let mut world = World::whole("");
+    world.add("d/gateway/g0");
+    world.add("d/node/n0");
+    world.wait_for_nodes(4);
+    // This tells her home of the new site.
+    world.shell(USER, "gridspan doctor").output().unwrap();
+    world.stage("--sites d --copies 1");
+    world.fails(AUTHORITY, "gridspan dismiss d", "last copy of a named stage");
+    world.run(USER, "gridspan remove stage:s");
+    world.stage("--sites b,d");
+    let rot = "for object in $GRIDSPAN_HOME.data/cache/objects/*; do echo rot 1<>$object; done";
+    world.run("b/gateway/g0", rot);
+    world.run(AUTHORITY, "gridspan dismiss d");
+    world.wipe("d/gateway/g0");
+    world.run(USER, READ);
+    assert_eq!(world.status("stage:s")["copies"], 1);
+}
+
+#[test]
+fn a_stage_is_whole_once_a_wait_ends_and_fails_its_readers_only_if_it_is_gone() {
+    let mut world = World::whole("");
+    let holders = ["b/gateway/g0", "c/gateway/g0"];
+    world.stage("--sites b,c");
+    let waits = [(USER, "gridspan wait stage:s"), (AUTHORITY, "gridspan upgrade wait")];
+    for (holder, (who, wait)) in holders.into_iter().zip(waits) {
+        world.wipe(holder);
+        world.start(holder);
+        world.run(who, wait);
+        assert_eq!(world.objects(holder), CHUNKS, "{wait}");
+    }
+
+    world.kill(holders[0]);
+    world.wipe(holders[1]);
+    world.start(holders[1]);
+    wait_until("no copy is in reach", || world.status("stage:s")["copies"] == 0);
+    assert_eq!(world.status("stage:s")["state"], "kept");
+    world.run(holders[0], "rm -r $GRIDSPAN_HOME.data/cache");
+    world.start(holders[0]);
+    let gone = "no site has all of stage:s";
+    world.fails(USER, READ, gone);
+    world.fails(USER, "gridspan wait stage:s", gone);
+    world.fails(AUTHORITY, "gridspan doctor", gone);
+    assert_eq!(world.status("stage:s")["state"], "lost");
+}
+
+#[test]
+fn copies_of_a_stage_that_stood_in_for_a_gateways_are_dropped_when_it_is_back() {
+    let mut world = World::whole("");
+    let [first, second] = ["b/gateway/g0", "b/gateway/g1"];
+    world.stage("--sites b,c");
+    // This leaves what an absence of each in turn would.
+    let data = world.home(second).with_extension("data");
+    world.run(first, &format!("mkdir {0}; cp -a $GRIDSPAN_HOME.data/cache {0}", data.display()));
+    world.add(second);
+    wait_until("each chunk is held once", || {
+        let caches: Value =
+            serde_json::from_str(&world.run(USER, "gridspan cache --json")).unwrap();
+        let site = &caches["sites"][1];
+        let is_once = |dataset: &Value| dataset["kind"] == "kept" && dataset["entries"] == CHUNKS;
+        site["disks"][1].is_object() && site["datasets"].as_array().unwrap().iter().any(is_once)
+    });
+    world.kill("c/gateway/g0");
+    world.run(USER, READ);
+}
+
+#[test]
+fn a_stage_that_waits_for_a_holder_leaves_the_slots_to_other_jobs() {
+    let mut world = World::whole("");
+    world.run(USER, "head -c 1000000 /dev/urandom >export/survey; cp export/survey .");
+    let stage = "exec gridspan stage --name s -i export/survey --split bytes:5000 --sites b,c";
+    let mut staging = world.shell(USER, stage).spawn().unwrap();
+    wait_until("it has begun", || world.objects("c/gateway/g0") > 0);
+    world.kill("c/gateway/g0");
+    world.run(
+        USER,
+        "timeout 60 gridspan run --tasks 1 --sites b --reduce concat -o out -- echo hello",
+    );
+    assert!(staging.try_wait().unwrap().is_none());
+    world.start("c/gateway/g0");
+    assert!(staging.wait().unwrap().success());
+    world.run(USER, READ);
+}
