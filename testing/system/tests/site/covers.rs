@@ -71,3 +71,39 @@ fn running_kernels_and_ranks_start_again_without_an_export_that_is_closed() {
         });
     }
 }
+
+#[test]
+fn a_new_closed_folder_stops_no_rank_and_rules_in_a_writable_one_close_nothing() {
+    let top = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let at = |name: &str| top.path().join(name);
+    write(&at("scratch/notes"), "notes\n");
+    let world = World::with(THREE_SITES, |options| {
+        options.exports = vec![top.path().into()];
+        options.node_configs.entry(site("north")).or_default().writable.push(at("scratch"));
+    });
+    let wait = "until [ -e $OUTSIDE/gate ]; do sleep .1; done";
+    let mpirun = format!(
+        "mkdir job; cd job; timeout 120 gridspan mpirun -n 1 --sites north --max-restarts 0 \
+         -x OUTSIDE={} sh -c 'touch $OUTSIDE/rank; {wait}; echo end'",
+        world.lab.shared().display()
+    );
+    std::thread::scope(|scope| {
+        let ranks = scope.spawn(|| world.lab.run("north", &mpirun));
+        world.wait_for_word("rank");
+        let kernel =
+            format!("echo >>$OUTSIDE/starts; {wait}; cat {}", at("scratch/notes").display());
+        world.submit("look", "--tasks 1 --sites north --reduce concat", &kernel);
+        world.wait_for_word("starts");
+        write(&at("scratch").join(RULES), CLOSED);
+        // By the kernel's third start, the rank's node has had time to see the first folder.
+        for (starts, folder) in [(2, "one"), (3, "two")] {
+            write(&at(folder).join(RULES), CLOSED);
+            wait_until("the kernel starts again", || {
+                fs::read(world.outside("starts")).unwrap().len() >= starts
+            });
+        }
+        write(&world.outside("gate"), "");
+        assert_eq!(ranks.join().unwrap(), "end\n");
+        assert_eq!(world.result("look"), b"notes\n");
+    });
+}

@@ -33,6 +33,9 @@ const MOST_LINKS: usize = 40;
 pub struct Covered {
     /// Programs that lack one of these are stopped.
     exports: BTreeSet<Cover>,
+    /// Closed folders that the node does not list. Kernels that lack one are stopped, but not ranks:
+    /// anybody may make such a folder, and an MPI job may have no restart to spend.
+    inner: BTreeSet<Cover>,
     /// Programs that lack one of these get no further chunk. Any job can make a key in a `writable`
     /// folder, and must not end all others by that.
     secrets: BTreeSet<Cover>,
@@ -55,6 +58,8 @@ pub struct Exposures {
 struct Exposure {
     user: User,
     exports: BTreeSet<Cover>,
+    /// `None` for ranks.
+    inner: Option<BTreeSet<Cover>>,
     alarm: Weak<Alarm>,
 }
 
@@ -71,10 +76,18 @@ impl Alarm {
 
 impl Exposures {
     pub fn watch(&self, user: User, covered: &Covered, alarm: Weak<Alarm>) {
-        let exposure = Exposure { user, exports: covered.exports.clone(), alarm };
+        let inner = Some(covered.inner.clone());
+        self.add(Exposure { user, exports: covered.exports.clone(), inner, alarm });
+    }
+
+    fn add(&self, new: Exposure) {
+        let is_same = |old: &Exposure| {
+            old.alarm.ptr_eq(&new.alarm) && old.exports == new.exports && old.inner == new.inner
+        };
         let mut watched = self.watched.lock().unwrap();
-        watched.retain(|old| !old.alarm.ptr_eq(&exposure.alarm) || old.exports != exposure.exports);
-        watched.push(exposure);
+        if !watched.iter().any(is_same) {
+            watched.push(new);
+        }
     }
 
     pub fn alarm_for_new_ranks(&self) -> Arc<Alarm> {
@@ -84,7 +97,8 @@ impl Exposures {
     }
 
     pub fn watch_ranks(&self, user: User, covered: &Covered) {
-        self.watch(user, covered, self.of_ranks.lock().unwrap().clone());
+        let alarm = self.of_ranks.lock().unwrap().clone();
+        self.add(Exposure { user, exports: covered.exports.clone(), inner: None, alarm });
     }
 
     fn users(&self) -> Vec<User> {
@@ -96,7 +110,9 @@ impl Exposures {
     fn take_exposed(&self, user: User, covered: &Covered) -> Vec<Arc<Alarm>> {
         let mut watched = self.watched.lock().unwrap();
         let exposed = watched.extract_if(.., |then| {
-            then.user == user && !then.exports.is_superset(&covered.exports)
+            let lacks_inner =
+                then.inner.as_ref().is_some_and(|had| !had.is_superset(&covered.inner));
+            then.user == user && (lacks_inner || !then.exports.is_superset(&covered.exports))
         });
         exposed.filter_map(|exposure| exposure.alarm.upgrade()).collect()
     }
@@ -120,12 +136,15 @@ impl Context {
         let closed = self.closed_to(user, &finds).into_iter();
         let closed =
             closed.map(|path| if lies_in(&shown, &path) { identify(path) } else { (path, None) });
+        let (listed, inner): (BTreeSet<_>, _) =
+            closed.partition(|(path, _)| config.exports.contains(path));
         // A closed export must differ from one that is only kept read-only.
         let read_only =
             self.exports_within_reach().map(|path| (PathBuf::new(), identify(path.clone()).1));
         let secrets = finds.secrets.into_iter().chain(config.node.hidden.clone()).chain(own);
         Covered {
-            exports: closed.chain(read_only).collect(),
+            exports: listed.into_iter().chain(read_only).collect(),
+            inner,
             secrets: secrets.map(identify).collect(),
         }
     }

@@ -62,7 +62,15 @@ impl Context {
             found.secrets.extend(secrets);
             found.ruled.extend(ruled);
         }
-        // Rules here may be any job's work, and must not close a folder to the others.
+        // Rules that any job may have written must not close a folder to the others.
+        let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(fs::canonicalize));
+        let read_only = [real(&config.exports), real(&config.node.readable)].concat();
+        let writable = real(&config.node.writable);
+        found.ruled.retain(|folder| {
+            let nearest =
+                |tops: &[PathBuf]| tops.iter().filter(|top| folder.starts_with(top)).max().cloned();
+            nearest(&read_only) > nearest(&writable)
+        });
         for top in &config.node.writable {
             found.secrets.extend(self.searches.search.run(top, &skipped, rechecked).secrets);
         }
