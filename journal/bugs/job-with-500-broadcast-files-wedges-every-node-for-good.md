@@ -6,7 +6,7 @@
 
 **Cause** Each file took two descriptors. With none left, a node could neither fetch them nor take a call.
 
-**Fix** A file takes one, and is opened for each write. A node that would be left with fewer than 128 does not take the files.
+**Fix** A file takes one, and is opened for each write. A node that would be left with fewer than 128 does not take the files, and that job waits for other nodes.
 
 **Test** `nodes_that_may_open_only_1024_files_take_600_broadcast_files_and_outlive_a_job_with_too_many`.
 
