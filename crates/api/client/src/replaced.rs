@@ -245,7 +245,11 @@ impl Client {
         let id = &reader.spec.name;
         let sources = &reader.removed_sources;
         sources.exported.iter().try_for_each(|file| replaced.spare_exported(file))?;
-        sources.uploaded_from.iter().try_for_each(|path| replaced.spare_file(path))?;
+        sources
+            .uploaded_from
+            .iter()
+            .chain(&sources.named)
+            .try_for_each(|path| replaced.spare_file(path))?;
         for manifest in &sources.inputs {
             self.spare_manifest(id, manifest, replaced).await?;
         }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,31 @@ pub struct Rules {
     /// this for files that it cannot watch, unless they are immutable.
     pub verify: bool,
     /// Set by a listing: the real folders of its files at each site, by which the rules can be looked up again.
-    pub listed_in: BTreeMap<Site, BTreeSet<PathBuf>>,
+    pub listed_in: BTreeMap<Site, BTreeSet<ListedFolder>>,
+}
+
+/// A folder that a listing has found files in.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListedFolder {
+    pub path: PathBuf,
+    /// These tell it from another disk's folder of that path, and from a bare mount point.
+    pub inode: Option<u64>,
+    pub born: Option<Duration>,
+}
+
+impl ListedFolder {
+    /// As far as both are known.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.path == other.path
+            && self.inode.is_none_or(|inode| other.inode == Some(inode))
+            && self.born.zip(other.born).is_none_or(|(own, others)| own == others)
+    }
+}
+
+impl From<PathBuf> for ListedFolder {
+    fn from(path: PathBuf) -> Self {
+        Self { path, inode: None, born: None }
+    }
 }
 
 /// On whose behalf an export is read, and the limits to which that reader keeps.
@@ -121,12 +146,24 @@ impl Rules {
     }
 
     /// Notes that files in these folders are among those that the rules are for.
-    pub fn add_folders(&mut self, site: Site, more: impl IntoIterator<Item = PathBuf>) {
+    pub fn add_folders(&mut self, site: Site, more: impl IntoIterator<Item = ListedFolder>) {
         let mut folders = self.listed_in.remove(&site).unwrap_or_default();
         folders.extend(more);
         while folders.len() > MOST_FOLDERS {
-            let depth = folders.iter().map(|folder| folder.iter().count()).max().unwrap_or(1) - 1;
-            folders = folders.iter().map(|folder| folder.iter().take(depth).collect()).collect();
+            let depth =
+                folders.iter().map(|folder| folder.path.iter().count()).max().unwrap_or(1) - 1;
+            let shorten = |folder: ListedFolder| match folder.path.iter().count() > depth {
+                true => PathBuf::from_iter(folder.path.iter().take(depth)).into(),
+                false => folder,
+            };
+            let (known, named): (BTreeSet<_>, _) =
+                folders.into_iter().map(shorten).partition(|folder| folder.inode.is_some());
+            let paths = BTreeSet::from_iter(known.iter().map(|folder| folder.path.clone()));
+            folders = named
+                .into_iter()
+                .filter(|folder| !paths.contains(&folder.path))
+                .chain(known)
+                .collect();
         }
         self.listed_in.extend((!folders.is_empty()).then_some((site, folders)));
     }

@@ -71,7 +71,7 @@ pub enum Call {
     Read(JobId, crate::reads::Report),
     /// Asks a gateway for the present rules of these folders of its site. Answered in bulk with a
     /// [`FolderRules`](crate::exports::FolderRules) for each.
-    Rules(Vec<std::path::PathBuf>),
+    Rules(Vec<gridspan_model::export::ListedFolder>),
     /// Reaches the cache disks of a gateway or a node of the same site.
     Cache(cache::Request),
     /// Asks a gateway for its site's [`SiteUsage`](cache::SiteUsage), perhaps after clearing.
@@ -364,7 +364,7 @@ impl Call {
             (Self::SiteCache { clear }, Gateway, Gateway) => match clear {
                 None | Some(Filter::User(_)) => true,
                 Some(Filter::Export(export)) => export.site == caller.site,
-                Some(Filter::All | Filter::Dataset(_)) => is_same_site,
+                Some(Filter::All | Filter::Dataset(_) | Filter::Folders(_)) => is_same_site,
             },
             (Self::Caches { clear: None }, _, Gateway)
             | (Self::Caches { .. }, Gateway, Gateway) => is_same_site,

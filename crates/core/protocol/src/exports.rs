@@ -25,6 +25,8 @@ pub type Exports = BTreeMap<HostFolder, Volume>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FolderRules {
     Known(Rules),
+    /// Only another folder of its path is there, which may be a copy of it.
+    OfNamesake(Rules),
     /// No host exports it any more.
     Withdrawn,
     /// Its hosts are down, or its rules cannot be read.

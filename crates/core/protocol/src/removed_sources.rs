@@ -6,6 +6,8 @@ use std::{collections::BTreeSet, path::PathBuf};
 use gridspan_model::job::{JobSpec, Manifest, SiteFile};
 use serde::{Deserialize, Serialize};
 
+use crate::recovery::NamedFiles;
+
 /// Bounds what a loop of thousands of jobs hands down. The earliest stay, since raw data comes first.
 const MOST_OF_A_KIND: usize = 64;
 
@@ -18,11 +20,14 @@ pub struct RemovedSources {
     pub exported: Vec<SiteFile>,
     /// On the user's machine.
     pub uploaded_from: Vec<PathBuf>,
+    /// What their commands named, and their kernels read.
+    pub named: Vec<PathBuf>,
 }
 
 impl RemovedSources {
     /// Takes over from a job that is being removed, which had `its` own.
-    pub fn inherit(&mut self, removed: &JobSpec, its: &Self) {
+    pub fn inherit(&mut self, removed: &JobSpec, its: &Self, named: &NamedFiles) {
+        add(&mut self.named, its.named.iter().chain(named.keys()));
         let Some(work) = removed.work.divisible() else { return };
         self.jobs.extend(work.earlier().map(|earlier| &earlier.job).chain(&its.jobs).cloned());
         self.jobs.remove(&removed.name);

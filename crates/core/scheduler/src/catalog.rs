@@ -485,12 +485,16 @@ impl Catalog {
     fn remove(&mut self, job: JobId) {
         let Some(entry) = self.jobs.get(&job).filter(|it| it.ending.is_some()) else { return };
         remember(&mut self.removed, *entry.spec.submission);
-        let Entry { spec, removed_sources, .. } =
+        let Entry { spec, removed_sources, kept, .. } =
             self.jobs.remove(&job).expect("it was just found");
         self.jobs.reindex();
         for reader in self.jobs.made_from(spec.owner, &spec.name) {
             self.change(reader, |entry| {
-                Arc::make_mut(&mut entry.removed_sources).inherit(&spec, &removed_sources)
+                Arc::make_mut(&mut entry.removed_sources).inherit(
+                    &spec,
+                    &removed_sources,
+                    &kept.named_files,
+                )
             });
         }
     }
@@ -623,6 +627,20 @@ impl Catalog {
                 let progress = ending.job_record.progress.clone();
                 ending.job_record = Arc::new(JobRecord { progress, ..JobRecord::default() });
             }
+        }
+        self.cancel_steps_of(job);
+    }
+
+    /// For when `job` has ended. If it was a lease, nobody waits for the steps that have become jobs.
+    fn cancel_steps_of(&mut self, job: JobId) {
+        let lease = self.job(job).filter(|entry| entry.spec.is_lease);
+        let Some(owner) = lease.map(|entry| entry.spec.owner) else { return };
+        self.jobs.reindex();
+        let steps = self
+            .of_class(Class::OpenOf(owner))
+            .filter(|(_, entry)| entry.spec.step_of == Some(job));
+        for step in Vec::from_iter(steps.map(|(step, _)| step)) {
+            self.end(step, Ending { outcome: Outcome::Cancelled, job_record: Arc::default() });
         }
     }
 

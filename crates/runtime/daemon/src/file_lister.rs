@@ -175,7 +175,15 @@ impl FileLister {
 
     pub async fn rules(&self, folder: PathBuf) -> Result<Option<Rules>, ApiError> {
         let exports = self.file_source.exports.clone();
-        let rules = blocking(move || exports::rules_at(&exports, &folder));
+        let site = self.file_source.site;
+        let rules = blocking(move || {
+            // Its disk may go while the rules are read, so it is identified afterwards.
+            exports::rules_at(&exports, &folder).map(|rules| {
+                let mut rules = rules?;
+                rules.add_folders(site, [exports::listed_folder(folder)]);
+                Some(rules)
+            })
+        });
         rules.await.map_err(|error| ApiError::Unavailable(error.to_string()))
     }
 

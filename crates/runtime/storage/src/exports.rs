@@ -113,6 +113,13 @@ pub(crate) fn folders_within<'a>(
     real.ancestors().take_while(is_within)
 }
 
+pub fn listed_folder(path: PathBuf) -> export::ListedFolder {
+    let about = path.metadata().ok();
+    let born =
+        about.as_ref().and_then(|about| about.created().ok()?.duration_since(UNIX_EPOCH).ok());
+    export::ListedFolder { path, inode: about.map(|about| about.ino()), born }
+}
+
 /// The folder in which this open file really lies. Any folder on its way may get rules later, so a cached
 /// copy remembers this one, and not its export.
 pub fn folder_of(file: &File) -> io::Result<PathBuf> {

@@ -63,15 +63,18 @@ fn an_output_spares_the_files_behind_the_removed_jobs_of_a_chain() {
     let each = "--split file --reduce concat -- cat";
     // So many that the list is a file on the replicas.
     workstation.run(&format!(
-        "for shot in $(seq 150); do echo $shot >shot$shot; done; echo fast >model; echo old >image
+        "for shot in $(seq 150); do echo $shot >shot$shot; done; echo fast | tee table >model; echo old >image
          gridspan run --id a -i 'shot*' -b m=model {each} && gridspan run --id b -i job:a {each} &&
-         gridspan run --id c -i job:b {each} && gridspan run --id d -i job:c {each}"
+         gridspan run --id c -i job:b {each} - $PWD/table && gridspan run --id d -i job:c {each}"
     ));
     for removed in ["b", "c", "a"] {
         workstation.run(&format!("gridspan remove {removed} && gridspan fetch d -o image"));
-        for command in
-            ["fetch d -o shot7", "fetch d -o model", &format!("run -o shot7 -i job:d {each}")]
-        {
+        for command in [
+            "fetch d -o shot7",
+            "fetch d -o model",
+            "fetch d -o table",
+            &format!("run -o shot7 -i job:d {each}"),
+        ] {
             workstation.fails(&format!("gridspan {command}"), 2, &["would replace it"]);
         }
     }

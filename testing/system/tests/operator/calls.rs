@@ -69,7 +69,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Withdraw([].into()), "n>g"),
         (Call::ForgetHost("host".into()), "g>g"),
         (Call::Operate(Operation::List(None)), "g>g"),
-        (Call::Rules(vec!["/data".into()]), "*g>g"),
+        (Call::Rules(vec![std::path::PathBuf::from("/data").into()]), "*g>g"),
         (Call::ClientApi, "*u>g"),
         (Call::Inspect(inspection), "*g>g"),
         (Call::HostQuery(HostQuery::Find("*".into(), [].into())), "g>n g>g"),

@@ -227,3 +227,15 @@ fn no_nodes_are_asked_for_a_waiting_job_nor_at_once_by_a_new_leader() {
     wait_for_a_review(&world, "1");
     assert!(!world.path("used").exists(), "the earlier leader's request may still be under way");
 }
+
+#[test]
+fn a_stage_passes_over_a_site_whose_policy_bars_its_user() {
+    let world = world();
+    write_policy(&world, "allow = []\n");
+    world.run(USER, "gridspan submit --id barred --sites b --tasks 1 --reduce concat -- sleep 600");
+    wait_for_reason(&world, "barred", "does not let");
+    let stage =
+        "echo shot >export/shots; timeout 100 gridspan stage --name s -i a:shots --split file";
+    assert!(world.run(USER, &format!("{stage} --copies 3 2>&1 || test $? = 2")).contains("(a, c)"));
+    world.run(USER, stage);
+}

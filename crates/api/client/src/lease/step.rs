@@ -15,7 +15,7 @@ use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use gridspan_model::{
     Chunk, ChunkSet, PartialId, Site,
     job::{Blob, Divisible, JobSpec, Origin, Output, Work},
-    status::Progress,
+    status::{Outcome, Progress},
 };
 use gridspan_protocol::{
     carried::Carried,
@@ -286,6 +286,9 @@ impl Client {
         };
         let status = self.watch(step.id(), |update| update.into_iter().for_each(note)).await?;
         note(&status);
+        if status.outcome == Some(Outcome::Cancelled) {
+            self.renew(lease).await?;
+        }
         let result = Self::output_of(&status)?;
         self.spare_reads(&status, &step.replaced).await?;
         self.collect(step.id(), result, sink).await?;

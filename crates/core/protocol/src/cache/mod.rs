@@ -144,6 +144,8 @@ pub enum Filter {
     /// Those that came from under this folder.
     Export(Export),
     Dataset(DatasetId),
+    /// Those that came from just these.
+    Folders(BTreeSet<Export>),
 }
 
 /// What one site's cache holds.

@@ -198,6 +198,9 @@ impl Index {
             Filter::All => dataset.kind != Kind::Kept,
             Filter::User(user) => dataset.user == *user && dataset.kind != Kind::Kept,
             Filter::Dataset(id) => dataset.id == *id,
+            Filter::Folders(folders) => {
+                entry.export.as_deref().is_some_and(|folder| folders.contains(folder))
+            }
             Filter::Export(Export { site, folder }) => (entry.export.as_ref())
                 .is_some_and(|it| it.site == *site && it.folder.starts_with(folder)),
         });

@@ -1,9 +1,10 @@
 //! Finds out the present rules of folders, at the site that exports them.
 
-use std::path::{Path, PathBuf};
-
 use futures::{StreamExt, stream};
-use gridspan_model::{Priority, Site, export::Rules};
+use gridspan_model::{
+    Priority, Site,
+    export::{ListedFolder, Rules},
+};
 use gridspan_protocol::{call::Call, client_api::HostQuery, exports::FolderRules};
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
@@ -16,10 +17,14 @@ const FOLDERS_AT_ONCE: usize = 8;
 const HOSTS_AT_ONCE: usize = 8;
 
 /// Keeps a question far below the limit of a message.
-const FOLDERS_A_CALL: usize = 1024;
+pub const FOLDERS_A_CALL: usize = 1024;
 
 /// One answer for each folder, or `None` if their site does not answer.
-pub async fn ask(context: &Context, site: Site, folders: &[PathBuf]) -> Option<Vec<FolderRules>> {
+pub async fn ask(
+    context: &Context,
+    site: Site,
+    folders: &[ListedFolder],
+) -> Option<Vec<FolderRules>> {
     if context.fabric.config().site(site).is_none() {
         return Some(vec![FolderRules::Withdrawn; folders.len()]);
     }
@@ -35,19 +40,16 @@ pub async fn ask(context: &Context, site: Site, folders: &[PathBuf]) -> Option<V
 }
 
 /// Answers [`Call::Rules`]. An export whose hosts are merely down has not been withdrawn.
-pub async fn here(context: &Context, folders: Vec<PathBuf>) -> Vec<FolderRules> {
+pub async fn here(context: &Context, folders: Vec<ListedFolder>) -> Vec<FolderRules> {
     let registered = &OnceCell::new();
-    let look_up = |folder: PathBuf| async move {
-        let rules = match context.file_lister.rules(folder.clone()).await {
-            Err(_) => return FolderRules::Unknown,
-            Ok(None) => of_other_hosts(context, &folder).await,
-            Ok(rules) => rules,
-        };
-        if let Some(rules) = rules {
-            return FolderRules::Known(rules);
+    let look_up = |folder: ListedFolder| async move {
+        if let Some(answer) = of_hosts(context, &folder).await {
+            return answer;
         }
         match registered.get_or_init(|| hosts::registered(context)).await {
-            Ok(exports) if !exports.keys().any(|export| folder.starts_with(&export.folder)) => {
+            Ok(exports)
+                if !exports.keys().any(|export| folder.path.starts_with(&export.folder)) =>
+            {
                 FolderRules::Withdrawn
             }
             _ => FolderRules::Unknown,
@@ -56,14 +58,25 @@ pub async fn here(context: &Context, folders: Vec<PathBuf>) -> Vec<FolderRules> 
     stream::iter(folders).map(look_up).buffered(FOLDERS_AT_ONCE).collect().await
 }
 
-async fn of_other_hosts(context: &Context, folder: &Path) -> Option<Rules> {
-    let ask =
-        |host| peers::ask_host::<Option<Rules>>(context, host, HostQuery::Rules(folder.into()));
+/// `None` if no host in reach exports that path. Several may, each on a disk of its own.
+async fn of_hosts(context: &Context, folder: &ListedFolder) -> Option<FolderRules> {
+    let Ok(mut answer) = context.file_lister.rules(folder.path.clone()).await else {
+        return Some(FolderRules::Unknown);
+    };
+    let ask = |host| {
+        peers::ask_host::<Option<Rules>>(context, host, HostQuery::Rules(folder.path.clone()))
+    };
     let questions = Vec::from_iter(context.other_machines().into_iter().map(ask));
     let mut answers = stream::iter(questions).buffer_unordered(HOSTS_AT_ONCE);
+    let mut namesake = None;
     loop {
-        if let Ok(Some(rules)) = answers.next().await? {
-            return Some(rules);
+        if let Some(rules) = answer {
+            if rules.listed_in.values().flatten().any(|found| folder.is_same_as(found)) {
+                return Some(FolderRules::Known(rules));
+            }
+            namesake.get_or_insert(FolderRules::OfNamesake(rules));
         }
+        let Some(next) = answers.next().await else { return namesake };
+        answer = next.unwrap_or_default();
     }
 }

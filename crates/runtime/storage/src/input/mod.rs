@@ -130,13 +130,13 @@ impl FileSource {
             let own = own.unwrap_or_default();
             let is_trusted = is_watched || own.immutable && may_be_immutable;
             rules = rules.and(Rules { verify: own.verify || !is_trusted, ..own });
-            rules.add_folders(self.site, [export]);
+            rules.add_folders(self.site, [exports::listed_folder(export)]);
         }
         let folders = Vec::from_iter(used.folders);
         let limits_in = |it: &PathBuf| exports::limits_in(it).map_err(|error| error.to_string());
         let limits = map_on_threads(&folders, folders.len().div_ceil(FILES_A_THREAD), limits_in)?;
         rules = limits.into_iter().flatten().fold(rules, exports::limited_by);
-        rules.add_folders(self.site, folders);
+        rules.add_folders(self.site, folders.into_iter().map(exports::listed_folder));
         Ok(Matches {
             listing: writer.finish(),
             rules,

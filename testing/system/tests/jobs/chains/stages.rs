@@ -110,3 +110,20 @@ fn a_withdrawal_reaches_stages_caches_and_jobs_that_have_been_accepted() {
     workstation
         .expect("-i stage:narrowed --reduce concat -- cat", &workstation.read("other/shots"));
 }
+
+#[test]
+fn another_folder_at_a_surveys_path_neither_opens_nor_destroys_its_stage() {
+    let workstation = Workstation::new();
+    workstation
+        .run("mkdir disk; mv eight disk; gridspan stage -i disk/eight --split file --name s");
+    let job = format!("-i stage:s {UPPER}");
+    for change in [
+        "echo 'users = []' >disk/gridspan-export.toml",
+        "mv disk away; mkdir disk",
+        "echo 'keep = false' >disk/gridspan-export.toml",
+    ] {
+        workstation.fails(&format!("{change}; gridspan run {job}"), 3, &["does not let"]);
+    }
+    workstation.run("echo 'keep = true' >away/gridspan-export.toml; mv disk other; mv away disk");
+    workstation.expect(&job, b"ABCDEFGH");
+}

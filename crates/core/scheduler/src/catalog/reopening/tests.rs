@@ -180,3 +180,15 @@ fn no_work_of_release_0_5_is_taken_over() {
     catalog.apply(Command::Chain(repair));
     assert_eq!(catalog.jobs[&JobId(5)].spec, kept_job());
 }
+
+#[test]
+fn a_step_that_has_become_a_job_ends_with_its_lease() {
+    let mut catalog = Catalog::default();
+    for (name, step_of) in [("lease", None), ("step", Some(JobId(1))), ("other", None)] {
+        let job =
+            JobSpec { is_lease: name == "lease", step_of, ..JobSpec::clone(&spec(name, |_| {})) };
+        catalog.apply(Command::Submit(job.into()));
+    }
+    end(&mut catalog, 1, Outcome::Cancelled);
+    assert_eq!([2, 3].map(|job| outcome(&catalog, job)), [Some(Outcome::Cancelled), None]);
+}

@@ -24,16 +24,20 @@ pub async fn follow_withdrawals(context: Arc<Context>) {
         let all =
             Vec::from_iter(BTreeSet::from_iter(disks.into_iter().flat_map(|disk| disk.exports)));
         for exports in all.chunk_by(|one, other| one.site == other.site).collect::<Vec<_>>() {
-            let folders = Vec::from_iter(exports.iter().map(|export| export.folder.clone()));
+            let folders = Vec::from_iter(exports.iter().map(|export| export.folder.clone().into()));
             let answers = export_rules::ask(&context, exports[0].site, &folders).await;
-            for (export, answer) in exports.iter().zip(answers.unwrap_or_default()) {
-                match answer {
-                    FolderRules::Unknown => continue,
-                    FolderRules::Known(rules) if rules.lets_keep_at(me.site) => continue,
-                    FolderRules::Known(_) | FolderRules::Withdrawn => {}
+            let is_withdrawn = |(_, answer): &(_, FolderRules)| match answer {
+                FolderRules::Unknown => false,
+                FolderRules::Known(rules) | FolderRules::OfNamesake(rules) => {
+                    !rules.lets_keep_at(me.site)
                 }
-                tracing::info!(?export, "clearing the cache of an export that may not be kept");
-                usage::here(&context, Some(Filter::Export(export.clone()))).await;
+                FolderRules::Withdrawn => true,
+            };
+            let answers = exports.iter().cloned().zip(answers.unwrap_or_default());
+            let withdrawn = Vec::from_iter(answers.filter(is_withdrawn).map(|(export, _)| export));
+            for some in withdrawn.chunks(export_rules::FOLDERS_A_CALL) {
+                tracing::info!(export = ?some[0], "clearing the cache of an export that may not be kept");
+                usage::here(&context, Some(Filter::Folders(some.iter().cloned().collect()))).await;
             }
         }
     }

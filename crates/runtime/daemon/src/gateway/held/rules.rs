@@ -94,8 +94,16 @@ fn unanswered(response: Response) -> ApiError {
 async fn hear(context: &Context, keeping: &Keeping, exporter: Site) -> Option<Rules> {
     let folders = Vec::from_iter(keeping.rules.listed_in[&exporter].iter().cloned());
     let answers = export_rules::ask(context, exporter, &folders).await?;
-    let each = answers.into_iter().map(|answer| match answer {
+    let each = answers.into_iter().zip(&folders).map(|(answer, folder)| match answer {
+        // It may be a namesake, but nothing else could ever lift a bar.
+        FolderRules::Known(Rules { users, .. }) if folder.inode.is_none() => {
+            Rules { users, ..keeping.rules_from(exporter) }
+        }
         FolderRules::Known(rules) => keeping.binding_part(&rules),
+        // Unlike the other rules, this one destroys nothing.
+        FolderRules::OfNamesake(Rules { users, .. }) => {
+            keeping.rules_from(exporter).and(Rules { users, ..Rules::default() })
+        }
         FolderRules::Withdrawn | FolderRules::Unknown => keeping.rules_from(exporter),
     });
     each.reduce(Rules::and)
@@ -109,7 +117,7 @@ async fn add_folders(
 ) -> Result<(), ApiError> {
     let (listing, _) = held::load_manifest(&context.fabric, &survey.manifest).await?;
     for file in listing.segments().flatten().map(|segment| segment.input.file) {
-        rules.add_folders(file.site, file.path.parent().map(Into::into));
+        rules.add_folders(file.site, file.path.parent().map(|folder| folder.to_owned().into()));
     }
     Ok(())
 }
