@@ -103,6 +103,14 @@ impl Catalog {
             }
             Reopening::Repair(repair) => {
                 let Entry { mut spec, ending, kept, .. } = entry;
+                let work = work_of(&mut spec);
+                // With no site left, its exports refuse it and say why.
+                for rules in work.chain.keeping.iter().flat_map(|keeping| keeping.heard.values()) {
+                    let mut needs = work.needs.clone();
+                    if rules.confine(&mut needs).is_ok() {
+                        work.needs = needs;
+                    }
+                }
                 // The catalog's lists of software last only while a job's own record names them.
                 let kept =
                     Record { reads: evidence.reads.clone(), shared_reads: <_>::default(), ..kept };

@@ -105,3 +105,11 @@ fn all_outputs_are_computed_again_once_the_program_of_their_command_is_upgraded(
     empty_caches(&sites.workstation, &["north", "west"]);
     read_after_a_loss(&sites.workstation, "new");
 }
+
+#[test]
+fn the_outputs_of_a_site_that_their_export_drops_are_computed_at_the_others() {
+    let sites = Sites::new();
+    keep_at_two_sites(&sites, "echo old");
+    sites.workstation.write("gridspan-export.toml", "sites = ['north', 'west']");
+    read_after_a_loss(&sites.workstation, "old");
+}
