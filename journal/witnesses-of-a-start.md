@@ -27,6 +27,10 @@ A start has two steps. It first asks under the disk's own incarnation, with a no
 Of three replicas, a follower that is down or cut off while its leader is lost, and restarts before it has another, waits for that leader, or for `--trust-disk`. Release 0.5 went on. This is the very case that lost the job:
 the two that are left cannot tell whether the follower was merely down, or ran with the leader meanwhile and was put back. A wait is better than a loss.
 
+No other choice of witnesses ends that wait. If either peer were enough by itself, two starts from one snapshot could each ask another. To name the other follower only moves the wait to its loss.
+Clocks might end it: let either peer do, but only for a process that it has seen running from before until after one instant, which the mark fixes. Two starts of one machine cannot both span that instant.
+Every restart with a replica away would then wait for it, a later restart would wait for both peers, and a peer's wrong clock could lose a job. This has not been built.
+
 ## What is left
 
 A witness whose own disk has gone back at the same time still counts. To leave out every replica that is recovering would make two that restart together wait for each other.

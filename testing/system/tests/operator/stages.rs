@@ -1,8 +1,9 @@
 //! A named stage may be the only copy of a survey.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use gridspan_lab::testing::wait_until;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::Value;
 
 use crate::world::*;
@@ -125,5 +126,45 @@ fn a_stage_that_waits_for_a_holder_leaves_the_slots_to_other_jobs() {
     assert!(staging.try_wait().unwrap().is_none());
     world.start("c/gateway/g0");
     assert!(staging.wait().unwrap().success());
+    world.run(USER, READ);
+}
+
+#[test]
+fn a_stage_outlives_overlapping_replacements_among_rot_and_restarts_and_then_a_site() {
+    let seed = std::env::var("GRIDSPAN_SEED").map_or(1, |seed| seed.parse().unwrap());
+    println!("to replay, set GRIDSPAN_SEED={seed}");
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut world = World::whole("");
+    world.stage("--sites b,c");
+    let mut sites = ["b", "c"];
+    sites.shuffle(&mut random);
+    let rotten = random.random_range(1..=CHUNKS);
+    let rot = format!(
+        "for object in $(ls $GRIDSPAN_HOME.data/cache/objects/* | head -{rotten}); do echo rot 1<>$object; done"
+    );
+    world.run(&format!("{}/gateway/g0", sites[0]), &rot);
+    sites.shuffle(&mut random);
+    sites.iter().for_each(|site| world.add(&format!("{site}/gateway/g1")));
+    let mut dismissals = Vec::new();
+    for site in sites {
+        let old = format!("{site}/gateway/g0");
+        let mut dismissal =
+            world.shell(AUTHORITY, &format!("exec timeout 120 gridspan dismiss {old}"));
+        dismissals.push((old, dismissal.spawn().unwrap()));
+        thread::sleep(Duration::from_millis(random.random_range(0..1500)));
+        let restarted = format!("{site}/gateway/g{}", random.random_range(0..2));
+        world.kill(&restarted);
+        world.start(&restarted);
+    }
+    wait_until("both gateways are let go", || {
+        dismissals.retain_mut(|(old, dismissal)| {
+            let Some(status) = dismissal.try_wait().unwrap() else { return true };
+            assert!(status.success(), "the dismissal of {old}");
+            world.wipe(old);
+            false
+        });
+        dismissals.is_empty()
+    });
+    world.wipe(&format!("{}/gateway/g1", sites[random.random_range(0..2)]));
     world.run(USER, READ);
 }

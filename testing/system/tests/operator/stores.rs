@@ -30,6 +30,7 @@ fn a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it() {
         let report = said(&world.shell(operator, "gridspan doctor").output().unwrap());
         report.contains("start `gridspan store` on its host")
     });
+    world.run(operator, "gridspan upgrade status | grep 'store *no answer'");
     world.start(store);
     logs(&world, "a store host has joined", 2);
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use gridspan_model::{Peer, Role};
 use gridspan_protocol::{
     call::Call,
     health::Health,
@@ -58,9 +59,10 @@ impl Question {
     pub fn judge(
         &mut self,
         before: ClusterStatus,
-        members: Vec<Health>,
+        mut members: Vec<Health>,
         cluster: ClusterStatus,
     ) -> Look {
+        members.retain(|member| !is_left_over(member.peer, &cluster));
         let (entry, _) = self.asked.get_or_insert((before.last_entry, Instant::now()));
         // A new leader may have dropped entries that were never committed.
         *entry = before.last_entry.min(*entry);
@@ -73,6 +75,12 @@ impl Question {
     pub fn accept(&mut self) -> bool {
         self.asked.take().is_some_and(|(_, at)| at.elapsed() < RECENT)
     }
+}
+
+/// A store host whose site's replicas have all been dismissed holds nothing that counts.
+pub fn is_left_over(peer: Peer, cluster: &ClusterStatus) -> bool {
+    peer.role == Role::Store
+        && cluster.replicas.iter().all(|replica| replica.peer.site != peer.site)
 }
 
 /// Returns once a tally that was taken after this call is good enough. Meanwhile it gives the `advice`,

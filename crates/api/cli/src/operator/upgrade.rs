@@ -130,7 +130,9 @@ impl Fleet {
         let gateways = home.config.gateways().map(|(peer, _)| peer);
         let replicas = replicas_before.iter().chain(&cluster.replicas).map(|it| it.peer);
         let stores = home.credentials.membership().map(|known| known.store_hosts());
-        let expected = gateways.chain(replicas).chain(stores.unwrap_or_default());
+        let stores =
+            stores.into_iter().flatten().filter(|&host| !copies::is_left_over(host, &cluster));
+        let expected = gateways.chain(replicas).chain(stores);
         let absent = expected.filter(|&peer| members.iter().all(|it| it.peer != peer)).collect();
         Ok(Self { cluster, members, tally, absent })
     }

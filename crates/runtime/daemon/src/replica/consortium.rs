@@ -23,7 +23,15 @@ pub fn bind(home: &Home, data: &ClaimedFolder) -> anyhow::Result<()> {
     let keeps_data = |member: &Member| matches!(member.peer.role, Role::Replica | Role::Store);
     let joinings =
         members.filter(keeps_data).map(|member| format!("{} {}", member.peer, member.joined.0));
-    let known = BTreeSet::from_iter(joinings.chain([membership.trust().root.fingerprint()]));
+    let joinings = BTreeSet::from_iter(joinings);
+    let mut known = joinings.clone();
+    known.insert(membership.trust().root.fingerprint());
+    // A root key can found another consortium. So for a store host, which has no log to go with its
+    // partials, the key is enough only while no other site's record has been heard.
+    let me = home.credentials.peer();
+    let is_elsewhere = |member: &Member| keeps_data(member) && member.peer.site != me.site;
+    let needs_joining = me.role == Role::Store && membership.members.iter().any(is_elsewhere);
+    let signs = if needs_joining { &joinings } else { &known };
     let path = data.entry(NOTE);
     let noted: BTreeSet<String> = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
@@ -33,7 +41,7 @@ pub fn bind(home: &Home, data: &ClaimedFolder) -> anyhow::Result<()> {
     let has_data =
         || ["partials", "shares", "blob_store"].iter().any(|name| data.top().join(name).exists());
     ensure!(
-        noted.is_empty() || !noted.is_disjoint(&known) || !has_data(),
+        noted.is_empty() || !noted.is_disjoint(signs) || !has_data(),
         "{} holds the data of another consortium. Nothing has been changed. Give this host an empty \
          folder. If you know that the data is this consortium's, remove {}",
         data.top().display(),
