@@ -2,7 +2,7 @@
 //! They are run in a running gateway's home. Whatever is not that site's own affair also takes the
 //! root key.
 
-use std::{path::PathBuf, time::Duration};
+use std::{fs::File, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use gridspan_identity::{self as membership, Amendment, Invitation, Invitee, Root};
@@ -113,8 +113,12 @@ impl Operator {
         Ok(home)
     }
 
+    fn root_folder(&self) -> PathBuf {
+        self.root.clone().unwrap_or_else(|| self.at.home.join("..").join(ROOT_FOLDER))
+    }
+
     pub fn root(&self, home: &Home) -> Result<Root> {
-        let folder = self.root.clone().unwrap_or_else(|| self.at.home.join("..").join(ROOT_FOLDER));
+        let folder = self.root_folder();
         ensure!(
             Authority::is_in(&folder),
             "only the holder of the root key may do that, since it is not {}'s own affair: give --root",
@@ -137,6 +141,9 @@ impl Operator {
         {
             return membership::request_amendment(&home, amendment, TIMEOUT).await;
         }
+        // Two orders must not each amend the same charter. On a disk without locks, the gateway
+        // refuses the second.
+        let _turn = File::open(self.root_folder()).inspect(|folder| _ = folder.lock());
         let mut root = self.root(&home)?;
         let invitation = root.carry_out(amendment)?;
         if invitation.is_none() {
