@@ -199,7 +199,7 @@ impl Arming {
                 names.iter().all(|other| name.is_of_another_step(other))
             })
         };
-        self.files.is_marked()
+        self.are_steps_known()
             && match intent {
                 _ if role == Role::State => true,
                 Intent::Operate(Operation::Remove { .. }) => true,
@@ -383,6 +383,11 @@ impl Arming {
         self.writers.values().filter(|writer| !writer.finished.is_empty())
     }
 
+    fn are_steps_known(&self) -> bool {
+        self.files.is_marked()
+            && self.finishers().all(|writer| writer.names.iter().any(StepName::is_known))
+    }
+
     fn are_all_finished(&self) -> bool {
         self.writers.values().all(|writer| writer.unfinished == 0 && !writer.is_ahead)
             && self.finishers().count()
@@ -395,7 +400,7 @@ impl Arming {
         let all = |holds: &dyn Fn(&Writer) -> bool| self.finishers().all(holds);
         let is_of_another_step =
             |name: &StepName| first.names.iter().all(|other| name.is_of_another_step(other));
-        if self.files.is_marked() {
+        if self.are_steps_known() {
             return all(&|writer| !writer.names.iter().any(is_of_another_step));
         }
         all(&|writer| writer.calls.collective == first.calls.collective)

@@ -93,7 +93,8 @@ impl RestartFiles {
         let matches = |glob: &Glob, path: &Path| glob.matches(path, path.strip_prefix(&top).ok());
         // `restart.{step}` is a glob that also matches a draft such as `restart.7.tmp`.
         let has_step = || self.step_at(tree, place).is_some_and(|name| name.is_known());
-        if matches(&self.restart, &whole) && (!self.is_marked() || has_step()) {
+        if matches(&self.restart, &whole) && !(self.is_marked() && is_draft(&whole) && !has_step())
+        {
             return Some(Role::Restart);
         }
         let mut paths = whole.ancestors().take_while(|path| !top.starts_with(path));
@@ -138,4 +139,9 @@ pub(crate) fn is_of_mpi_io(name: &Path) -> bool {
     let name = name.to_string_lossy();
     let is_lock = name.strip_suffix(".lock").is_some_and(|stem| stem.ends_with(char::is_numeric));
     is_lock || name.contains(".locktest.") || name.contains(".shfp.")
+}
+
+fn is_draft(path: &Path) -> bool {
+    let name = path.to_string_lossy();
+    ["tmp", "temp", "new", "partial", "~"].iter().any(|ending| name.ends_with(ending))
 }

@@ -327,17 +327,23 @@ impl Tree {
         })
     }
 
-    /// Whether a file of the user's is gone, and no file with bytes has taken its place. One that a
-    /// rank has renamed in its copy of the folder comes back as a new file of its length and date.
-    pub fn lacks_an_original(&self) -> bool {
-        let mut files = self.paths();
-        files.retain(|(_, id)| self.inodes[id].kind == Kind::File && self.inodes[id].bytes > 0);
-        let new = files.iter().filter(|(_, id)| !self.found.contains_key(id));
-        let new = new.map(|(_, id)| &self.inodes[id]).map(|file| (file.bytes, file.modified));
-        let new = BTreeSet::from_iter(new);
-        let paths = BTreeSet::from_iter(files.iter().map(|(path, _)| path));
+    /// Whether a file of the user's is gone, and no file has taken its place. An empty one does not
+    /// count if scratch has the original's size. One that a rank has renamed in its copy of the
+    /// folder comes back as a new file of its length and date.
+    pub fn lacks_an_original(&self, scratch_sizes: &BTreeSet<u64>, is_copied: bool) -> bool {
+        let files = self.paths().into_iter().map(|(path, id)| (path, &self.inodes[&id]));
+        let files = BTreeMap::from_iter(files.filter(|(_, file)| file.kind == Kind::File));
+        let mut renamed = BTreeMap::<_, usize>::new();
+        for file in files.values().filter(|file| is_copied && file.maker.is_some()) {
+            *renamed.entry((file.bytes, file.modified)).or_default() += 1;
+        }
         self.gone_originals().any(|Found { path, original }| {
-            !paths.contains(path) && !new.contains(&(original.bytes, original.modified))
+            let may_be_empty = !scratch_sizes.contains(&original.bytes);
+            if files.get(path).is_some_and(|file| file.bytes > 0 || may_be_empty) {
+                return false;
+            }
+            let alike = renamed.entry((original.bytes, original.modified)).or_default();
+            std::mem::replace(alike, alike.saturating_sub(1)) == 0
         })
     }
 

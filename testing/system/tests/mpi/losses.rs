@@ -45,6 +45,8 @@ fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
     assert_eq!(user.read("survey"), "shots\n");
     user.fails(&own.replace("exit 3", "true"), 5, "survey");
     assert_eq!(user.read("survey"), "shots\n");
+    let dated = "mv survey $TMPDIR; tr s t <$TMPDIR/survey >out; touch -r $TMPDIR/survey out";
+    user.fails(&format!("-n 1 sh -c '{dated}'"), 5, "survey");
     let sized = "mv survey $TMPDIR; truncate -s 6 survey; exit 3";
     user.fails(&format!("--id sized -n 1 sh -c '{sized}'"), 3, "survey.before-sized");
     assert_eq!(user.run("mv survey.before-sized survey; cat survey"), "shots\n");

@@ -87,7 +87,9 @@ impl Client {
         }
         // A delivery that moves or removes one of a file's names moves the stamp of the others.
         let is_relinked = |file: &Original| {
-            let mut changed = saved.changes.iter().filter_map(|change| change.was.as_ref());
+            let mut changed = saved.changes.iter().flat_map(|change| {
+                change.was.iter().chain(change.origin.iter().map(|origin| &origin.original))
+            });
             file.is_linked && changed.any(|other| other.is_linked && is_alike(other, file))
         };
         let logs = Vec::from_iter(own_outputs());

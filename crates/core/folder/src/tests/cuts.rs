@@ -306,7 +306,9 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
 fn a_draft_that_has_no_step_is_no_restart_file() {
     let files = RestartFiles::new(&Trigger::On("r.{step}".into()), &[]).unwrap().unwrap();
     let mut job = Job::new();
-    for (name, role) in [("r.7", Some(Role::Restart)), ("r.7.tmp", None)] {
+    for (name, role) in
+        [("r.7", Some(Role::Restart)), ("r.7.hdr", Some(Role::Restart)), ("r.7.tmp", None)]
+    {
         let place = job.place(name).unwrap();
         assert_eq!(files.role_at(job.mirror.head(), &place), role, "{name}");
     }

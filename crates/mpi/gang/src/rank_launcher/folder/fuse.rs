@@ -131,6 +131,7 @@ impl Mount {
         sleep: bool,
         reply: ReplyEmpty,
     ) {
+        super::lock(&self.0.folder.handles).note_locker(handle.0, request.pid());
         let (id, waiting) = (request.request_id(), sleep.then(CancellationToken::new));
         super::lock(&self.0.waits).extend(waiting.clone().map(|it| (id, it)));
         answer!(
@@ -451,9 +452,11 @@ impl Filesystem for Mount {
     }
 
     fn flush(
-        &self, _: &Request, _: INodeNo, number: FileHandle, owner: LockOwner, reply: ReplyEmpty,
+        &self, request: &Request, _: INodeNo, number: FileHandle, owner: LockOwner,
+        reply: ReplyEmpty,
     ) {
-        answer!(self, reply, |it| it.folder.close(number.0, owner.0).await, |()| reply.ok())
+        let thread = request.pid();
+        answer!(self, reply, |it| it.folder.close(number.0, owner.0, thread).await, |()| reply.ok())
     }
 
     fn release(

@@ -33,6 +33,8 @@ pub struct Handle {
     pub role: Option<Role>,
     /// Closing one of its descriptors has finished a restart file, and others may still be open.
     pub has_finished: bool,
+    /// The thread that last asked for a lock through it.
+    locker: Option<u32>,
     /// The file's version when it was opened, until Linux has surely dropped any older pages.
     version: Option<u64>,
     /// What has been read without a jump.
@@ -110,6 +112,10 @@ impl Handles {
         numbers.any(|number| self.handles[number].flags & libc::O_ACCMODE != libc::O_RDONLY)
     }
 
+    pub fn note_locker(&mut self, number: u64, thread: u32) {
+        self.handles.entry(number).and_modify(|handle| handle.locker = Some(thread));
+    }
+
     pub fn has_any_finished(&self) -> bool {
         self.handles.values().any(|handle| handle.has_finished)
     }
@@ -166,6 +172,7 @@ impl Folder {
                     flags,
                     role: None,
                     has_finished: false,
+                    locker: None,
                     version: None,
                     run: (0, 0),
                 },
@@ -257,14 +264,14 @@ impl Folder {
     }
 
     /// A process has closed a descriptor, which ends its `fcntl` locks on the file.
-    pub(super) async fn close(&self, number: u64, process: u64) -> Outcome<()> {
-        let Handle { file, rank, role, .. } = self.handle(number)?;
+    pub(super) async fn close(&self, number: u64, process: u64, thread: u32) -> Outcome<()> {
+        let Handle { file, rank, role, locker, .. } = self.handle(number)?;
         file.publish(self, Some(rank)).await;
         file.recall_stores(self).await;
         if role.is_some() && self.finish(&file, rank).await {
             lock(&self.handles).handles.entry(number).and_modify(|it| it.has_finished = true);
         }
-        self.unlock_at_close(file.id, number, process).await;
+        self.unlock_at_close(file.id, number, process, locker == Some(thread)).await;
         Ok(())
     }
 

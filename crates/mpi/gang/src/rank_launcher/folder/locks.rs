@@ -75,13 +75,22 @@ impl Folder {
 
     /// Closing a descriptor ends the process's `fcntl` locks on its file. If it is the handle's
     /// last, the handle's own locks end too, which Linux reports only after the rank has gone on.
-    pub(super) async fn unlock_at_close(&self, inode: InodeId, number: u64, process: u64) {
+    /// An `fcntl` lock is known to be the handle's only if it outlasts a close by its own locker.
+    pub(super) async fn unlock_at_close(
+        &self,
+        inode: InodeId,
+        number: u64,
+        process: u64,
+        is_by_locker: bool,
+    ) {
         let is_ended = |owner: &LockOwner, _| owner.id == process && !owner.is_flock;
         if self.has_locker(inode, |owner, through| through == number || is_ended(owner, through)) {
             self.unlock_where(inode, is_ended).await;
         }
         let notices = lock(&self.handles).lockers(inode).map(|lockers| {
-            let own = lockers.iter().filter(|&(_, &through)| through == number);
+            let own = lockers
+                .iter()
+                .filter(|&(owner, &through)| through == number && (owner.is_flock || is_by_locker));
             let notices = own.map(|(&owner, _)| Submission::MayUnlock(inode, owner));
             Vec::from_iter(notices.map(|notice| self.proxy.ask(Request::Submit(0, notice))))
         });

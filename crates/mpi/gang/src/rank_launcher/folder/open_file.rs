@@ -414,6 +414,9 @@ impl OpenFile {
             if !may_differ || folder.is_alone || state.attributes()?.version == 0 {
                 return Ok(());
             }
+            if !state.has_shrunk && !folder.compares_pages_of(self.id) {
+                break;
+            }
             drop(state);
             let Some(bytes) = folder.length_after_lookup(self.id).await else { break };
             let mut state = self.state.lock().await;

@@ -15,17 +15,19 @@ const MOST_MISSED: usize = 16_384;
 /// What this site has put in the log already.
 #[derive(Default)]
 pub struct Looks {
-    missed: BTreeSet<Place>,
+    /// In the job's own folders, and in the user's.
+    missed: [BTreeSet<Place>; 2],
     browsed: BTreeSet<InodeId>,
     seen: BTreeSet<InodeId>,
 }
 
 impl Folder {
     pub(super) fn note_miss(&self, at: &Place) {
-        if self.state().looks.missed.len() >= MOST_MISSED {
+        let whose = usize::from(self.state().mirror.head().found(at.folder).is_some());
+        if self.state().looks.missed[whose].len() >= MOST_MISSED {
             return self.note_listing(at.folder);
         }
-        self.note_look(Change::Missed(at.clone()), |looks| looks.missed.insert(at.clone()));
+        self.note_look(Change::Missed(at.clone()), |looks| looks.missed[whose].insert(at.clone()));
     }
 
     pub(super) fn note_listing(&self, folder: InodeId) {

@@ -219,15 +219,16 @@ fn may_be_in_scratch(
 ) -> bool {
     // No node sees a file leave a rank's copy, so it may be any file in scratch, whatever its size now.
     let may_be_any = is_copied && !sizes.is_empty();
+    let lacks_one = || tree.lacks_an_original(sizes, is_copied);
     let is_likely = tree.may_have_moved_away(sizes);
     match file_set {
-        FileSet::Checkpoint(_) => is_likely || may_be_any && tree.lacks_an_original(),
+        FileSet::Checkpoint(_) => is_likely || may_be_any && lacks_one(),
         // A job that ends well has finished whatever it has put in a file's place.
-        FileSet::Outputs => (is_likely || may_be_any) && tree.lacks_an_original(),
+        FileSet::Outputs => (is_likely || may_be_any) && lacks_one(),
         FileSet::Printed => {
             is_likely
                 || tree.has_replaced_one_of(sizes)
-                || may_be_any && (tree.lacks_an_original() || tree.has_replaced_an_original())
+                || may_be_any && (lacks_one() || tree.has_replaced_an_original())
         }
     }
 }

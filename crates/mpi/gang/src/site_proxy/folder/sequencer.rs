@@ -6,7 +6,7 @@ use std::{
     io,
     path::PathBuf,
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use gridspan_folder::{Arming, Change, InodeId, Joins, Lock, Locks, Logged, Refusal, Tree};
@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{Folder, mounts::description};
 use crate::{
-    folder_protocol::{Answer, FromSequencer, Reply, Submission, Ticket, exchange},
+    folder_protocol::{Answer, FromSequencer, Reply, Submission, Ticket, exchange, nanoseconds},
     lock,
     site_proxy::{SiteProxy, cuts},
 };
@@ -88,8 +88,13 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
     let mut turn = Turn::take(proxy);
     let logged = |change| Some(Logged { rank, time, change });
     let answer = match submission {
-        Submission::Record(change) | Submission::RecordHeld(change, _) => {
-            return turn.append(site, number, logged(change));
+        Submission::Record(change) => return turn.append(site, number, logged(change)),
+        Submission::RecordHeld(change, _) => {
+            // The writer's site may not have heard of a later write.
+            let now = nanoseconds(SystemTime::now()).max(time);
+            let date = |inode| turn.folder.state().date_after_write(inode, time, now);
+            let time = change.touches().0.map_or(time, date);
+            return turn.append(site, number, Some(Logged { rank, time, change }));
         }
         Submission::MayUnlock(inode, owner) => {
             turn.order.locks.note_close(inode, owner);
