@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""Two hosts each export a disk of their own, to which a link in another export leads. One host is down. `current/*/*.su` is refused,
+so `current/shots/*.su` must be too.
+
+CONTROL=1 uses the first glob.
+"""
+from lib import *
+
+
+def case():
+    c = Consortium({site: (1, 1, 0) for site in "abc"})
+    c.user("ada", "a-g0")
+    for folder in ["local", "links"]:
+        os.mkdir(folder)
+    os.symlink(f"{c.folder}/local", "surveys/current")
+    for host in ["a-n0", "a-n1"]:
+        os.makedirs(f"disks/{host}/local/shots")
+        os.makedirs(f"disks/{host}/links")
+        with open(f"disks/{host}/local/shots/{host}.su", "w") as file:
+            file.write(host + "\n")
+        own = f"hostname {host}; mount --bind disks/{host}/local local; mount --bind disks/{host}/links links"
+        up = f"gridspan up secrets/a.secret --host {host} --folder {host} --export {c.folder}/local --export {c.folder}/surveys"
+        subprocess.run(["unshare", "-m", "-u", "sh", "-ec", f"{own}; {up}"], check=True, capture_output=True)
+        c.nodes.append(host)
+    c.wait_for_nodes("ada", "a")
+    c.kill("a-n1")
+    glob = "surveys/current/*/*.su" if CONTROL else "surveys/current/shots/*.su"
+    done = c.work("ada", "a", "run", "--input", glob, "--split", "file", "--reduce", "concat", "--output", "out", "--", "cat", check=False)
+    if done.returncode == 0 and (read := open("out").read().split()) != c.nodes:
+        return f"exit 0 with the files of {read} alone"
+
+
+main(case)
