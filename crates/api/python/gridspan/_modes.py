@@ -18,7 +18,7 @@ class Modes(NamedTuple):
     def here() -> "Modes":
         # A function that handles errors or formats cells is not sent.
         errors = {kind: mode for kind, mode in numpy.geterr().items() if mode not in ("call", "log")}
-        printing = {name: mode for name, mode in numpy.get_printoptions().items() if isinstance(mode, (int, str))}
+        printing = {name: mode for name, mode in numpy.get_printoptions().items() if isinstance(mode, (int, float, str))}
         return Modes(errors, printing, _decimal(), sys.getrecursionlimit())
 
     def adopt(self) -> bool:
@@ -40,9 +40,13 @@ _adopted: list[Modes] = []
 def _decimal() -> dict[str, Any] | None:
     """`None` for the usual context."""
     decimal = sys.modules.get("decimal")
-    if decimal is None or (fields := _fields(decimal.getcontext())) == _fields(decimal.DefaultContext):
+    if decimal is None:
         return None
-    return fields
+    # A program may have changed `DefaultContext` too.
+    traps = [decimal.DivisionByZero, decimal.InvalidOperation, decimal.Overflow]
+    usual = decimal.Context(28, decimal.ROUND_HALF_EVEN, -999999, 999999, 1, 0, traps=traps)
+    fields = _fields(decimal.getcontext())
+    return None if fields == _fields(usual) else fields
 
 
 def _fields(context: Any) -> dict[str, Any]:

@@ -222,6 +222,11 @@ PROGRAMS = {
         {},
         None,
     ),
+    "a precision for every thread": (
+        "import decimal\ndecimal.DefaultContext.prec = 3\nlook = lambda: decimal.Decimal(1) / 3",
+        {},
+        None,
+    ),
     "the settings of an installed package": (
         "import numpy, rocks\nrocks.configure(order=8, taper='cos'), rocks.use(3), rocks.load(), rocks.number()\n"
         "rocks.options.cells, rocks.modes['safe-math'] = numpy.float64, True\nloaded = count = 0\nlook = lambda: rocks.describe()",
@@ -392,7 +397,7 @@ def test_a_submission_spares_the_files_that_a_module_prepares_as_it_is_imported(
 
 
 def test_kernels_do_not_share_the_numbers_of_a_generator_that_was_given_none_to_start_from(tmp_path):
-    script = "from random import random\nlook = lambda: random()"
+    script = "from random import random\nFORMAT = 'mseed'\nlook = lambda: random()"
     assert "and the call" in run(tmp_path, script, {}).stderr
 
 
