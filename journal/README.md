@@ -117,7 +117,12 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A stage that loses copies](a-stage-that-loses-copies.md)
 - [Reopening a job](reopening-a-job.md)
 - [The closing check](the-closing-check.md)
-- [State outside the user's modules is neither sent nor refused](state-outside-the-users-modules.md)
+- [State outside the user's modules](state-outside-the-users-modules.md)
+- [Comparing sites by default](comparing-sites-by-default.md)
+- [The rules of kept outputs](rules-of-kept-outputs.md)
+- [Searching all that a sandbox shows](searching-all-that-a-sandbox-shows.md)
+- [Which gaps in the guards remain](which-gaps-in-the-guards-remain.md)
+- [What the fixes of 0.6 cost](what-the-fixes-of-0.6-cost.md)
 
 ## Files and kernels
 
