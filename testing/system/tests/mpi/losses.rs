@@ -410,15 +410,3 @@ fn a_disk_that_has_room_again_at_the_end_costs_a_restart_with_a_shared_folder_to
         assert_eq!(user.read("table"), "shots\n");
     }
 }
-
-#[test]
-fn an_empty_lock_file_may_be_opened_again_while_the_job_runs() {
-    let user = User::at("north");
-    user.run(":>lock");
-    let wait = format!("until [ -e {} ]; do sleep 0.05; done", user.gate());
-    let mut job = user.start("job", &format!("-n 1 sh -c 'flock lock echo begun; {wait}'"));
-    job.wait_for_lines(1);
-    user.run(":>lock");
-    user.open_gate();
-    job.expect_exit(0);
-}

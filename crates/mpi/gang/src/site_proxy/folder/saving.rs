@@ -175,9 +175,7 @@ pub async fn list(
     }
     // A copy is of every file, and nobody knows which of them ranks have read.
     if file_set != FileSet::Printed && !is_copied {
-        // All ranks have found an empty file empty, whatever has become of it.
-        let read = tree.read_files().filter(|file| file.original.bytes > 0);
-        let read = read.map(|it| (it.path.to_path_buf(), it.original.clone()));
+        let read = tree.read_files().map(|it| (it.path.to_path_buf(), it.original.clone()));
         let last = (file_set == FileSet::Outputs).then_some(proxy.launch.work.outage_limit);
         let replaced = tree.replaced().collect();
         let Ok(unchecked) = proxy.base.verify(&Vec::from_iter(read), &replaced, last).await else {
