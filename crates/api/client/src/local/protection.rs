@@ -74,9 +74,11 @@ impl Protection {
             && path.with_file_name("").as_os_str().as_encoded_bytes().iter().all(is_plain);
         // `cp` passes a file's mode on, and on a node a kernel can write to what it has copied.
         let about = path.metadata()?;
-        // Only a copy holds still if the stamp may miss a write.
-        let needs_copy =
-            (about.mode() & 0o200 == 0 || !is_watched) && about.len() <= MOST_COPIED_BYTES;
+        // Only a copy holds still if the stamp may miss a write. It must leave room for the job.
+        let disk = rustix::fs::statvfs(scratch)?;
+        let has_room = about.len() <= disk.f_bavail.saturating_mul(disk.f_frsize) / 2;
+        let needs_copy = (about.mode() & 0o200 == 0 || !is_watched && has_room)
+            && about.len() <= MOST_COPIED_BYTES;
         if !needs_copy && (self == Self::Sandbox || self != Self::Copies && is_direct) {
             return Ok(path.to_owned());
         }
