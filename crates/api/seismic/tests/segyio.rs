@@ -2,6 +2,7 @@
 
 use gridspan_seismic::{By, Format, Layout, chunk_headers, join, scan, separate};
 use std::fs::{self, File};
+use std::io::Cursor;
 use std::process::Command;
 use tempfile::NamedTempFile;
 
@@ -50,12 +51,21 @@ fn every_key_splits_where_segyio_sees_it_change() {
         let survey = Survey::new(endian, format, &texts.to_string());
         let expected = String::from_utf8(survey.segyio("gathers", &[])).unwrap();
         assert!(expected.lines().count() > 170);
+        // segyio gives bare numbers, which stand for positions only while their scalars stay the same.
+        let written = fs::read(&survey.file).unwrap();
+        let mut unscaled = written.clone();
+        let traces = &mut unscaled[(3600 + 3200 * texts) as usize..];
+        for trace in traces.chunks_mut((240 + SAMPLES * sample_bytes) as usize) {
+            trace[68..72].fill(0);
+        }
         for line in expected.lines() {
             let (key, traces) = line.split_once(' ').unwrap();
             let bytes =
                 |traces: &str| traces.parse::<u64>().unwrap() * (240 + SAMPLES * sample_bytes);
-            let layout =
-                scan(survey.open(), Format::Detect, By::Key(key.parse().unwrap())).unwrap();
+            let is_scalar =
+                ["scalel", "scalco", "ElevationScalar", "SourceGroupScalar"].contains(&key);
+            let file = Cursor::new(if is_scalar { &written } else { &unscaled });
+            let layout = scan(file, Format::Detect, By::Key(key.parse().unwrap())).unwrap();
             assert_eq!(layout.header_bytes, 3600 + 3200 * texts);
             assert_eq!(
                 chunk_sizes(&layout),
