@@ -11,3 +11,5 @@
 **Test.** The habit `random_turns`, and `offsets_dates_and_locks_are_right_after_another_nodes_turn` in `testing/system/tests/folder`.
 
 **Cost.** A lock starts a thread for each open file that another node has cut short, or that has grown and may be mapped. Such a lock was 2.6 to 5.5 times slower on a busy machine.
+
+**Also seen** by `append-under-a-lock-tells-a-wrong-offset-after-another-node-cuts-the-file`, which now holds.

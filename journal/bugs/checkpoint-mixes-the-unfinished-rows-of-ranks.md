@@ -11,3 +11,5 @@
 **Test.** `checkpoints::a_line_that_has_not_ended_is_in_the_checkpoint`.
 
 **Cost.** None. A checkpoint no longer waits 0.2 s for a line's end.
+
+**Also seen** by `restart-file-mixes-the-unfinished-rows-of-ranks`, which now holds. Under `--checkpoint-on` too, a checkpoint mixes the rows that ranks have begun to print, with no fault.

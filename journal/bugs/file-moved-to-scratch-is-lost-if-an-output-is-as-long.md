@@ -11,3 +11,5 @@
 **Test.** `losses::a_file_whose_only_copy_may_be_in_scratch_is_kept`.
 
 **Cost.** Under `--no-shared-folder`, a job that renames a file, changes it and leaves something in scratch keeps the original, with exit 5.
+
+**Also seen** by `file-moved-to-scratch-is-lost-if-a-link-leads-there`, which now holds. A file that a rank moves to scratch is gone, with exit 0, if the rank leaves a link to it in its place.

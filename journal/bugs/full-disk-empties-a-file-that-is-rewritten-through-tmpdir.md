@@ -11,3 +11,5 @@
 **Test.** `losses::a_disk_that_has_room_again_at_the_end_costs_a_restart_with_a_shared_folder_too`.
 
 **Cost.** A job restarts even if nothing of its own met the full disk.
+
+**Also seen** by `disk-that-has-room-again-fails-the-job-in-place-of-a-restart`, which now holds. A rank that fails for a full disk fails its job, with no restart, if the disk has room again when it exits.

@@ -11,3 +11,7 @@
 **Test.** `a_job_for_a_site_that_is_lost_or_drained_lets_others_start_and_waits_for_it` in `crates/core/scheduler`, and `placing::an_urgent_job_for_a_drained_site_holds_up_no_ranks`.
 
 **Cost.** None.
+
+**Also seen** by `mpi-job-for-a-drained-site-stops-all-users-mpi-jobs`, which now holds.
+
+**Also seen** by `urgent-job-that-cannot-run-stops-all-users-mpi-jobs`, which now holds.

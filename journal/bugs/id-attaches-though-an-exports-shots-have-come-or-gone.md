@@ -11,3 +11,7 @@
 **Test.** `files::an_id_knows_exports_linked_files_and_the_folders_that_its_job_made`.
 
 **Cost.** One more entry in the folder's log for each file that is made in a new folder. No rank waits for it.
+
+**Also seen** by `id-attaches-though-a-folder-that-the-job-made-has-new-files`, which now holds. `mpirun --id` overlooks new files in a folder that the job itself made, and in which its ranks looked for them.
+
+**Also seen** by `id-attaches-though-a-module-has-come-in-pythonpath`, which now holds. `mpirun --id` gives the old answer although a module that ranks looked for has come in a folder of your `PYTHONPATH`.

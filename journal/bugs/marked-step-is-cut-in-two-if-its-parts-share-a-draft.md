@@ -11,3 +11,5 @@
 **Test.** `a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step` in `crates/core/folder`.
 
 **Cost.** Such a program gets no checkpoint of its first step.
+
+**Also seen** by `marked-step-is-cut-in-two-by-a-row-of-its-table`, which now holds. Even with `{step}`, a checkpoint holds half a step if a file of `--restart-files` is changed between two of its parts.

@@ -11,3 +11,5 @@
 **Test.** `no_work_of_release_0_5_is_taken_over`.
 
 **Cost.** The first night of a series after the upgrade computes everything.
+
+**Also seen** by `repair-after-the-upgrade-mixes-outputs-of-two-releases`, which now holds. Lost outputs of 0.5 are computed again by 0.6 and read beside the old ones, though the releases may give different bytes.

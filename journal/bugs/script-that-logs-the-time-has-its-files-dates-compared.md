@@ -11,3 +11,5 @@
 **Test** `modes_and_dates_are_compared_for_a_kernel_that_asks_for_them_and_for_no_other`.
 
 **Cost** A kernel that compares two dates, and then reads both files or neither, is not noticed.
+
+**Also seen** by `script-that-mentions-a-date-fails-on-4000-files`, which now holds. A script that mentions getmtime and looks at 4,000 files fails for using over 50,000 paths.

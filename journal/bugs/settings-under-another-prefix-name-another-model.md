@@ -11,3 +11,5 @@
 **Test** `texts_are_the_same_only_if_they_differ_in_nothing_but_prefixes`, and `jobs/generated/installations.rs`.
 
 **Cost** A site whose settings name its own scratch folder is left out, unless that file is `per_site` or the job has `--site-builds`.
+
+**Also seen** by `awk-script-under-another-prefix-differs-in-a-pattern`, which now holds. An awk, sed or Perl script under another prefix may differ in a /pattern/.

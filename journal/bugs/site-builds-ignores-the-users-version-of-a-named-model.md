@@ -11,3 +11,5 @@
 **Test** `a_file_of_data_that_the_command_names_is_the_submitting_machines`.
 
 **Cost** None.
+
+**Also seen** by `users-model-does-not-win-if-its-path-has-two-dots-or-follows-an-option`, which now holds. Your version of a named file does not win if its path has .. or is joined to an option.

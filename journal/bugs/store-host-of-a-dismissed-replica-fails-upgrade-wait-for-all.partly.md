@@ -11,3 +11,5 @@
 **Test:** None in the project: the script that showed it was run again.
 
 **Cost:** None.
+
+**Also seen** by `upgrade-waits-for-the-store-host-of-a-dismissed-site`, which now holds. The store host of a dismissed site is listed as "no answer" by `upgrade status` until it is dismissed by name.
