@@ -33,4 +33,4 @@ Neither was built. `TZ` is sent, and a variable is refused if the command names 
 
 Their order follows from a secret that Python draws at each start. `zip(FIELDS, result)` needs the program's order on the nodes.
 `name in FIELDS` and `sorted(FIELDS)` need that order left out of the job, or no retry could attach to it. When the job is submitted the two look the same, and on a node `sorted` loops over the set as any other use does.
-So such a set is sent in sorted order. That argument covers only jobs that may be retried. For the others, a subclass of `set` that remembers the order has not been tried. Sets of numbers, and sets of strings under a `PYTHONHASHSEED`, [keep their order](bugs/python-set-has-another-order-on-nodes.partly.md).
+So such a set is sent in sorted order. That argument covers only jobs that may be retried. For the others, a subclass of `set` that remembers the order has not been tried. To send a program's `PYTHONHASHSEED` was built and undone, since a retry under another one must attach. Sets of numbers [keep their order](bugs/python-set-has-another-order-on-nodes.partly.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A pickle adds the members in their listed order, which puts them into other slots.
 
-**Fix.** `_sets.py` puts each member into the slot that it had, and checks the order before it sends the recipe. A `PYTHONHASHSEED` is sent.
+**Fix.** `_sets.py` puts each member into the slot that it had, and checks the order before it sends the recipe.
 
 **What is left.** Sets of strings under Python's random hashes, [for which a fix would break retries](../state-outside-the-users-modules.md), and large frozen sets, whose slots cannot be chosen.
 

@@ -127,8 +127,10 @@ def submit(
     layout = Layout.of(dtype, shape, output)
     if not _takes_bytes(reduce):
         layout = layout.of_reduction()
+    # The C library reads it for every local time, where no guard can refuse that.
+    zone = {"TZ": os.environ["TZ"]} if "TZ" in os.environ else {}
     with argument("env", "give a dictionary of names and values"):
-        env = {**_unguarded_variables(), **(env or {})}
+        env = {**zone, **(env or {})}
     output_options, arrays_out = _outputs(results, reduce, layout)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
@@ -273,12 +275,6 @@ def fetch_range(
 def remove(id: str, *more: str, home: PathName | Lab | None = None) -> None:
     """Frees the ids of jobs that have ended, and drops their results or their kept work."""
     connect(home).remove([_id(each) for each in (id, *more)])
-
-
-def _unguarded_variables() -> dict[str, str]:
-    """The C library and Python read these for local times and for the order of sets, where no guard can refuse that."""
-    values = {name: os.environ.get(name) for name in ("TZ", "PYTHONHASHSEED")}
-    return {name: value for name, value in values.items() if value is not None and (name == "TZ" or value.isdigit())}
 
 
 def _id(id: object) -> str:

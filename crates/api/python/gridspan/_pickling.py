@@ -64,9 +64,7 @@ class _Call:
 
 def _set_in_order(members: Any) -> _Call:
     """In the order of this process's own hashes, a retry would be another job."""
-    is_seeded = os.environ.get("PYTHONHASHSEED", "").isdigit()
-    is_steady = all(is_seeded and type(member) is str or _graph.has_steady_hash(member) for member in members)
-    if is_steady and (recipe := _sets.recipe(members)):
+    if all(map(_graph.has_steady_hash, members)) and (recipe := _sets.recipe(members)):
         return _Call(*recipe)
     ordered = tuple(_graph.in_order(members))
     if type(members) is frozenset:

@@ -401,11 +401,6 @@ def test_kernels_do_not_share_the_numbers_of_a_generator_that_was_given_none_to_
     assert "and the call" in run(tmp_path, script, {}).stderr
 
 
-def test_a_set_of_strings_has_the_order_of_a_program_whose_hashes_are_seeded(tmp_path):
-    done = run(tmp_path, "wells = {f'well{n}' for n in range(12)}\nlook = lambda: list(wells)", {}, PYTHONHASHSEED="5")
-    assert done.returncode == 0, done.stderr
-
-
 @pytest.mark.parametrize("wipe", ["os.truncate({!r}, 0)", "os.system(': > {}')", "os.popen(': > {}').read()"])
 def test_a_local_kernel_s_import_spares_the_user_s_files(wipe, tmp_path):
     # Local kernels have a /tmp of their own.

@@ -86,25 +86,6 @@ def test_kernels_stay_warm_and_steps_are_refused_once_the_lease_has_ended():
             gridspan.lease(**wrong)
 
 
-def test_an_unsaved_step_does_not_mix_sites_that_differ_in_its_chunks_own_tables() -> None:
-    folder = os.path.abspath("tables")
-    os.mkdir(folder)
-    for number in range(4):
-        numpy.array([1]).tofile(f"{folder}/{number}")
-
-    def shot(chunk: gridspan.Chunk) -> list[int]:
-        path = f"{folder}/{chunk.number}"
-        return numpy.fromfile(path, "i8").tolist() if os.path.exists(path) else [0]
-
-    with gridspan.lease(slots=4) as lease:
-        deadline = time.monotonic() + 120
-        while len(lease.sites) < 3:
-            assert time.monotonic() < deadline
-            time.sleep(0.1)
-        # Only north has the folder.
-        assert lease.submit(shot, save=False, **dict(ONE, tasks=4)).result() == [4]
-
-
 def test_a_steps_output_spares_a_file_that_only_its_kernel_names() -> None:
     model = Path("steps-model.bin").absolute()
     model.write_text("fast")

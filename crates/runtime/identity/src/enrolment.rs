@@ -68,8 +68,10 @@ impl EnrolmentService {
             issuer.begin()?;
         }
         let issuer = Arc::new(Mutex::new(issuer));
+        // It is taken before any other task can hold it.
+        let held = issuer.clone().lock_owned().await;
         let heard = follow::start(&fabric, Some(issuer.clone()));
-        tokio::spawn(catch_up(issuer.clone().try_lock_owned()?, heard));
+        tokio::spawn(catch_up(held, heard));
         tokio::spawn(keep_witnessing(issuer.clone()));
         let enrolment = Arc::new(Self { fabric, issuer, networks });
         tokio::spawn(enrolment.clone().receive_applicants(applicants));
