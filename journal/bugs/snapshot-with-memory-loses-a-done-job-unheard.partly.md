@@ -10,4 +10,4 @@
 
 **Test:** `a_machine_that_goes_back_with_its_mark_loses_nothing_whoever_has_missed_its_last_start` in `crates/core/consensus/src/tests/snapshots.rs`, for every bare majority of three, four and five replicas.
 
-**Cost:** One more round trip and one more sync at a start, and a small write when a replica loses touch with its tie-breaker. Of three replicas, one that is down or cut off when its tie-breaker is lost, or is killed within about a second of that, waits for that one, or for `--trust-disk`.
+**Cost:** One more round trip and one more sync at a start, and a small write when a replica loses touch with its tie-breaker. [The design](../witnesses-of-a-start.md#what-it-costs) has the cost in availability.

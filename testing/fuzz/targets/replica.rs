@@ -153,7 +153,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (me, now) = (peer(0, Role::Replica), Time::default());
     let disk = Durable::found(me, [me]);
     let start =
-        Start { me, listed: [me].into(), disk, trust_disk: false, disk_current_at: None, seed: 0 };
+        Start { me, listed: [me].into(), disk, trust_disk: false, disk_current_at: None, clocks: <_>::default(), seed: 0 };
     let replica = Replica::new(now, start);
     let mut lone = Lone { replica, now, serial: Serial::default(), tickets: 0 };
     while lone.serial == Serial::default() {

@@ -338,6 +338,19 @@ fn two_replicas_of_three_go_on_after_one_of_them_is_restarted() {
 }
 
 #[test]
+fn two_replicas_of_three_go_on_if_a_follower_restarts_as_the_leader_is_lost() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    lab.run("north", "gridspan run --id night --tasks 1 --reduce concat -o before -- echo image");
+    let status: Value = serde_json::from_str(&lab.run("north", "gridspan status --json")).unwrap();
+    let leader = status["scheduler"]["site"].as_str().unwrap();
+    let follower = if leader == "east" { "west" } else { "east" };
+    lab.event(&format!("{{ do = 'kill', what = 'replica', site = '{leader}' }}"));
+    lab.event(&format!("{{ do = 'kill', what = 'replica', site = '{follower}', for_s = 1 }}"));
+    let fetch = "gridspan fetch night -o after && cmp before after";
+    wait_until("the result is fetched", || lab.attempt("north", fetch).status.success());
+}
+
+#[test]
 fn a_replica_that_cannot_read_its_disk_is_named_and_holds_up_no_job() {
     let folder = tempfile::tempdir().unwrap();
     let library = folder.path().join("misread.so").display().to_string();

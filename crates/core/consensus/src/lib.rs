@@ -4,6 +4,7 @@
 //! empty (`recovery.rs`, `incarnations.rs` and `members.rs`), and keeps all the timers (`timing.rs`).
 //! `docs/design/faults.md` has the fault model.
 
+mod clocks;
 mod durable;
 mod incarnations;
 mod members;
@@ -18,6 +19,7 @@ mod tests;
 mod timing;
 mod witnesses;
 
+pub use clocks::{ClocksAtStart, Reading, Readings};
 pub use durable::{Durable, Index, Write};
 use gridspan_model::{codec, version::ProtocolVersion};
 pub use members::{Members, objection_to_retiring};

@@ -5,6 +5,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    clocks::Reading,
     durable::{Entry, Index, Log, Position, Snapshot, follow},
     incarnations::Incarnations,
     members::Identity,
@@ -60,6 +61,8 @@ pub enum Body {
     /// From a replica that has started from its mark: do you know of a later start of mine?
     Inquiry {
         nonce: u64,
+        /// The last that the sender had of the receiver's clock.
+        reading: Option<Reading>,
     },
     /// The reply to that is the envelope's incarnations.
     Testimony {
@@ -67,7 +70,10 @@ pub enum Body {
         /// Where the sender's log ends, and who votes there.
         end: Position,
         voters: Vec<Identity>,
+        /// Whether the inquiry's reading is.
+        is_fresh: bool,
     },
+    Clock(Reading),
 }
 
 /// A replica's term and the end of its log, in answer to a recovering replica's query.

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Machine,
+    clocks::{Clocks, ClocksAtStart, Reading, Readings},
     durable::{Durable, Index, Write},
     incarnations::Incarnations,
     members::{Identity, Members},
@@ -15,6 +16,7 @@ use crate::{
     outbox::{Effect, Outbox, WriteNumber},
     recovery::Recovery,
     running::Running,
+    witnesses::Witnesses,
 };
 
 /// What a replica starts from.
@@ -29,6 +31,7 @@ pub struct Start {
     /// The wall clock, if something other than the disk shows that it ends with a write that the last
     /// process [vouched for](Consensus::vouches_for), and that nothing later was confirmed.
     pub disk_current_at: Option<Duration>,
+    pub clocks: ClocksAtStart,
     /// Must differ at every start.
     pub seed: u64,
 }
@@ -57,6 +60,7 @@ pub struct Context {
     pub network: Arc<Network>,
     pub outbox: Outbox,
     pub random: ChaCha8Rng,
+    pub clocks: Clocks,
     listed: Vec<Peer>,
     /// The last write before the replica last began to take part in Raft.
     last_suspect_write: WriteNumber,
@@ -86,11 +90,13 @@ pub struct Consensus<M> {
 
 impl<M: Machine> Consensus<M> {
     pub fn new(now: Time, start: Start) -> Self {
-        let Start { me, listed, disk, trust_disk, disk_current_at, seed } = start;
+        let Start { me, listed, disk, trust_disk, disk_current_at, clocks, seed } = start;
         let (network, outbox) = (Arc::default(), Outbox::default());
         let random = ChaCha8Rng::seed_from_u64(seed);
         let last_suspect_write = outbox.latest();
-        let mut context = Context { me, now, network, outbox, random, listed, last_suspect_write };
+        let clocks = Clocks::new(now, clocks);
+        let mut context =
+            Context { me, now, network, outbox, random, clocks, listed, last_suspect_write };
         let disk = disk.filter(|durable| durable.log.end().index > 0);
         let stage = match (disk, disk_current_at) {
             (Some(durable), Some(wall_clock)) if !trust_disk => Stage::Recovering(Box::new(
@@ -119,6 +125,7 @@ impl<M: Machine> Consensus<M> {
         match event {
             Event::Tick(network) => {
                 self.context.network = network;
+                self.tell_the_time();
                 if let Stage::Running(running) = &mut self.stage {
                     running.tick(&mut self.context);
                 }
@@ -140,6 +147,11 @@ impl<M: Machine> Consensus<M> {
     /// One that was written while the disk might have been old may not.
     pub fn vouches_for(&self, write: WriteNumber) -> bool {
         !self.stage.is_suspect() && write > self.context.last_suspect_write
+    }
+
+    /// What the mark should hold for the next start.
+    pub fn readings(&self) -> &Readings {
+        self.context.clocks.noted()
     }
 
     /// `None` if nothing was proposed. Otherwise the command has been applied once `applied`
@@ -243,13 +255,14 @@ impl<M: Machine> Consensus<M> {
         let to_the_past = incarnations.of(me) < known.of(me);
         match (body, &mut self.stage) {
             (Body::Stale, _) => {}
-            (Body::Inquiry { nonce }, _) => self.testify(peer, nonce),
-            (Body::Testimony { nonce, end, voters }, Stage::Recovering(recovery))
+            (Body::Inquiry { nonce, reading }, _) => self.testify(peer, nonce, reading),
+            (Body::Testimony { nonce, end, voters, is_fresh }, Stage::Recovering(recovery))
                 if recovery.is_inquiring() =>
             {
-                recovery.hear_testimony((peer, from), nonce, end, &voters)
+                recovery.hear_testimony((peer, from), nonce, end, &voters, is_fresh)
             }
             (_, Stage::Recovering(recovery)) if recovery.is_inquiring() => {}
+            (Body::Clock(reading), _) => self.note(peer, reading),
             (Body::Query { with_log }, _) => self.answer(from, peer, with_log),
             (Body::Join { applied }, Stage::Running(running)) => {
                 running.hear_join(&mut self.context, from, peer, applied);
@@ -296,10 +309,27 @@ impl<M: Machine> Consensus<M> {
         self.context.outbox.persist(self.context.now, write);
     }
 
-    fn testify(&mut self, peer: Peer, nonce: u64) {
-        let durable = self.stage.durable();
-        let testimony = Body::Testimony { nonce, end: durable.log.end(), voters: durable.voters() };
-        self.tell_incarnations(peer, testimony);
+    fn tell_the_time(&mut self) {
+        let Some(reading) = self.context.clocks.due(self.context.now) else { return };
+        for peer in Witnesses::of(self.stage.durable(), self.context.me).peers() {
+            self.tell_incarnations(peer, Body::Clock(reading));
+        }
+    }
+
+    /// A fresh reading in the mark says that no later start has run, so it may not join a mark that
+    /// is in doubt.
+    fn note(&mut self, peer: Peer, reading: Reading) {
+        let Context { now, clocks, outbox, last_suspect_write, .. } = &mut self.context;
+        if !self.stage.is_suspect() && outbox.is_synced(*last_suspect_write) {
+            clocks.note(*now, peer, reading);
+        }
+    }
+
+    fn testify(&mut self, peer: Peer, nonce: u64, reading: Option<Reading>) {
+        let (durable, Context { now, clocks, .. }) = (self.stage.durable(), &self.context);
+        let is_fresh = reading.is_some_and(|reading| clocks.is_fresh(*now, reading));
+        let (end, voters) = (durable.log.end(), durable.voters());
+        self.tell_incarnations(peer, Body::Testimony { nonce, end, voters, is_fresh });
     }
 
     fn tell_incarnations(&mut self, peer: Peer, body: Body) {

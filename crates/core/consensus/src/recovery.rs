@@ -21,6 +21,7 @@ use gridspan_model::{Peer, Time};
 use rand::Rng;
 
 use crate::{
+    clocks::ALL_STALE,
     durable::{Durable, Position, Write},
     members::{Identity, Members},
     message::{Answer, Body},
@@ -65,6 +66,8 @@ struct Inquiry {
     nonce: u64,
     wall_clock: Duration,
     heard: Heard,
+    /// A witness has found that the last process ran a moment ago.
+    is_fresh: bool,
     /// Then the witnesses that are silent may have been dismissed, or given up by a refounding.
     have_voters_changed: bool,
 }
@@ -80,6 +83,7 @@ impl Recovery {
             nonce: context.random.random(),
             wall_clock,
             heard: Heard::new(),
+            is_fresh: false,
             have_voters_changed: false,
         };
         let witnesses = Witnesses::of(&durable, context.me);
@@ -117,10 +121,12 @@ impl Recovery {
         nonce: u64,
         end: Position,
         voters: &[Identity],
+        is_fresh: bool,
     ) {
         let inquiry = self.marked.as_mut().and_then(|marked| marked.inquiry.as_mut());
         if let Some(inquiry) = inquiry.filter(|inquiry| inquiry.nonce == nonce) {
             inquiry.heard.insert(from);
+            inquiry.is_fresh |= is_fresh;
             inquiry.have_voters_changed |=
                 end > self.durable.log.end() && voters != self.durable.voters();
         }
@@ -128,7 +134,8 @@ impl Recovery {
 
     fn inquire(&mut self, context: &mut Context) {
         let Some(Marked { since, witnesses, inquiry }) = &mut self.marked else { return };
-        let is_over = |inquiry: &mut Inquiry| witnesses.are_enough(&inquiry.heard);
+        let is_over =
+            |inquiry: &mut Inquiry| witnesses.are_enough(&inquiry.heard, inquiry.is_fresh);
         if let Some(Inquiry { wall_clock, .. }) = inquiry.take_if(is_over) {
             self.durable.header.incarnations.resume(self.durable.identity, wall_clock);
             context.outbox.persist(context.now, Write::Replace(self.durable.clone()));
@@ -144,7 +151,8 @@ impl Recovery {
             self.next_query = context.now + QUERY_EVERY;
             // Those that have replied are asked again, since the voters may change meanwhile.
             for peer in context.others(witnesses.peers()) {
-                context.outbox.send(&self.durable, peer, Body::Inquiry { nonce: *nonce });
+                let reading = context.clocks.noted_of(peer);
+                context.outbox.send(&self.durable, peer, Body::Inquiry { nonce: *nonce, reading });
             }
         }
     }
@@ -218,7 +226,8 @@ impl Recovery {
         let is_behind = self.answers.keys().any(|&other| !self.covers(other));
         let wait = if is_behind { CURRENT_LOG_WAIT } else { CURRENT_WAIT };
         let has_waited = |marked: &Marked| {
-            now - marked.since >= wait && marked.witnesses.are_enough(&self.heard())
+            let waited = now - marked.since;
+            waited >= wait && marked.witnesses.are_enough(&self.heard(), waited >= ALL_STALE)
         };
         let has_heard_enough =
             || self.durable.memberships().iter().all(|members| self.lacking(members) == 0);
@@ -232,7 +241,7 @@ impl Recovery {
     pub fn why_waiting(&self) -> String {
         if let Some(Marked { witnesses, inquiry, .. }) = &self.marked {
             let heard = inquiry.as_ref().map_or_else(|| self.heard(), |open| open.heard.clone());
-            if witnesses.are_enough(&heard) {
+            if witnesses.are_enough(&heard, inquiry.is_none()) {
                 return "it has just restarted".into();
             }
             let silent = witnesses.silent(&heard);

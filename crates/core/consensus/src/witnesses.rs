@@ -7,14 +7,26 @@
 //!
 //! Both steps need a majority of the other voters, or half of them with the one that the disk names as
 //! its tie-breaker. Two starts from one disk therefore have a witness in common, who sends the second
-//! to a full recovery. A running replica keeps a tie-breaker with which it is in touch, so one of
-//! three can still restart while another is gone.
+//! to a full recovery. A replica names one once it is in touch with no majority of the others.
+//!
+//! While it names none, it cannot know who will be gone, so any half will do, and time breaks the tie.
+//! One of the half must find its [reading](crate::clocks) in the mark still fresh, and the start then
+//! waits until all the mark's readings are stale. So a second start from that mark needs a majority.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_model::Peer;
 
 use crate::{durable::Durable, members::Identity};
+
+/// The tie-breaker that a disk should name, given the other voters and whether each is in touch.
+pub fn tie_breaker(named: Option<Peer>, others: &BTreeMap<Peer, bool>) -> Option<Peer> {
+    let in_touch = Vec::from_iter(others.keys().copied().filter(|peer| others[peer]));
+    if 2 * in_touch.len() > others.len() {
+        return None;
+    }
+    named.filter(|peer| in_touch.contains(peer)).or(in_touch.first().copied()).or(named)
+}
 
 /// The replicas that have answered, and as whom.
 pub type Heard = BTreeSet<(Peer, Identity)>;
@@ -30,16 +42,16 @@ impl Witnesses {
         let members = durable.memberships().pop().expect("there is always one");
         let voters = members.voters().filter_map(|voter| Some((members.peer_of(voter)?, voter)));
         let all = BTreeMap::from_iter(voters.filter(|&(peer, _)| peer != me));
-        let chosen = durable.header.tie_breaker.filter(|peer| all.contains_key(peer));
-        Self { tie_breaker: chosen.or(all.keys().next().copied()), all }
+        Self { tie_breaker: durable.header.tie_breaker.filter(|peer| all.contains_key(peer)), all }
     }
 
     /// One that answers under a new identity has lost its disk, and what it had witnessed. It only
     /// shows that there is no use in waiting for it.
-    pub fn are_enough(&self, heard: &Heard) -> bool {
+    pub fn are_enough(&self, heard: &Heard, does_time_tell: bool) -> bool {
         let remembers = |peer| heard.contains(&(peer, self.all[&peer]));
         let answers = self.peers().filter(|&peer| remembers(peer)).count();
-        2 * answers + usize::from(self.tie_breaker.is_some_and(remembers)) > self.all.len()
+        2 * answers + usize::from(self.tie_breaker.map_or(does_time_tell, remembers))
+            > self.all.len()
             || self.silent(heard).next().is_none()
     }
 

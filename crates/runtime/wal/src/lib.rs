@@ -20,7 +20,7 @@ use std::{
     time::SystemTime,
 };
 
-use gridspan_consensus::{Durable, Write};
+use gridspan_consensus::{ClocksAtStart, Durable, Readings, Write};
 use gridspan_model::codec;
 use gridspan_storage::{create_synced_folder, sync_folder};
 
@@ -49,6 +49,7 @@ pub struct LogFile {
     mark: Option<Mark>,
     /// What the file holds, if the mark shows that too.
     marked: Option<Seal>,
+    readings: Readings,
     /// Keeps a second process out of the folder.
     _lock: File,
 }
@@ -88,9 +89,12 @@ impl LogFile {
         let checksum = crc32fast::Hasher::new();
         let mark = Mark::open(folder);
         let now = SystemTime::now();
-        let marked = seal.filter(|&seal| mark.as_ref().is_some_and(|mark| mark.shows(seal, now)));
-        let folder = folder.into();
-        Ok((Self { folder, file: None, bytes: 0, checksum, mark, marked, _lock: lock }, found))
+        let shown = seal.and_then(|seal| Some((seal, mark.as_ref()?.read(seal, now)?)));
+        let (marked, readings) = shown.unzip();
+        let (folder, readings) = (folder.into(), readings.unwrap_or_default());
+        let log =
+            Self { folder, file: None, bytes: 0, checksum, mark, marked, readings, _lock: lock };
+        Ok((log, found))
     }
 
     /// Whether the file is just as a process on this machine last left it, and vouched for it.
@@ -98,12 +102,21 @@ impl LogFile {
         self.marked.is_some()
     }
 
+    pub fn clocks(&self) -> ClocksAtStart {
+        ClocksAtStart { own: mark::read_clock(), noted: self.readings.clone() }
+    }
+
+    /// They go into the mark when it is next set.
+    pub fn note(&mut self, readings: &Readings) {
+        self.readings.clone_from(readings);
+    }
+
     /// A file stays current only for a minute after the last write, or the last call of this.
     pub fn renew_mark(&mut self) {
         if self.mark.as_ref().is_some_and(Mark::is_removed) {
             self.mark = Mark::open(&self.folder);
         }
-        self.mark.iter().for_each(|mark| mark.set([self.marked, None]));
+        self.mark.iter().for_each(|mark| mark.set([self.marked, None], &self.readings));
     }
 
     /// Makes the writes durable. After an error the disk's state is unknown: stop the process.
@@ -125,7 +138,7 @@ impl LogFile {
         };
         checksum.update(&records);
         let next = vouches.then(|| (bytes + records.len() as u64, checksum.finalize()));
-        self.mark.iter().for_each(|mark| mark.set([self.marked, next]));
+        self.mark.iter().for_each(|mark| mark.set([self.marked, next], &self.readings));
         match replacement {
             Some(_) => self.replace(&records)?,
             None => self.append(&records)?,

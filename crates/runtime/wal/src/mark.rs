@@ -5,17 +5,24 @@
 //! missing, or does not match, shows nothing, and the replica asks the others.
 //!
 //! A snapshot of a machine with its memory does take the mark back. So a running replica keeps writing
-//! the time into it, and it counts only for as long as a restart takes.
+//! the time into it, and it counts only for as long as a restart takes. It also holds readings of the
+//! other replicas' clocks, by which they judge its age.
 
 use std::{
     fs::{self, File},
     hash::{DefaultHasher, Hash, Hasher},
+    io::Read,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+use gridspan_consensus::{Reading, Readings};
+use gridspan_model::codec;
+use rustix::{
+    fs::{Timespec, Timestamps, UTIME_NOW, futimens},
+    time::{ClockId, clock_gettime},
+};
 
 /// How long a mark counts after it was last set.
 const LIFE: Duration = Duration::from_secs(60);
@@ -67,7 +74,15 @@ impl Mark {
         self.file.metadata().is_ok_and(|about| about.nlink() == 0)
     }
 
-    pub fn shows(&self, seal: Seal, now: SystemTime) -> bool {
+    /// The readings, if the mark shows this seal. It is read once, as it is opened.
+    pub fn read(&self, seal: Seal, now: SystemTime) -> Option<Readings> {
+        let mut bytes = Vec::new();
+        (&self.file).read_to_end(&mut bytes).ok().filter(|_| self.shows(seal, now))?;
+        let readings = bytes.get(2 * self.line(None).len() + time_line(now).len()..)?;
+        Some(codec::decode(readings).unwrap_or_default())
+    }
+
+    fn shows(&self, seal: Seal, now: SystemTime) -> bool {
         let wanted = self.line(Some(seal));
         let mut text = vec![0; 2 * wanted.len() + time_line(now).len()];
         let is_read = self.file.read_exact_at(&mut text, 0).is_ok();
@@ -79,9 +94,9 @@ impl Mark {
     }
 
     /// There are two while a write is under way, since the process may die on either side of it.
-    pub fn set(&self, seals: [Option<Seal>; 2]) {
+    pub fn set(&self, seals: [Option<Seal>; 2], readings: &Readings) {
         let lines = seals.map(|seal| self.line(seal)).concat() + &time_line(SystemTime::now());
-        if self.file.write_all_at(lines.as_bytes(), 0).is_err() {
+        if self.file.write_all_at(&codec::append(readings, lines.into_bytes()), 0).is_err() {
             let _ = self.file.set_len(0).or_else(|_| fs::remove_file(&self.path));
         }
     }
@@ -91,6 +106,13 @@ impl Mark {
         let (bytes, checksum) = seal.unwrap_or_default();
         format!("{bytes:016x} {checksum:08x} {}", self.boot)
     }
+}
+
+/// This machine's monotonic clock.
+pub fn read_clock() -> Option<Reading> {
+    let boot = fs::read_to_string(BOOT_ID).ok()?.trim().replace('-', "");
+    let since_boot = clock_gettime(ClockId::Monotonic).try_into().ok()?;
+    Some(Reading { boot: u128::from_str_radix(&boot, 16).ok()? as u64, since_boot })
 }
 
 fn seconds(time: SystemTime) -> u64 {
@@ -124,7 +146,7 @@ mod tests {
     fn a_mark_counts_only_for_as_long_as_a_restart_takes() {
         let (folder, seal) = (tempfile::tempdir().unwrap(), (1, 2));
         let (mark, now) = (Mark::open(folder.path()).unwrap(), SystemTime::now());
-        mark.set([Some(seal), None]);
+        mark.set([Some(seal), None], &Readings::default());
         let shown = [now - 10 * LIFE, now, now + 10 * LIFE].map(|at| mark.shows(seal, at));
         assert_eq!(shown, [false, true, false]);
     }

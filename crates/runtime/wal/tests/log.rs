@@ -25,6 +25,7 @@ fn writes() -> Vec<Write> {
         disk: Durable::found(me, [me]),
         trust_disk: false,
         disk_current_at: None,
+        clocks: <_>::default(),
         seed: 0,
     };
     let mut log = Consensus::<Sum>::new(Time::default(), start);
@@ -119,6 +120,7 @@ fn the_log_of_release_0_2_0_is_read() {
         disk: Some(*disk),
         trust_disk: true,
         disk_current_at: None,
+        clocks: <_>::default(),
         seed: 0,
     };
     let mut log = Consensus::<Sum>::new(Time::default(), start);
@@ -180,6 +182,15 @@ fn only_the_file_that_was_last_vouched_for_is_current() {
     assert!(is_current());
     LogFile::open(folder.path()).unwrap().0.write_and_mark(&writes, false).unwrap();
     assert!(!is_current());
+}
+
+#[test]
+fn the_machines_clock_goes_on_from_one_process_to_the_next() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, second] =
+        [(); 2].map(|()| LogFile::open(folder.path()).unwrap().0.clocks().own.unwrap());
+    assert_eq!(first.boot, second.boot);
+    assert!(first.since_boot < second.since_boot);
 }
 
 #[test]

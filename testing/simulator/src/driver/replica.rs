@@ -101,7 +101,15 @@ impl World {
         let trust_disk = self.processes[incarnation.pid].machine.trusts_disk;
         let replica = Replica::new(
             self.clock(incarnation),
-            Start { me, listed, disk, trust_disk, disk_current_at: None, seed },
+            Start {
+                me,
+                listed,
+                disk,
+                trust_disk,
+                disk_current_at: None,
+                clocks: <_>::default(),
+                seed,
+            },
         );
         let (jobs, pulls, tiles, writes) = Default::default();
         self.processes[incarnation.pid].program = Program::Replica(Box::new(ReplicaDriver {

@@ -20,6 +20,7 @@ use crate::{
     message::Body,
     node::Context,
     timing::{HEARTBEAT, SchedulingLag, Timing},
+    witnesses,
 };
 
 /// Round trips change slowly, and ranking the voters costs more than a tick should.
@@ -110,26 +111,17 @@ impl<M: Machine> Running<M> {
         self.keep_tie_breaker(context);
     }
 
-    /// Has the disk name a voter that is in touch, for the [witnesses](crate::witnesses) of the next
-    /// start. Nothing is written during an election, which would have to wait for that.
+    /// Keeps the disk's tie-breaker fit for the [witnesses] of the next start. Nothing is written during
+    /// an election, which would have to wait for that.
     fn keep_tie_breaker(&mut self, context: &mut Context) {
-        let alive = self.members.voters().filter(|&voter| self.is_alive(voter, context.now));
-        let in_touch = alive.filter_map(|voter| self.members.peer_of(voter));
-        let in_touch =
-            Vec::from_iter(in_touch.filter(|peer| context.network.reachable.contains(peer)));
-        // A disk that names none means the first of the others.
-        let voters = self.members.voters().filter_map(|voter| self.members.peer_of(voter));
-        let first = voters.filter(|&peer| peer != context.me).min();
-        let is_kept = self
-            .durable()
-            .header
-            .tie_breaker
-            .or(first)
-            .is_some_and(|peer| in_touch.contains(&peer));
-        if is_kept || in_touch.is_empty() || self.leader().is_none() {
+        let others = self.members.voting_peers().filter(|&peer| peer != context.me);
+        let others = others.map(|peer| (peer, context.clocks.is_in_touch(context.now, peer)));
+        let named = self.durable().header.tie_breaker;
+        let wanted = witnesses::tie_breaker(named, &others.collect());
+        if wanted == named || self.leader().is_none() {
             return;
         }
-        self.durable_mut().header.tie_breaker = in_touch.first().copied();
+        self.durable_mut().header.tie_breaker = wanted;
         let header = self.durable().header.clone();
         context.outbox.persist(context.now, Write::Append { header, entries: Vec::new() });
     }

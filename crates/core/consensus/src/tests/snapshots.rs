@@ -13,14 +13,13 @@ fn a_machine_that_goes_back_with_its_mark_loses_nothing_whoever_has_missed_its_l
             }
             let mut world = settled(replicas, 0);
             world.has_stopped_clock = true;
-            let snapshot = (world.hosts[reverted].disk.clone(), world.hosts[reverted].mark.clone());
+            let snapshot = world.snapshot(reverted);
             let bare_majority = [&partners[..], &[reverted]].concat();
             // The world itself demands that no two replicas ever apply different values.
             for (side, value) in [(&bare_majority, 2), (&partners, 3)] {
                 world.partition(side);
-                (world.hosts[reverted].disk, world.hosts[reverted].mark) = snapshot.clone();
-                world.restart_process(reverted);
-                world.run(8000);
+                world.go_back(reverted, &snapshot);
+                world.run(28_000);
                 if let Some(leader) = world.leader() {
                     world.act(leader, |leader| leader.propose(&value));
                 }
@@ -31,6 +30,54 @@ fn a_machine_that_goes_back_with_its_mark_loses_nothing_whoever_has_missed_its_l
             world.until(|world| (0..replicas).all(|host| world.list(host) == Some(&world.history)));
         }
     }
+}
+
+#[test]
+fn two_of_three_go_on_whichever_is_lost_as_another_restarts() {
+    for (gone, restarted) in (0..3).flat_map(|gone| [1, 2].map(|step| (gone, (gone + step) % 3))) {
+        for (gap_ms, down_ms) in [(0, 1000), (0, 15_000), (700, 1000), (3000, 1000), (3500, 50_000)]
+        {
+            let mut world = settled(3, 0);
+            world.run(1000);
+            world.kill(gone);
+            world.run(gap_ms);
+            world.end_process(restarted);
+            world.run(down_ms);
+            world.restart_process(restarted);
+            world.commit(2);
+        }
+    }
+}
+
+/// Each start has one other replica, and gets a commit if it can. It may also be started twice.
+#[test]
+fn a_snapshot_loses_nothing_at_whatever_instant_the_machine_goes_back() {
+    let mut commits = 0;
+    for (life_s, reverted) in (0..28).flat_map(|life_s| [0, 1, 2].map(|host| (life_s, host))) {
+        let mut world = settled(3, life_s);
+        world.run(1000);
+        world.has_stopped_clock = true;
+        let snapshot = world.snapshot(reverted);
+        for (turn, partner) in all_but(&world, reverted).into_iter().enumerate() {
+            world.partition(&[reverted, partner]);
+            world.go_back(reverted, &snapshot);
+            if turn == 1 && life_s % 2 == 1 {
+                world.run(1500);
+                world.restart_process(reverted);
+            }
+            for second in 0..if turn == 0 { life_s } else { 28 } {
+                if let Some(leader) = world.leader() {
+                    world.act(leader, |leader| leader.propose(&(100 * turn as u64 + second + 2)));
+                }
+                world.run(1000);
+            }
+        }
+        commits += world.history.len() - 1;
+        world.cut.clear();
+        world.commit(999);
+        world.until(|world| (0..3).all(|host| world.list(host) == Some(&world.history)));
+    }
+    assert!(commits > 100, "only {commits} commits were at stake");
 }
 
 #[test]
@@ -55,14 +102,13 @@ fn a_tie_breaker_that_has_lost_its_disk_is_no_witness() {
     let mut world = settled(5, 0);
     let leader = world.leader().unwrap();
     let [reverted, sound, ..] = all_but(&world, leader)[..] else { unreachable!() };
-    let snapshot = (world.hosts[reverted].disk.clone(), world.hosts[reverted].mark.clone());
+    let snapshot = world.snapshot(reverted);
     world.partition(&[leader, reverted, sound]);
     world.restart_process(reverted);
     world.commit(2);
     world.partition(&[sound]);
     world.restart_from(leader, None);
-    (world.hosts[reverted].disk, world.hosts[reverted].mark) = snapshot;
-    world.restart_process(reverted);
+    world.go_back(reverted, &snapshot);
     world.run(30_000);
     assert_eq!(world.leader(), None);
     world.cut.clear();

@@ -12,7 +12,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Consensus, Durable, Effect, Envelope, Event, Machine, Start, Write, WriteNumber};
+use crate::{
+    ClocksAtStart, Consensus, Durable, Effect, Envelope, Event, Machine, Reading, Readings, Start,
+    Write, WriteNumber,
+};
 
 const TICK_MS: u64 = 50;
 
@@ -46,8 +49,14 @@ pub struct Host {
     pub disk_hangs: bool,
     /// The disk as the last process vouched for it, until the host loses its memory.
     pub mark: Option<Durable>,
+    /// The mark's other half.
+    pub readings: Readings,
+    boot: u64,
     unsynced: VecDeque<(u64, WriteNumber, Write, bool)>,
 }
+
+/// A machine's disk and memory.
+pub type Snapshot = (Option<Durable>, Option<Durable>, Readings);
 
 /// Replicas on a simulated network.
 pub struct World {
@@ -134,10 +143,25 @@ impl World {
 
     /// Only the process ends, so the host keeps its mark.
     pub fn restart_process(&mut self, host: usize) {
-        let mark = self.hosts[host].mark.take();
-        self.kill(host);
-        self.hosts[host].mark = mark;
+        self.end_process(host);
         self.launch(host, false);
+    }
+
+    pub fn end_process(&mut self, host: usize) {
+        let Host { disk, mark, readings, boot, .. } = std::mem::take(&mut self.hosts[host]);
+        self.hosts[host] = Host { disk, mark, readings, boot, ..Host::default() };
+    }
+
+    /// Of a machine whose process has ended.
+    pub fn snapshot(&self, host: usize) -> Snapshot {
+        let Host { disk, mark, readings, .. } = &self.hosts[host];
+        (disk.clone(), mark.clone(), readings.clone())
+    }
+
+    pub fn go_back(&mut self, n: usize, snapshot: &Snapshot) {
+        let host = &mut self.hosts[n];
+        (host.disk, host.mark, host.readings) = snapshot.clone();
+        self.restart_process(n);
     }
 
     fn launch(&mut self, host: usize, trust_disk: bool) {
@@ -151,6 +175,10 @@ impl World {
             disk,
             trust_disk,
             disk_current_at: is_disk_current.then_some(wall_clock),
+            clocks: ClocksAtStart {
+                own: Some(Reading { boot: self.hosts[host].boot, since_boot: self.now().0 }),
+                noted: self.hosts[host].readings.clone(),
+            },
             seed: self.random.random(),
         };
         self.hosts[host].process = Some(Consensus::new(self.now(), start));
@@ -164,7 +192,8 @@ impl World {
 
     /// Unsynced writes are lost.
     pub fn kill(&mut self, host: usize) {
-        self.hosts[host] = Host { disk: self.hosts[host].disk.take(), ..Host::default() };
+        let (disk, boot) = (self.hosts[host].disk.take(), self.hosts[host].boot + 1);
+        self.hosts[host] = Host { disk, boot, ..Host::default() };
     }
 
     /// Cuts `side` off from the rest, both ways, and heals all else.
@@ -275,8 +304,10 @@ impl World {
 
     fn handle(&mut self, host: usize, event: Event) {
         let now = self.now();
-        if let Host { process: Some(process), paused: false, .. } = &mut self.hosts[host] {
+        if let Host { process: Some(process), paused: false, readings, .. } = &mut self.hosts[host]
+        {
             process.handle(now, event);
+            readings.clone_from(process.readings());
             self.collect(host);
         }
     }

@@ -30,7 +30,7 @@ use std::{
 
 use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{
-    Durable, HEARTBEAT, Start, Write, WriteNumber, objection_to_retiring,
+    Durable, HEARTBEAT, Readings, Start, Write, WriteNumber, objection_to_retiring,
 };
 use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 pub use interface::*;
@@ -240,6 +240,11 @@ impl Replica {
     /// The replica that leads, as far as this one knows.
     pub fn leader(&self) -> Option<Peer> {
         self.log.leader()
+    }
+
+    /// See [`Consensus::readings`].
+    pub fn readings(&self) -> &Readings {
+        self.log.readings()
     }
 
     /// See [`Consensus::vouches_for`].

@@ -12,20 +12,25 @@ use anyhow::{Context, bail};
 use gridspan_model::membership::majority_site;
 use gridspan_scheduler::{
     catalog::{Catalog, Command},
-    replica::{Durable, Event, Write, WriteNumber},
+    replica::{Durable, Event, Readings, Write, WriteNumber},
 };
 use gridspan_transport::Home;
 use gridspan_wal::{Found, LogFile};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Input;
 use crate::claims;
 
 const RENEW_MARK_EVERY: Duration = Duration::from_secs(1);
 
-/// The queue of the thread that writes the log. Raft bounds what a leader leaves uncommitted, and
-/// so what can wait here. Each write comes with whether the replica vouches for it.
-pub type Writes = blocking_mpsc::Sender<(WriteNumber, Write, bool)>;
+/// What the thread that writes the log is given.
+pub struct Writes {
+    /// Raft bounds what a leader leaves uncommitted, and so what can wait here. Each write comes with
+    /// whether the replica vouches for it.
+    pub log: blocking_mpsc::Sender<(WriteNumber, Write, bool)>,
+    /// For the mark.
+    pub readings: watch::Sender<Readings>,
+}
 
 pub fn has_log(data: &Path) -> io::Result<bool> {
     LogFile::is_in(data)
@@ -120,9 +125,12 @@ pub fn start(
 ) -> (Writes, oneshot::Receiver<io::Error>) {
     let (writes, waiting) = blocking_mpsc::channel::<(WriteNumber, Write, bool)>();
     let (fail, failure) = oneshot::channel();
+    let (readings, latest) = watch::channel(log.clocks().noted);
     thread::spawn(move || {
         loop {
-            let first = match waiting.recv_timeout(RENEW_MARK_EVERY) {
+            let first = waiting.recv_timeout(RENEW_MARK_EVERY);
+            log.note(&latest.borrow());
+            let first = match first {
                 Ok(first) => first,
                 Err(RecvTimeoutError::Timeout) => {
                     log.renew_mark();
@@ -144,5 +152,5 @@ pub fn start(
                 inputs.blocking_send(Input::Event(Event::Persisted(numbers[numbers.len() - 1])));
         }
     });
-    (writes, failure)
+    (Writes { log: writes, readings }, failure)
 }

@@ -98,6 +98,7 @@ impl Driver {
     }
 
     fn tick(&mut self) {
+        self.writes.readings.send_modify(|noted| noted.clone_from(self.replica.readings()));
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.handle(Event::Tick { network: self.context.fabric.network(), wall_clock });
         let gone = self.listeners.extract_if(.., |_, responses| responses.is_closed());
@@ -129,7 +130,7 @@ impl Driver {
             match effect {
                 Effect::Send(to, message) => self.sender.send(to, &message),
                 Effect::Persist(number, write) => {
-                    drop(self.writes.send((number, write, self.replica.vouches_for(number))))
+                    drop(self.writes.log.send((number, write, self.replica.vouches_for(number))))
                 }
                 Effect::Respond { ticket, response, last } => self.respond(ticket, response, last),
                 Effect::Collect(jobs) => drop(self.reducer_io.send(ReducerCommand::Collect(jobs))),

@@ -213,10 +213,11 @@ pub async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     gridspan_identity::follow_membership(&fabric);
     let (me, listed) = (fabric.peer(), home.config.replicas().collect());
     let disk_current_at = std::time::UNIX_EPOCH.elapsed().ok().filter(|_| log.is_current());
-    let start = Start { me, listed, disk, trust_disk, disk_current_at, seed: rand::random() };
     let metrics = metrics::ReplicaMetrics::serve(&fabric, data.top()).await?;
     let (stores, news) = Stores::new(me);
     let (context, received) = Context::new(fabric, data, Some(metrics), blob_store, stores);
+    let (clocks, seed) = (log.clocks(), rand::random());
+    let start = Start { me, listed, disk, trust_disk, disk_current_at, clocks, seed };
     let (writes, disk_failure) = disk::start(log, context.inputs.clone());
     let mut driver = Driver::new(context.clone(), start, writes);
     blobs

@@ -83,7 +83,15 @@ impl Cluster {
         let (me, listed, seed) = (self.peers[at], self.peers.into(), 100 + at as u64);
         self.replicas[at] = Replica::new(
             self.now,
-            Start { me, listed, disk: None, trust_disk: false, disk_current_at: None, seed },
+            Start {
+                me,
+                listed,
+                disk: None,
+                trust_disk: false,
+                disk_current_at: None,
+                clocks: <_>::default(),
+                seed,
+            },
         );
         found.iter().for_each(|&blob| self.tell(at, Found(blob)));
         self.run(2 * A_WHILE);

@@ -124,6 +124,7 @@ impl Cluster {
                     disk,
                     trust_disk: false,
                     disk_current_at: None,
+                    clocks: <_>::default(),
                     seed,
                 },
             )
