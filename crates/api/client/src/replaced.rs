@@ -14,7 +14,6 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     client_api::Inspection,
-    reads::{Depth, State},
     request::{Request, Response},
 };
 use gridspan_storage::input::{self, FileSource};
@@ -120,6 +119,17 @@ impl Replaced {
         Err(Error::in_file(&file.path, why))
     }
 
+    /// For a folder of which only this is known: a removed job has read some of its files.
+    fn spare_below(&self, folder: &Path) -> Result<(), Error> {
+        let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
+        let is_below =
+            |path: &Path| path.starts_with(folder) || real(path).starts_with(real(folder));
+        let found = self.0.iter().find(|(file, _)| file.bytes > 0 && is_below(&file.path));
+        let why = "--output would replace this file, which a removed job of the chain may have read: \
+                   name another, or remove it first";
+        found.map_or(Ok(()), |(file, _)| Err(Error::in_file(&file.path, why)))
+    }
+
     fn spare_file(&self, path: &Path) -> Result<(), Error> {
         let Ok(read) = path.metadata() else { return Ok(()) };
         self.refuse_if(|_, old| (old.dev(), old.ino()) == (read.dev(), read.ino()))
@@ -201,14 +211,7 @@ impl Client {
             own => Request::Reads(own),
         };
         match self.read(request).await? {
-            Response::Reads(_, reads) => {
-                let uses = reads.sites.values().flat_map(|table| table.iter());
-                let read = uses.filter(|(used, (states, _))| {
-                    matches!(used.depth, Depth::Opened | Depth::Named)
-                        && states.iter().any(|state| *state != State::default())
-                });
-                replaced.spare_kernels_paths(read.map(|(used, _)| &*used.path))
-            }
+            Response::Reads(_, reads) => replaced.spare_kernels_paths(reads.opened()),
             Response::NoSuchJob => Ok(()),
             other => Err(unexpected(other)),
         }
@@ -250,6 +253,9 @@ impl Client {
             .iter()
             .chain(&sources.named)
             .try_for_each(|path| replaced.spare_file(path))?;
+        replaced.spare_kernels_paths(sources.others.iter().map(PathBuf::as_path))?;
+        let older = replaced.existing_at(sources.others_until);
+        sources.folders().try_for_each(|folder| older.spare_below(folder))?;
         for manifest in &sources.inputs {
             self.spare_manifest(id, manifest, replaced).await?;
         }

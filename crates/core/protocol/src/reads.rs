@@ -237,6 +237,17 @@ impl Reads {
         all.into_iter().cloned().collect()
     }
 
+    /// The files and folders that the work has opened, and the programs that it has run.
+    pub fn opened(&self) -> impl Iterator<Item = &Path> {
+        let uses = self.sites.values().flat_map(|table| table.iter());
+        let opened = uses.filter(|(used, (states, _))| {
+            matches!(used.depth, Depth::Opened | Depth::Named)
+                && used.path.is_absolute()
+                && states.iter().any(|state| *state != State::default())
+        });
+        opened.map(|(used, _)| used.path())
+    }
+
     /// The sites whose work has used this on condition that it is the same everywhere, with what
     /// they found.
     pub fn compared(&self, used: &Use) -> impl Iterator<Item = (Site, Option<Digest>)> {

@@ -489,11 +489,13 @@ impl Catalog {
             self.jobs.remove(&job).expect("it was just found");
         self.jobs.reindex();
         for reader in self.jobs.made_from(spec.owner, &spec.name) {
+            let reads = self.reads_of(&kept);
             self.change(reader, |entry| {
                 Arc::make_mut(&mut entry.removed_sources).inherit(
                     &spec,
                     &removed_sources,
                     &kept.named_files,
+                    &reads,
                 )
             });
         }
