@@ -142,8 +142,17 @@ impl Catalog {
             }
             Reopening::Renew => {
                 before_repair.iter_mut().for_each(|before| before.is_renewed = true);
-                Arc::make_mut(&mut from_nothing).programs.clear();
-                (from_nothing, Record { began_as, ..evidence.for_successor() })
+                // Her site's version takes the place of the user's only if it has replaced one of them.
+                let Reads { mut settled, exclusions, .. } = entry.kept.reads;
+                settled.retain(|_, (_, source)| *source == Source::Client);
+                let mut at_home = exclusions.iter().filter(|it| it.site == entry.spec.owner.site);
+                if at_home.any(|exclusion| settled.contains_key(&Use::of_program(&exclusion.path)))
+                {
+                    settled.clear();
+                    Arc::make_mut(&mut from_nothing).programs.clear();
+                }
+                let reads = Reads { settled, ..Reads::default() };
+                (from_nothing, Record { began_as, reads, ..evidence.for_successor() })
             }
             Reopening::WaitAgain => {
                 work_of(&mut from_nothing).wait_again();

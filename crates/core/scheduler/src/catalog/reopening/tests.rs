@@ -76,6 +76,39 @@ fn a_failed_repair_fails_its_readers_and_is_tried_again_for_later_ones() {
 }
 
 #[test]
+fn a_repair_that_starts_afresh_keeps_the_users_program_unless_her_site_has_replaced_it() {
+    use gridspan_model::folder::RawPath;
+    use gridspan_protocol::reads::{Report, Rule};
+
+    let (program, table) = (RawPath::new("/apps/filter"), RawPath::new("/apps/speeds"));
+    let report = |path, version| {
+        let uses = [(Use::of_program(path), (Digest([version; 32]).into(), Rule::Everywhere))];
+        Report { uses: uses.into(), ..Report::default() }
+    };
+    for replaced in [&table, &program] {
+        let programs = [(program.clone(), Digest([1; 32]))].into();
+        let job = JobSpec { programs, ..JobSpec::clone(&kept_job()) };
+        let (home, other) = (job.owner.site, "other".parse().unwrap());
+        let mut catalog = Catalog::default();
+        catalog.apply(Command::Submit(job.into()));
+        catalog.enter_reads(JobId(1), home, report(&table, 1));
+        catalog.jobs.reindex();
+        end(&mut catalog, 1, SAVED);
+        catalog.apply(Command::Chain(ChainStep::Repair {
+            lost: JobId(1),
+            site: home,
+            reader: None,
+        }));
+        catalog.enter_reads(JobId(2), home, report(replaced, 2));
+        catalog.jobs.reindex();
+        end(&mut catalog, 2, Outcome::Failed("it has changed".into()));
+        catalog.enter_reads(JobId(3), other, report(&program, 2));
+        let is_left_out = !catalog.jobs[&JobId(3)].kept.reads.exclusions.is_empty();
+        assert_eq!(is_left_out, *replaced == table);
+    }
+}
+
+#[test]
 fn a_log_of_release_0_5_gives_its_jobs_the_numbers_that_they_had() {
     let mut catalog = with_a_reader();
     let step =
