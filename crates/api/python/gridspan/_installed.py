@@ -12,7 +12,7 @@ from collections.abc import MutableMapping
 from contextlib import suppress
 from typing import Any
 
-from . import _words
+from . import _twister, _words
 
 Place = tuple[str, ...]
 """A module's name, and then those of attributes."""
@@ -28,10 +28,12 @@ def generators() -> dict[int, Place]:
 
 def seeded_state(generator: Any) -> Any:
     """`None` if it was never given a seed. Each kernel then draws numbers of its own."""
-    if generator is _at(_GENERATORS[0]) and (words := _words.of_the_user()):
-        # Python's own does not show that.
-        parts = {part for word in words for part in word.lower().split("_")}
-        return generator.getstate() if parts & {"seed", "seeds", "reseed", "setseed", "setstate"} else None
+    if generator is _at(_GENERATORS[0]):
+        is_seeded = _twister.is_seeded(generator.getstate())
+        if is_seeded is None:
+            parts = {part for word in _words.of_the_user() for part in word.lower().split("_")}
+            is_seeded = bool(parts & {"seed", "seeds", "reseed", "setseed", "setstate"})
+        return generator.getstate() if is_seeded else None
     is_unseeded = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None) is not None
     return None if is_unseeded else generator.__getstate__()
 

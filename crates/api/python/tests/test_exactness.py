@@ -170,6 +170,15 @@ PROGRAMS = {
     "NumPy's generator": ("from numpy.random import randn, seed\nlook = lambda: (seed(3), randn())", {}, None),
     "Python's generator": ("import random\nfrom random import gauss\nlook = lambda: (random.seed(3), gauss(0, 1))", {}, None),
     "a generator that the script has seeded": ("from numpy.random import *\nseed(1)\nlook = lambda: randn()", {}, None),
+    **{
+        f"a generator that a package has given {start}, after {draws} draws": (
+            f"import toolkit\nfrom random import random\ntoolkit.fix({start})\n[random() for _ in range({draws})]\n"
+            "look = lambda: random()",
+            {"site-packages/toolkit.py": "import random\ndef fix(start): random.seed(start)"},
+            None,
+        )
+        for start, draws in [("7", 0), ("'line 12'", 100_000)]
+    },
     "a module that opens a log and shared memory": (
         "import os, solver\nlook = lambda: solver.V\nos.remove(solver.LOG)",
         {
@@ -396,8 +405,9 @@ def test_a_submission_spares_the_files_that_a_module_prepares_as_it_is_imported(
     assert (tmp_path / "run/misfit").read_text() == "work"
 
 
-def test_kernels_do_not_share_the_numbers_of_a_generator_that_was_given_none_to_start_from(tmp_path):
-    script = "from random import random\nFORMAT = 'mseed'\nlook = lambda: random()"
+@pytest.mark.parametrize("line", ["FORMAT = 'mseed'", "FORMAT = 'mseed', random()", "import numpy; numpy.random.seed(1)"])
+def test_kernels_do_not_share_the_numbers_of_a_generator_that_was_given_none_to_start_from(line, tmp_path):
+    script = f"from random import random\n{line}\nlook = lambda: random()"
     assert "and the call" in run(tmp_path, script, {}).stderr
 
 
