@@ -1,6 +1,7 @@
 //! Follows one chunk of a job: reads its log, or brings it to this machine to be debugged.
 
 use std::{
+    collections::HashMap,
     ffi::OsStr,
     fs::{self, File, OpenOptions},
     io::{Seek, SeekFrom, Write},
@@ -18,7 +19,10 @@ use gridspan_executor::{
 use gridspan_model::{
     Capacity, Chunk, InputDigest,
     config::NodeConfig,
-    job::{Boxes, Crop, Divisible, Malformed, Origin, SiteFile},
+    job::{
+        Boxes, ChunkLocation, Crop, Divisible, Listing, Malformed, Origin, Segment, Selection,
+        SiteFile,
+    },
     software::Software,
     status::Outcome,
 };
@@ -104,12 +108,35 @@ impl Client {
                 doubtful.push(file.path);
                 return Ok(doubtful);
             };
-            let now = self.list(&WantedInput::of(work, selection), true).await??;
-            if InputDigest::of_all(&now.digests) != read {
-                return Err(changed(&file, "it, or the rest of the input,"));
+            match self.digest_now(&listing, selection).await? {
+                Some(now) if now == read => {}
+                Some(_) => return Err(changed(&file, "it, or the rest of the input,")),
+                None => doubtful.push(file.path),
             }
         }
         Ok(doubtful)
+    }
+
+    /// Of the chunks of the files that the job has `listed`. `None` if some have gone, or have plainly been edited.
+    async fn digest_now(
+        &self,
+        listed: &Listing,
+        selection: Selection,
+    ) -> Result<Option<InputDigest>, Error> {
+        let Ok(now) = self.list(&WantedInput::whole(selection), true).await? else {
+            return Ok(None);
+        };
+        // A `chmod` leaves the lower half of a stamp.
+        let key = |chunk: ChunkLocation| {
+            (chunk.file.site, chunk.file.path, chunk.file.stamp as u32, chunk.range)
+        };
+        let chunks = |listing: &Listing| -> Result<Vec<_>, Malformed> {
+            let segments = listing.segments().collect::<Result<Vec<_>, _>>()?;
+            Ok(segments.iter().flat_map(Segment::chunks).map(key).collect())
+        };
+        let known: HashMap<_, _> = chunks(&now.listing)?.into_iter().zip(now.digests).collect();
+        let digests = chunks(listed)?.into_iter().map(|chunk| known.get(&chunk).copied());
+        Ok(digests.collect::<Option<Vec<_>>>().map(|digests| InputDigest::of_all(&digests)))
     }
 
     async fn is_touched(&self, file: &SiteFile) -> Result<bool, Error> {

@@ -112,6 +112,23 @@ fn debug_tells_a_chmod_from_a_rewrite_that_keeps_the_date() {
 }
 
 #[test]
+fn debug_judges_a_touched_file_whatever_has_become_of_the_rest_of_its_glob() {
+    let workstation = Workstation::new();
+    workstation.run(
+        "for shot in 1 3 4; do echo $shot >shot$shot; done; echo 9 >other; touch -d @1 shot? other
+         gridspan run --id monday -i 'shot*' --split file --chunks 1-2 --reduce concat -- cat
+         echo 2 >shot2; chmod a+x shot?",
+    );
+    let debug = |folder| format!("gridspan debug monday 1 -o {folder} 2>&1 && cat {folder}/input");
+    let said = workstation.run(&debug("grown"));
+    assert!(said.ends_with("3\n") && !said.contains("shot3"), "{said}");
+    let said = workstation.run(&format!("mv shot4 archived; {}", debug("shrunk")));
+    assert!(said.ends_with("3\n") && said.contains("shot3"), "{said}");
+    let rewritten = "mv archived shot4; cp -p other shot3; gridspan debug monday 1 -o rewritten";
+    workstation.fails(rewritten, 2, &["shot3", "has changed"]);
+}
+
+#[test]
 fn a_chunk_can_be_debugged_after_a_chmod_of_its_file() {
     let workstation = Workstation::new();
     workstation.run(

@@ -81,6 +81,24 @@ fn an_output_spares_the_files_behind_the_removed_jobs_of_a_chain() {
 }
 
 #[test]
+fn an_output_spares_what_removed_jobs_have_read_however_much_that_is() {
+    let workstation = Workstation::new();
+    let each = "--split file --reduce concat -- cat";
+    workstation.run(&format!(
+        "mkdir tables; for shot in $(seq 100 199); do echo $shot >tables/$shot; done; echo old >image
+         gridspan run --id a {ONE} -- sh -c 'cat $0/*' $PWD/tables &&
+         gridspan run --id b -i job:a {each} && gridspan run --id c -i job:b {each} &&
+         gridspan remove a && gridspan remove b"
+    ));
+    for table in ["100", "199"] {
+        workstation.fails(&format!("gridspan fetch c -o tables/{table}"), 2, &["would replace"]);
+    }
+    for name in ["image", "tables/result"] {
+        workstation.run(&format!("gridspan fetch c -o {name} && gridspan fetch c -o {name}"));
+    }
+}
+
+#[test]
 fn an_output_spares_what_the_check_names_and_what_kernels_have_read() {
     let workstation = Workstation::new();
     workstation.run("mkdir models; echo fast >models/vp; echo old >models/image");
@@ -243,6 +261,19 @@ fn a_local_kernel_cannot_change_the_users_files() {
         workstation.run(&format!("gridspan run {job} -- {kernel}"));
         assert_eq!(workstation.read(name), b"fast");
     }
+}
+
+#[test]
+fn a_local_job_outlasts_an_input_that_is_archived_once_it_has_been_read() {
+    let workstation = Workstation::new();
+    let (gate, begun) = (workstation.gate(), workstation.outside("begun"));
+    let (gate, begun) = (gate.display(), begun.display());
+    let result = workstation.run(&format!(
+        "echo shot >shot; (until [ -e {begun} ]; do sleep .05; done; mv shot archived; : >{gate}) >/dev/null 2>&1 &
+         gridspan run --local -i shot --split file --reduce concat -o /dev/stdout -- \
+             sh -c ': >{begun}; until [ -e {gate} ]; do sleep .05; done; cat'"
+    ));
+    assert_eq!(result, "shot\n");
 }
 
 #[test]

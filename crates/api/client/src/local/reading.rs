@@ -52,7 +52,7 @@ impl LocalJob {
             io::copy(&mut io::BufReader::with_capacity(STEP_BYTES, bytes), &mut sink)
         };
         let copied = copy();
-        self.open(&input.file)?;
+        self.originals.note_read(&self.file_source, &input.file)?;
         copied.map_err(scratch_failed)?;
         Ok(InputDigest::of(chunk, Digest(sink.hasher.finalize().into())))
     }
@@ -80,7 +80,7 @@ impl LocalJob {
             };
             let cut =
                 task.add_box(crop, boxes.of(number), &self.scratch.path().join(BOX_FOLDER), tile);
-            self.open(file)?;
+            self.originals.note_read(&self.file_source, file)?;
             require_same(file, is_same.get())?;
             cut.map_err(scratch_failed)?;
         }
@@ -92,12 +92,10 @@ impl LocalJob {
         self.file_source.open_even_if_touched(file).map_err(Error::Failed)
     }
 
-    /// Fails unless the result is that of the files as they are now.
+    /// Fails unless all that was read of each file is of one state of it.
     pub(super) fn require_one_state(&self) -> Result<(), Error> {
         let used = self.used.lock().expect("no holder panics");
-        let files = used.chunks.keys().filter(|_| !*self.work.survey.has_no_input);
-        let files = files.chain(self.crops.iter().map(|(file, _)| file));
-        let doubtful = self.originals.doubtful(&self.file_source, files)?;
+        let doubtful = self.originals.doubtful(&self.file_source)?;
         if doubtful.is_empty() {
             return Ok(());
         }

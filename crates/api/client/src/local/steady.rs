@@ -18,6 +18,8 @@ pub struct Originals {
     handed_out: Vec<(SiteFile, Digest)>,
     /// Later states of those, which have been found to have the same bytes.
     confirmed: Mutex<HashSet<SiteFile>>,
+    /// Those that had another stamp as a chunk or a box was read of them.
+    touched: Mutex<HashSet<SiteFile>>,
 }
 
 impl Originals {
@@ -52,16 +54,21 @@ impl Originals {
         self.handed_out.iter().map(stamp).collect()
     }
 
-    /// For the job's end. Returns those of `files` whose stamps do not vouch for what was read of them.
-    pub fn doubtful<'a>(
-        &'a self,
-        source: &FileSource,
-        files: impl Iterator<Item = &'a SiteFile>,
-    ) -> Result<HashSet<&'a SiteFile>, Error> {
+    /// For a file that has just been read. Fails if its time or length has changed.
+    pub fn note_read(&self, source: &FileSource, file: &SiteFile) -> Result<(), Error> {
+        if source.open(file).is_err() {
+            source.open_even_if_touched(file).map_err(Error::Failed)?;
+            self.touched.lock().expect("no holder panics").insert(file.clone());
+        }
+        Ok(())
+    }
+
+    /// For the job's end. Returns the files whose stamps do not vouch for what was read of them.
+    pub fn doubtful(&self, source: &FileSource) -> Result<HashSet<SiteFile>, Error> {
         self.stamps(source)?;
         self.unwatched.iter().try_for_each(|original| require_bytes(source, original))?;
-        let touched = files.filter(|file| source.open(file).is_err());
-        Ok(touched.chain(self.unwatched.iter().map(|(file, _)| file)).collect())
+        let touched = self.touched.lock().expect("no holder panics");
+        Ok(touched.iter().chain(self.unwatched.iter().map(|(file, _)| file)).cloned().collect())
     }
 }
 

@@ -10,7 +10,6 @@ use gridspan_model::{
     Site,
     export::Rules,
     job::{Malformed, SiteFile},
-    volume::MountState,
 };
 use gridspan_protocol::{call::Machine, client_api::HostListing, exports::Exports};
 use gridspan_storage::input;
@@ -205,12 +204,14 @@ impl ListingMerge {
 
     /// Why the files that a glob has found are not all that it names.
     pub fn flaw(&self, glob: &Path) -> Option<String> {
-        if self.found.is_empty() || input::climbs(glob) {
+        if self.found.is_empty() {
             return None;
         }
-        let unsearched = unseen::places(glob, None, &self.linked, &self.seen, &self.searched);
-        let place =
-            unsearched.into_iter().find(|it| self.seen[it].mount_state != MountState::Absent)?;
+        let linked = BTreeSet::from_iter(self.linked.iter().map(|real| without_climbs(real)));
+        // Only a host that has followed a `..` knows where it leads.
+        let plain = if input::climbs(glob) { linked.first()? } else { glob };
+        let unsearched = unseen::places(plain, None, &linked, &self.seen, &self.searched);
+        let place = unsearched.into_iter().find(|it| self.seen[it].has_files)?;
         Some(format!(
             "{}: it could match in {} on {}, which searches only within what it exports. Give each \
              folder an --input of its own, by a path without links",
@@ -221,9 +222,28 @@ impl ListingMerge {
     }
 }
 
+/// For a pattern that passes no links. It matches at least what that does.
+fn without_climbs(pattern: &Path) -> PathBuf {
+    let mut plain = PathBuf::new();
+    for part in pattern {
+        match part == ".." {
+            false => plain.push(part),
+            true if plain.ends_with("**") => {
+                plain = plain.ancestors().nth(2).unwrap_or("/".as_ref()).join("**")
+            }
+            true => _ = plain.pop(),
+        }
+    }
+    plain
+}
+
 #[cfg(test)]
 mod tests {
-    use gridspan_model::{Digest, job::Input, volume::Volume};
+    use gridspan_model::{
+        Digest,
+        job::Input,
+        volume::{MountState, Volume},
+    };
     use gridspan_protocol::exports::HostFolder;
 
     use super::*;
@@ -303,7 +323,12 @@ mod tests {
         for (folder, is_refused) in [("/disk", true), ("/elsewhere", false)] {
             let mut merge = listing_merge(&[("/disk", Some(&[("/link/a", 1)])), (folder, None)]);
             merge.linked.insert("/disk/*".into());
-            assert_eq!(merge.flaw("/link/*".as_ref()).is_some(), is_refused);
+            merge.linked.insert("/disk/shots*/../*".into());
+            for glob in ["/link/*", "/home/../link/*"] {
+                assert_eq!(merge.flaw(glob.as_ref()).is_some(), is_refused, "{glob}");
+            }
+            merge.seen.values_mut().for_each(|volume| volume.has_files = false);
+            assert_eq!(merge.flaw("/link/*".as_ref()), None);
         }
     }
 
