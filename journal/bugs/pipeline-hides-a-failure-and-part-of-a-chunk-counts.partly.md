@@ -8,7 +8,7 @@
 
 **Fix** The node sees every process exit. A program that fails while it writes to another's input fails the attempt if its parent is a shell that cannot have seen the status.
 `sandbox/pipelines.rs` lists what is harmless: `grep`'s answer, a probe, a reader that has had enough, and a script that uses `pipefail` or `PIPESTATUS`.
-Left: `solver; tidy-up`. That shell has the status, and makes the very calls of `solver || true; tidy-up` and of `solver || [ $? = 3 ]`, which must succeed.
+`solver; tidy-up` has [a page of its own](script-that-goes-on-after-a-failure-counts.partly.md).
 
 **Test** `jobs/pipelines.rs`.
 

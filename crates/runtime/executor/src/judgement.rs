@@ -5,6 +5,7 @@
 //! | it exits with 0, within its limits | | `process` |
 //! | none of its processes crashed, or was killed from outside | | `sandbox::mishaps` |
 //! | none failed where a pipeline hides it | | `sandbox::pipelines` |
+//! | no solver failed in a script that cannot have noticed | | `sandbox::unheeded` |
 //! | all of them could be watched | | `sandbox::mishaps`, `sandbox::trace` |
 //! | none failed to start a program | `--allow-missing-programs` | `sandbox::mishaps` |
 //! | it wrote something | `--allow-empty` | [`Runner::accept`] |
@@ -71,6 +72,18 @@ fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<Strin
              `{{ {0} ... || true; }} | ...`",
             failure.program, failure.code
         ));
+    }
+    if let Some(failure) = &mishaps.unheeded_failure {
+        return Some(format!(
+            "`{0}` exited with code {1}, and its script went on. If it may fail, write `{0} ... || true`",
+            failure.program, failure.code
+        ));
+    }
+    if mishaps.has_cut_listing {
+        return Some(
+            "a signal may have cut the kernel's listing of a folder short. Give its handlers SA_RESTART"
+                .into(),
+        );
     }
     let why = "the kernel wrote nothing. If that may be right, give --allow-empty";
     (is_empty && !allowed.empty).then(|| why.into())

@@ -14,6 +14,7 @@ mod site_variables;
 mod slots;
 mod stopwatch;
 mod task;
+pub mod tracing_mode;
 
 use std::{
     fs::File,

@@ -26,11 +26,30 @@ fn a_failure_before_the_end_of_a_pipeline_fails_the_attempt() {
         ("{ ./solver || exit 1; } | cat", "`solver` exited with code 3"),
         ("/usr/bin/python3 -Sc 'print(1); 1 / 0' 2>/dev/null | cat", "exited with code 1"),
         ("cat absent | wc -c", "`cat` exited with code 1"),
+        ("cat absent | wc -c; cat solver | wc -c || true", "`cat` exited with code 1"),
+        ("./solver | grep half || true", "`solver` exited with code 3"),
         ("seq 9999 | gzip | head -c 999 >cut; gzip -d <cut | wc -l", "`gzip` exited with code 1"),
         ("/usr/bin/python3 -Sc 'print(1); 1 / 0' | cat", "exited with code 1"),
     ] {
         for shell in ["sh", "bash"] {
             failure(line, &run_locally(shell, line), 1, &[words, "a pipeline hid that"]);
+        }
+    }
+}
+
+#[test]
+fn a_solver_that_fails_in_a_script_that_cannot_notice_fails_the_attempt() {
+    for line in [
+        "./solver; rm -f scratch",
+        "echo '[ -d . ] || exit 9\n./solver; echo' >inner; sh inner",
+        "echo shot | ./solver >part 2>&1\ncat part; exit 0",
+        "./solver >one & ./solver >two & wait; cat one two",
+        "for part in 1 2; do ./solver; done",
+        "echo 'raise SystemExit(3)' >solver; /usr/bin/python3 -S solver",
+    ] {
+        for shell in ["sh", "bash"] {
+            let words = ["`solver` exited with code 3, and its script went on"];
+            failure(line, &run_locally(shell, line), 1, &words);
         }
     }
 }
@@ -46,6 +65,15 @@ fn a_status_that_is_an_answer_or_that_the_script_has_seen_is_no_failure() {
         "echo solver | xargs grep absent | wc -l; timeout 60 grep absent solver | wc -l; tty | cat",
         "./solver | grep --quiet GPU; ./solver | grep -m1 half",
         "cat optional 2>/dev/null | wc -c",
+        "cat optional | wc -c || true",
+        "./solver || echo none",
+        "./solver; echo $?",
+        "./solver; true",
+        "if ./solver\nthen echo all\nfi",
+        "./solver >part; [ -s part ] || exit 1",
+        "until [ -s part ]; do\n./solver >part\ndone",
+        "set +e\n./solver",
+        "./solver --version; rm absent; grep absent solver; (exit 1)",
         "./solver --version | tail -1; ./solver | grep -q GPU; ./solver | head -1",
         "/usr/bin/python3 -Sc 'while True: print(1)' | sed 1q",
         "seq 3 | while read row; do [ $row = 1 ] && echo $row; done | cat",

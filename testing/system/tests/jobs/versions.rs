@@ -9,7 +9,7 @@ use std::{
 use gridspan_lab::testing::wait_until;
 use serde_json::Value;
 
-use crate::reads::Sites;
+use crate::{Workstation, reads::Sites};
 
 const CHUNKS: usize = 9;
 
@@ -232,6 +232,24 @@ print(is_sound)";
         workstation.run(&format!("rm -f out; {}", run(options, 100_000)));
         assert_eq!(workstation.read("out"), b"True\n", "{options}");
     }
+}
+
+#[test]
+fn a_job_that_turns_untraced_keeps_the_order_of_a_folders_names() {
+    let workstation = Workstation::new();
+    let script = "import os, signal, sys
+names = os.listdir(sys.argv[1])
+if os.environ['GRIDSPAN_CHUNK'] == '1':
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+    all(os.access('/usr', os.F_OK) for _ in range(100_000))
+    signal.setitimer(signal.ITIMER_REAL, 0)
+print(*names, sep='')";
+    workstation.write("timed.py", script);
+    workstation.run("mkdir tables; for name in q b x a m z c k; do echo >tables/$name; done");
+    let job = "--tasks 3 --reduce concat --allow-untraced -b script=timed.py -b tables=tables";
+    let kernel = "/usr/bin/python3 -BS {script} {tables}";
+    workstation.expect(&format!("{job} -- {kernel}"), "abckmqxz\n".repeat(3).as_bytes());
 }
 
 #[test]

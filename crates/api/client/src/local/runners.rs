@@ -1,14 +1,18 @@
 //! Traces a local job's kernels as a node would, so that their attempts are judged alike.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Mutex;
 
-use gridspan_executor::{Runner, Setup, Task};
+use gridspan_executor::{
+    Runner, Setup, Task,
+    tracing_mode::{Mode, Tracing},
+};
 
-/// A local job's runner, and the one that takes its place if the tracing disturbs a kernel.
+/// A local job's runner, and those that take its place if the tracing disturbs a kernel.
 pub struct Runners {
     traced: Runner,
-    untraced: Runner,
-    is_disturbed: AtomicBool,
+    sorted: Runner,
+    untouched: Runner,
+    tracing: Mutex<Tracing>,
 }
 
 impl Runners {
@@ -16,23 +20,28 @@ impl Runners {
         let mut traced = setup();
         traced.policy.traced_outside =
             Some(if notes_files { Vec::new() } else { vec!["/".into()] });
-        let (traced, untraced) = (Runner::new(traced), Runner::new(setup()));
-        Self { traced, untraced, is_disturbed: AtomicBool::default() }
+        let mut sorted = setup();
+        sorted.policy.sorts_names = true;
+        let [traced, sorted, untouched] = [traced, sorted, setup()].map(Runner::new);
+        Self { traced, sorted, untouched, tracing: Mutex::default() }
     }
 
     pub fn current(&self) -> &Runner {
-        if self.is_disturbed.load(Relaxed) { &self.untraced } else { &self.traced }
+        match self.tracing.lock().expect("no holder panics").mode() {
+            Mode::Traced => &self.traced,
+            Mode::Sorted => &self.sorted,
+            Mode::Untouched => &self.untouched,
+        }
     }
 
     /// Whether the tracing has spoilt this attempt, which has ended. All later ones then run without.
     pub fn was_disturbed(&self, task: &Task) -> bool {
-        let is_disturbed = task.sightings.lock().expect("no holder panics").is_disturbed;
-        if is_disturbed {
-            self.is_disturbed.store(true, Relaxed);
-        }
-        if self.is_disturbed.load(Relaxed) {
+        let seen = task.sightings.lock().expect("no holder panics");
+        let mut tracing = self.tracing.lock().expect("no holder panics");
+        let is_spoilt = tracing.spoils(&seen);
+        if tracing.mode() != Mode::Traced {
             self.traced.stop_idle_kernels();
         }
-        is_disturbed
+        is_spoilt
     }
 }

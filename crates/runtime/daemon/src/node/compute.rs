@@ -267,11 +267,9 @@ async fn judge(
         runner.stop_idle_kernels();
         return Err(job.reads.disturb());
     }
-    if seen.is_disturbed {
+    if job.reads.tracing.lock().unwrap().spoils(&seen) {
         tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
-        if !job.reads.is_untraced.swap(true, Relaxed) {
-            job.runner.lock().unwrap().take();
-        }
+        job.runner.lock().unwrap().take_if(|(.., runner)| runner.is_traced());
         runner.stop_idle_kernels();
         return Err(ChunkFault::Input);
     }
@@ -391,6 +389,7 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked, mut policy: Policy)
     policy.streams = Some(job.folder.path().to_owned());
     policy.output_memory_bytes = job.output_memory_bytes;
     policy.traced_outside = job.reads.is_traced().then(|| context.jobs_folders());
+    policy.sorts_names = job.reads.mode() == gridspan_executor::tracing_mode::Mode::Sorted;
     if !context.isolation.isolates_users() {
         // Landlock judges `/dev/stdin` and `/dev/stdout` by the folder that their files are in.
         policy.writable.push(job.folder.path().to_owned());

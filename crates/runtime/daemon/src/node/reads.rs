@@ -9,12 +9,13 @@ use std::{
     io::Read,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, Sightings, View, is_systems};
+use gridspan_executor::tracing_mode::{Mode, Tracing};
 use gridspan_gang::rank_launcher::Misread;
 use gridspan_model::{Digest, JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
@@ -59,8 +60,8 @@ pub struct Watcher {
     reader: Reader,
     /// As they were before any of the programs started.
     site_variables: State,
-    /// Tracing has disturbed a kernel, so the others run without.
-    pub is_untraced: AtomicBool,
+    /// Once tracing has disturbed a kernel, the others run without.
+    pub tracing: Mutex<Tracing>,
     /// How many attempts in a row it has disturbed, in a job that may not run without.
     disturbances: AtomicUsize,
     /// What earlier jobs have worked out, if this one shares their warm kernels.
@@ -116,7 +117,7 @@ impl Watcher {
         Arc::new(Self {
             reader,
             site_variables: states::of_site_variables(context),
-            is_untraced: AtomicBool::default(),
+            tracing: Mutex::default(),
             disturbances: AtomicUsize::default(),
             classes: OnceCell::new(),
             scope: OnceCell::new(),
@@ -129,8 +130,12 @@ impl Watcher {
         })
     }
 
+    pub fn mode(&self) -> Mode {
+        self.tracing.lock().unwrap().mode()
+    }
+
     pub fn is_traced(&self) -> bool {
-        !self.is_untraced.load(Relaxed)
+        self.mode() == Mode::Traced
     }
 
     /// The fault of an attempt that could not be traced, if the next must be traced too.

@@ -89,10 +89,17 @@ impl Firewall {
             seccomp::answer_promptly(&calls);
             let mut last_id = None::<u64>;
             let mut listings = Listings::default();
+            let note_interruption = |may_be_listing: bool| match &trace {
+                Some(trace) => trace.note_interruption(),
+                None if filter.sorts_names && may_be_listing => processes.note_cut_listing(),
+                None => {}
+            };
             while let Some(call) = Call::receive(&calls) {
                 let has_skipped =
                     last_id.replace(call.id).is_some_and(|it| call.id.wrapping_sub(it) > 1);
-                trace.iter().filter(|_| has_skipped).for_each(Trace::note_interruption);
+                if has_skipped {
+                    note_interruption(true);
+                }
                 // A served folder may wait for another site, or for the sandbox's other programs.
                 if filter.guards && modes::is_change(&call) && broker.view.has_served_folders() {
                     let view = broker.view.clone();
@@ -112,8 +119,9 @@ impl Firewall {
                 if let Err(Errno::MFILE | Errno::NFILE) = answer {
                     broker.rules.lock().unwrap().has_run_out = true;
                 }
+                let is_listing = call.number == libc::SYS_getdents64;
                 if !call.answer(answer) {
-                    trace.iter().for_each(Trace::note_interruption);
+                    note_interruption(is_listing);
                 }
             }
         })?;

@@ -24,6 +24,7 @@ use super::{
     seccomp::Call,
     signals::{self, Sent, Status, Target},
     trace::SIGNAL_CALLS,
+    unheeded::Unheeded,
 };
 
 /// With these, shells and `posix_spawn` say that a program cannot be run, or cannot be found.
@@ -54,6 +55,10 @@ pub(crate) struct Mishaps {
     pub(crate) killed_leftovers: Vec<i32>,
     /// Of a program before the end of a pipeline.
     pub(crate) hidden_failure: Option<Failure>,
+    /// Of a program whose script has gone on regardless.
+    pub(crate) unheeded_failure: Option<Failure>,
+    /// A signal has interrupted a call of an untraced kernel, and that may have been listing a folder.
+    pub(crate) has_cut_listing: bool,
     /// A file in the machine's temporary folders that is not the kernel's, and that it tried to use.
     pub(crate) trespass: Option<PathBuf>,
     /// Why the owner could not see all that happened, as for want of descriptors.
@@ -77,6 +82,7 @@ struct Seen {
     cleared: Cleared,
     sent: Sent,
     pipelines: Pipelines,
+    unheeded: Unheeded,
     /// Lasts until the kernel has ended and been judged.
     attempt: Arc<()>,
     /// The ends are next looked at when so many are followed.
@@ -138,6 +144,7 @@ impl ProcessWatch {
             libc::SYS_exit_group => {
                 seen.note_exit(call.thread);
                 seen.pipelines.note_exit(call, view);
+                seen.unheeded.note_exit(call, view);
                 match call.arguments[0] as u32 {
                     0 => None,
                     code if NOT_STARTED.contains(&code.into()) => Some(String::new()),
@@ -180,6 +187,10 @@ impl ProcessWatch {
         self.0.lock().unwrap().mishaps.trespass = Some(path);
     }
 
+    pub(super) fn note_cut_listing(&self) {
+        self.0.lock().unwrap().mishaps.has_cut_listing = true;
+    }
+
     pub(super) fn note_oversight(&self, error: io::Error) {
         self.0.lock().unwrap().mishaps.unless_overlooked::<()>(Err(error));
     }
@@ -207,6 +218,7 @@ impl ProcessWatch {
             seen.attempt = Arc::default();
         }
         seen.mishaps.hidden_failure = seen.pipelines.take();
+        seen.mishaps.unheeded_failure = seen.unheeded.take();
         if !seen.mishaps.killed_leftovers.iter().all(|&id| seen.cleared.may_include(id)) {
             seen.mishaps.crash = Some(libc::SIGKILL);
         }

@@ -40,6 +40,7 @@ mod tcp_listeners;
 mod terminal;
 mod timers;
 mod trace;
+mod unheeded;
 mod usage;
 mod view;
 mod wording;
@@ -148,6 +149,8 @@ pub struct Policy {
     /// If present, the owner learns which files programs use outside these folders, if the host
     /// lets it.
     pub traced_outside: Option<Vec<PathBuf>>,
+    /// Even if they are not traced, kernels get a folder's names in the order in which traced ones do.
+    pub sorts_names: bool,
     /// Whether the owner learns of processes that crash or miss a program, if the host lets it.
     pub watches_processes: bool,
 }
@@ -217,6 +220,7 @@ impl Policy {
             has_firewall: self.has_firewall(),
             traces,
             watches,
+            sorts_names: watches && (traces || self.sorts_names),
             spares: self.spared.is_some() && self.can_spare(),
         };
         (guards || traces || watches || filter.spares).then_some(filter)

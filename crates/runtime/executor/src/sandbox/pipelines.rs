@@ -6,7 +6,7 @@
 //! | the script has asked for the status | `set -o pipefail`, `{ solver \|\| true; } \| filter` |
 //! | the status is an answer | `grep x log \| wc -l` |
 //! | the program is only asked about itself | `solver --version \| tail -1`, `solver \| grep -q GPU` |
-//! | it is one of the system's small tools, and its complaints are thrown away | `cat optional 2>/dev/null \| filter` |
+//! | it is one of the system's small tools, and is expected to fail | `cat optional 2>/dev/null \| filter`, `cat optional \| filter \|\| true` |
 //! | its reader has had enough | `solver \| head -1` |
 
 use std::{collections::HashMap, fs, path::Path};
@@ -20,7 +20,7 @@ use super::{
     View, is_systems,
     seccomp::Call,
     signals::Status,
-    wording::{Wording, is_interpreter, is_shell},
+    wording::{Wording, is_interpreter, is_shell, words_in},
 };
 
 /// The programs whose status says whether they have found something, and the highest that does.
@@ -127,17 +127,15 @@ impl Pipelines {
         {
             self.inherited.remove(&process)?
         } else {
-            let is_answer = ANSWERS.iter().any(|&(name, most)| own.name() == name && code <= most);
             let given = own.arguments.get(usize::from(own.script_path.is_some())..);
-            let is_question = matches!(given, Some([only]) if QUESTIONS.contains(&&**only));
             let program = own.script_path.as_ref().unwrap_or(&own.program);
             let is_expected = is_systems(program)
                 && (matches!(given, Some([only]) if only == "-v")
-                    || output.is_silenced
+                    || (output.is_silenced || is_excused(&Wording::of(parent, view), own.name()))
                         && code != TIMED_OUT
                         && !is_interpreter(&own.program)
                         && !DECODERS.contains(&own.name()));
-            (!is_answer && !is_question && !is_expected && !has_no_reader(call)).then_some(())?;
+            (!is_answer(&own, code) && !is_expected && !has_no_reader(call)).then_some(())?;
             Failure { program: program.file_name()?.to_string_lossy().into(), code }
         };
         self.pass_on(failure, output.pipe, parent, view);
@@ -167,6 +165,28 @@ impl Pipelines {
     }
 }
 
+/// Whether the status only tells what the program has found, or it was only asked about itself.
+pub(super) fn is_answer(program: &Wording, code: u8) -> bool {
+    let given = program.arguments.get(usize::from(program.script_path.is_some())..);
+    ANSWERS.iter().any(|&(name, most)| program.name() == name && code <= most)
+        || matches!(given, Some([only]) if QUESTIONS.contains(&&**only))
+}
+
+/// Whether each of the script's pipelines that has this tool before its end is followed by `||`.
+fn is_excused(script: &Wording, tool: &str) -> bool {
+    let code = script.shell_code().join("\n").replace("\\\n", " ").replace("|\n", "| ");
+    let commands = code.split(['\n', ';']).flat_map(|list| {
+        let alternatives = list.matches("||").count();
+        list.split("||").enumerate().map(move |(place, command)| (command, place < alternatives))
+    });
+    let has_tool = |command: &str| {
+        let mut words = command.rsplit_once('|').into_iter().flat_map(|(start, _)| words_in(start));
+        words.any(|word| word.rsplit('/').next() == Some(tool))
+    };
+    let mut uses = commands.filter(|(command, _)| has_tool(command)).peekable();
+    uses.peek().is_some() && uses.all(|(_, is_followed)| is_followed)
+}
+
 impl Output {
     fn of(process: Pid) -> Option<Self> {
         let pipe = pipe_at(process, 1)?;
@@ -178,7 +198,7 @@ impl Output {
     }
 }
 
-fn pipe_at(process: Pid, descriptor: u8) -> Option<u64> {
+pub(super) fn pipe_at(process: Pid, descriptor: u8) -> Option<u64> {
     let link = fs::read_link(format!("/proc/{}/fd/{descriptor}", process.as_raw_nonzero())).ok()?;
     link.to_str()?.strip_prefix("pipe:[")?.strip_suffix(']')?.parse().ok()
 }

@@ -42,6 +42,8 @@ pub(super) struct Filter {
     /// Each `flock` that lacks this mark.
     pub(super) folder_lock_mark: Option<c_int>,
     pub(super) watches: bool,
+    /// Those that list a folder.
+    pub(super) sorts_names: bool,
     /// Those that change a file.
     pub(super) spares: bool,
 }
@@ -60,6 +62,7 @@ pub(super) fn is_available(isolation: Isolation) -> bool {
         has_firewall: true,
         traces: false,
         watches: false,
+        sorts_names: false,
         spares: false,
     };
     let try_filter = move || install(wanted).is_ok();
@@ -103,7 +106,7 @@ pub(super) fn answer_promptly(listener: &OwnedFd) {
 }
 
 fn filter(
-    Filter { guards, folder_lock_mark, has_firewall, traces, watches, spares }: Filter,
+    Filter { guards, folder_lock_mark, has_firewall, traces, watches, sorts_names, spares }: Filter,
 ) -> Result<BpfProgram> {
     let condition = |argument, comparison, value: c_int| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
@@ -180,9 +183,8 @@ fn filter(
     }
     if watches {
         rules.extend(mishaps::calls(traces)?);
-        // Only a trace notices if a signal makes the call fail.
-        rules.extend(traces.then(|| (libc::SYS_getdents64, vec![])));
     }
+    rules.extend(sorts_names.then(|| (libc::SYS_getdents64, vec![])));
     if traces {
         for &(number, .., act) in trace::CALLS {
             let mut cases = Vec::new();

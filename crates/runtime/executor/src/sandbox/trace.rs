@@ -356,6 +356,8 @@ pub struct Sightings {
     pub is_disturbed: bool,
     /// One of its programs may be run and not read, so that none of its paths could be seen.
     pub is_unreadable: bool,
+    /// It has listed a folder other than its scratch folders, and not in a search for modules.
+    pub has_listed: bool,
     /// The files outside the job that it has opened for writing.
     pub written: Vec<Arc<Path>>,
     origins: Vec<(Trace, u64)>,
@@ -373,6 +375,7 @@ impl Sightings {
         self.is_complete &= other.is_complete;
         self.is_disturbed |= other.is_disturbed;
         self.is_unreadable |= other.is_unreadable;
+        self.has_listed |= other.has_listed;
         self.written.extend(other.written);
         self.origins.extend(other.origins);
     }
@@ -474,6 +477,7 @@ struct Notes {
     caught: u64,
     oversight: Option<String>,
     is_disturbed: bool,
+    has_listed: bool,
 }
 
 impl Notes {
@@ -650,6 +654,7 @@ impl Trace {
             is_complete: !notes.has_missed_some,
             is_disturbed: notes.is_disturbed,
             is_unreadable: notes.is_unreadable,
+            has_listed: notes.has_listed,
             written: notes.written.iter().cloned().collect(),
             origins: vec![(self.clone(), notes.clock)],
         }
@@ -887,10 +892,12 @@ impl Trace {
     fn note_opening(&self, thread: Pid, path: &Path, flags: c_int) {
         if flags & libc::O_DIRECTORY != 0 {
             self.note_links(path);
-            let is_search =
-                |place: Place| self.notes().imports.is_search(thread, path, &place.named);
-            if self.place_of(path).is_some_and(is_search) {
-                return self.note(path, Sight::Searched);
+            let named = self.place_of(path).map(|place| place.named);
+            if let Some(named) = named.or_else(|| self.jobs_own_folder(path)) {
+                if self.notes().imports.is_search(thread, path, &named) {
+                    return self.note(path, Sight::Searched);
+                }
+                self.notes().has_listed |= flags & libc::O_PATH == 0;
             }
         }
         let is_made_anew = flags & (libc::O_TRUNC | libc::O_EXCL) != 0
@@ -908,6 +915,14 @@ impl Trace {
         {
             self.note(path, Sight::Opened);
         }
+    }
+
+    /// Where a path that is not traced leads, unless that is a scratch folder or no disk's.
+    fn jobs_own_folder(&self, path: &Path) -> Option<Arc<Path>> {
+        let view = &self.0.view;
+        let sandbox = view.temporary().parent()?;
+        let real = may_be_input(path, view).then(|| view.resolve(path).ok())??;
+        (may_be_input(&real, view) && !real.starts_with(sandbox)).then(|| real.into())
     }
 
     /// Linux opens a script's interpreter without a call.

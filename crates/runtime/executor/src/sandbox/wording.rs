@@ -51,11 +51,23 @@ impl Wording {
 
     /// Whether one of the terms is there as a whole word, outside the script's comments.
     pub(super) fn mentions(&self, terms: &[&str]) -> bool {
-        let code = self.script.lines().filter(|line| !line.trim_start().starts_with('#'));
-        let code = code.flat_map(|line| line.split(" #").next());
+        let code = code_in(&self.script);
         let is_between = |letter: char| !letter.is_alphanumeric() && !"-_%".contains(letter);
         let lines = self.arguments.iter().map(String::as_str).chain(code);
         lines.flat_map(|line| line.split(is_between)).any(|word| terms.contains(&word))
+    }
+
+    /// For a shell: the lines that it runs. There are none if they are not all known.
+    pub(super) fn shell_code(&self) -> Vec<&str> {
+        let is_option = |word: &&String| word.starts_with('-') && word.ends_with('c');
+        let inline = self.arguments.iter().skip_while(|word| !is_option(word)).nth(1);
+        let is_whole =
+            (self.script.len() as u64) < MOST_SCRIPT_BYTES && !self.script.contains('\0');
+        let text = match self.script_path {
+            Some(_) => Some(&self.script).filter(|_| is_whole),
+            None => inline,
+        };
+        text.into_iter().flat_map(|text| code_in(text)).collect()
     }
 
     pub(super) fn name(&self) -> &str {
@@ -67,6 +79,17 @@ impl Wording {
         let mut options = self.arguments.iter().filter_map(|word| word.strip_prefix('-'));
         options.any(|letters| !letters.starts_with('-') && letters.contains(letter))
     }
+}
+
+/// Its lines, without their comments.
+fn code_in(script: &str) -> impl Iterator<Item = &str> {
+    let code = script.lines().filter(|line| !line.trim_start().starts_with('#'));
+    code.flat_map(|line| line.split(" #").next())
+}
+
+/// Those of a line of shell.
+pub(super) fn words_in(line: &str) -> impl Iterator<Item = &str> {
+    line.split(|letter: char| letter.is_whitespace() || ";&|(){}<>='\"`".contains(letter))
 }
 
 pub(super) fn is_interpreter(program: &Path) -> bool {

@@ -1,0 +1,88 @@
+//! Notices a solver that fails in a script which then goes on, and exits with 0.
+//!
+//! The shell makes the same calls for `solver; tidy` as for `solver || true; tidy`, so only the script's
+//! words tell. A failure counts here only if they leave the script no way to act on it.
+
+use std::collections::HashMap;
+
+use rustix::process::Pid;
+
+use super::{
+    View, is_systems,
+    pipelines::{Failure, is_answer, pipe_at},
+    seccomp::Call,
+    signals::Status,
+    wording::{Wording, is_shell, words_in},
+};
+
+/// With one of these anywhere, a script may look at a status, try again, or run lines that lie elsewhere.
+const SIGNS_ANYWHERE: [&str; 7] = ["$?", "${?", "$!", "()", "+e", "errexit", "PIPESTATUS"];
+const WORDS_ANYWHERE: [&str; 10] =
+    ["while", "until", "break", "continue", "trap", "kill", "pkill", "function", "source", "eval"];
+
+/// With one of these at or after a program, it may decide something, or says that it does not care.
+const SIGNS_AFTER: [&str; 3] = ["||", "&&", "! "];
+const WORDS_AFTER: [&str; 8] = ["if", "then", "else", "fi", "case", "esac", "true", ":"];
+
+/// Scripts let these fail, and an environment may have its own in place of the system's.
+const CHORES: [&str; 10] =
+    ["rm", "rmdir", "mkdir", "ln", "cp", "mv", "cat", "chmod", "touch", "which"];
+
+/// The failures of one attempt that their scripts cannot have noticed.
+#[derive(Default)]
+pub(super) struct Unheeded {
+    /// By the shells that are still running. One that fails too has hidden nothing.
+    pending: HashMap<Pid, Failure>,
+    hidden: Option<Failure>,
+}
+
+impl Unheeded {
+    /// For a call of `exit_group`.
+    pub(super) fn note_exit(&mut self, call: &Call, view: &View) {
+        let pending = self.pending.remove(&call.thread);
+        match call.arguments[0] as u8 {
+            0 => self.hidden = self.hidden.take().or(pending),
+            // A missing program has its own allowance.
+            126 | 127 => {}
+            code => _ = self.note_failure(call.thread, code, view),
+        }
+    }
+
+    fn note_failure(&mut self, thread: Pid, code: u8, view: &View) -> Option<()> {
+        let (_, parent) = Status::family_of(thread)?;
+        // Pipelines have rules of their own.
+        pipe_at(thread, 1).is_none_or(|pipe| pipe_at(parent, 1) == Some(pipe)).then_some(())?;
+        let script = Some(Wording::of(parent, view)).filter(|it| is_shell(&it.program))?;
+        let own = Wording::of(thread, view);
+        let is_subshell = own.program == script.program && own.arguments == script.arguments;
+        let program = own.script_path.as_ref().unwrap_or(&own.program);
+        let is_solver = !is_systems(program) && !CHORES.contains(&own.name()) && !is_subshell;
+        let program = String::from(program.file_name()?.to_string_lossy());
+        if is_solver && !is_answer(&own, code) && cannot_heed(&script.shell_code(), &program) {
+            self.pending.entry(parent).or_insert(Failure { program, code });
+        }
+        Some(())
+    }
+
+    pub(super) fn take(&mut self) -> Option<Failure> {
+        self.hidden.take()
+    }
+}
+
+/// If no line names the program, any may have run it.
+fn cannot_heed(lines: &[&str], program: &str) -> bool {
+    let has = |lines: &[&str], signs: &[&str], words: &[&str]| {
+        lines.iter().any(|line| {
+            signs.iter().any(|sign| line.contains(sign))
+                || words_in(line).any(|word| words.contains(&word))
+        })
+    };
+    let names_it =
+        |line: &&str| words_in(line).any(|word| word.rsplit('/').next() == Some(program));
+    let first = lines.iter().position(names_it).unwrap_or(0);
+    let mut commands = lines.iter().flat_map(|line| line.split([';', '&', '|']));
+    !lines.is_empty()
+        && !commands.any(|command| command.trim_start().starts_with(". "))
+        && !has(lines, &SIGNS_ANYWHERE, &WORDS_ANYWHERE)
+        && !has(&lines[first..], &SIGNS_AFTER, &WORDS_AFTER)
+}

@@ -1,0 +1,13 @@
+# `cat missing | filter || true` failed its attempt
+
+**Found by** reading the fix for pipelines.
+
+**Seen.** The script said that the pipeline may fail, and the attempt failed for `cat`.
+
+**Cause.** Only `2>/dev/null` excused one of the system's small tools.
+
+**Fix.** So does `||` after every pipeline that has the tool. A solver is not excused so, since in `solver | grep x || true` that is meant for `grep`.
+
+**Test.** Both lists of `jobs/pipelines.rs`.
+
+**Cost.** None.
