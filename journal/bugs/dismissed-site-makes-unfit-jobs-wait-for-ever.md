@@ -10,4 +10,4 @@
 
 **Test** `nobody_waits_for_the_nodes_of_a_site_that_was_dismissed` in `crates/core/scheduler/src/replica/tests/fit.rs`.
 
-**Cost** None. A job that was accepted before the dismissal still waits, and `status` says that no site can run it.
+**Cost** None. A job that was accepted before the dismissal has [its own page](jobs-wait-for-ever-for-a-dismissed-site.md).

@@ -6,8 +6,9 @@
 
 **Cause** Each file took two descriptors. With none left, a node could neither fetch them nor take a call.
 
-**Fix** A file takes one, and is opened for each write. A node that would be left with fewer than 128 does not take the files, and that job waits for other nodes.
+**Fix** A file takes none: it is opened for each block that is written or passed on. At first it took one, and a node that would be left with fewer than 128 did not take the files,
+so a job with about 900 waited for ever.
 
-**Test** `nodes_that_may_open_only_1024_files_take_600_broadcast_files_and_outlive_a_job_with_too_many`.
+**Test** `nodes_that_may_open_only_1024_files_take_a_job_with_as_many_broadcast_files`.
 
 **Cost** One `open` for each block of a job's files. Not measured.

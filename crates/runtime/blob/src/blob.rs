@@ -5,15 +5,15 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::fd::AsRawFd,
     os::unix::fs::FileExt,
+    path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     sync::{Arc, Mutex},
 };
 
 use bytes::{Bytes, BytesMut};
 use gridspan_model::blocks::{Block, Blocks};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
 use tokio::sync::{OnceCell, watch};
 
 use crate::{Allotment, Reservation, Store, append_from};
@@ -26,8 +26,8 @@ pub struct Blob {
     store: Store,
     blocks: Blocks,
     /// If blocks may stay in memory: what those that do have taken, and what the others will be
-    /// charged to.
-    memory: Option<(Mutex<Reservation>, Allotment)>,
+    /// charged to, unless the blob has room of its own.
+    memory: Option<(Mutex<Reservation>, Option<Allotment>)>,
     /// Empty until a block needs it.
     file: OnceCell<OnDisk>,
     contents: watch::Sender<Contents>,
@@ -35,8 +35,7 @@ pub struct Blob {
 
 /// A blob's place in a file.
 pub(crate) struct OnDisk {
-    /// One that has a name is open only for reading. A job may have a thousand, and one may be run.
-    pub reader: Arc<File>,
+    pub backing: Backing,
     pub is_closed: AtomicBool,
     /// Where the blob begins in the file.
     pub offset: u64,
@@ -44,9 +43,34 @@ pub(crate) struct OnDisk {
     pub charge: Option<Mutex<Charge>>,
 }
 
+/// How a blob's file is reached.
+#[derive(Clone)]
+pub(crate) enum Backing {
+    Unnamed(Arc<File>),
+    /// It is opened for each block. A job may have a thousand such files, and one may be run.
+    Named(Arc<Path>),
+}
+
+impl Backing {
+    fn open(&self, access: OFlags) -> io::Result<Arc<File>> {
+        match self {
+            Self::Unnamed(file) => Ok(file.clone()),
+            Self::Named(path) => {
+                let flags = access | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+                Ok(Arc::new(rustix::fs::open(&**path, flags, Mode::empty())?.into()))
+            }
+        }
+    }
+}
+
 impl OnDisk {
     pub(crate) fn unnamed((file, offset): (Arc<File>, u64), charge: Charge) -> Self {
-        Self { reader: file, is_closed: false.into(), offset, charge: Some(Mutex::new(charge)) }
+        Self {
+            backing: Backing::Unnamed(file),
+            is_closed: false.into(),
+            offset,
+            charge: Some(Mutex::new(charge)),
+        }
     }
 }
 
@@ -121,7 +145,7 @@ impl Blob {
         store: &Store,
         blocks: Blocks,
         nothing: Reservation,
-        overflow: Allotment,
+        overflow: Option<Allotment>,
     ) -> Arc<Self> {
         Self::new(store, blocks, Some((Mutex::new(nothing), overflow)), OnceCell::new())
     }
@@ -133,7 +157,7 @@ impl Blob {
     fn new(
         store: &Store,
         blocks: Blocks,
-        memory: Option<(Mutex<Reservation>, Allotment)>,
+        memory: Option<(Mutex<Reservation>, Option<Allotment>)>,
         file: OnceCell<OnDisk>,
     ) -> Arc<Self> {
         let slots = vec![Slot::Absent; blocks.count()];
@@ -168,7 +192,7 @@ impl Blob {
             Slot::InMemory(_) | Slot::InFile { .. } => return Ok(()),
             Slot::Absent if self.takes_memory(bytes.len() as u64) => Slot::InMemory(bytes),
             before => {
-                let OnDisk { reader, is_closed, offset, charge } = self.place_on_disk().await?;
+                let OnDisk { backing, is_closed, offset, charge } = self.place_on_disk().await?;
                 let checksum = crc32fast::hash(&bytes);
                 if matches!(before, Slot::Lost { checksum: old } if old != checksum) {
                     return Err(invalid("a block differs from its earlier copy"));
@@ -179,16 +203,9 @@ impl Blob {
                 if is_closed.load(Relaxed) {
                     return Err(io::Error::other("the file is closed"));
                 }
-                let file = reader.clone();
-                let has_name = charge.is_none();
+                let backing = backing.clone();
                 let start = offset + range.start;
-                let write = move || match has_name {
-                    true => File::options()
-                        .write(true)
-                        .open(format!("/proc/self/fd/{}", file.as_raw_fd()))?
-                        .write_all_at(&bytes, start),
-                    false => file.write_all_at(&bytes, start),
-                };
+                let write = move || backing.open(OFlags::WRONLY)?.write_all_at(&bytes, start);
                 self.store.io(write).await?;
                 Slot::InFile { checksum }
             }
@@ -206,24 +223,30 @@ impl Blob {
         Ok(())
     }
 
-    /// Fails with `NotFound` if the block is not held, and with `InvalidData` if it is damaged.
+    /// Fails with `NotFound` if the block is not held, and with `InvalidData` if it is damaged. Any other
+    /// error says nothing of the block.
     pub async fn read(&self, block: Block) -> io::Result<Bytes> {
         let slot = self.contents.borrow().slots[block].clone();
-        let (file, offset, checksum) = match (slot, self.file.get()) {
+        let (backing, offset, checksum) = match (slot, self.file.get()) {
             (Slot::InMemory(bytes), _) => return Ok(bytes),
-            (Slot::InFile { checksum }, Some(OnDisk { reader, offset, .. })) => {
-                (reader.clone(), *offset, checksum)
+            (Slot::InFile { checksum }, Some(OnDisk { backing, offset, .. })) => {
+                (backing.clone(), *offset, checksum)
             }
             _ => return Err(io::ErrorKind::NotFound.into()),
         };
         let range = self.blocks.range(block);
-        let read = self.store.io(move || {
+        let read = move |file: &File| {
             let mut bytes = BytesMut::new();
-            append_from(&file, offset + range.start..offset + range.end, &mut bytes)?;
+            append_from(file, offset + range.start..offset + range.end, &mut bytes)?;
             let is_sound = crc32fast::hash(&bytes) == checksum;
             is_sound.then_some(bytes).ok_or_else(|| invalid("a block fails its checksum"))
+        };
+        let read = self.store.io(move || match backing.open(OFlags::RDONLY) {
+            Ok(file) => Ok(read(&file)),
+            Err(gone) if gone.kind() == io::ErrorKind::NotFound => Ok(Err(gone)),
+            Err(error) => Err(error),
         });
-        read.await.map(Bytes::from).map_err(|error| {
+        read.await?.map(Bytes::from).map_err(|error| {
             self.contents.send_modify(|contents| {
                 // It may have been evicted during the read.
                 if contents.lose(block) {
@@ -238,7 +261,9 @@ impl Blob {
     /// Gives the budget back the older half of the blocks that are on the disk, and returns whether
     /// there were any. They can be written again.
     pub async fn evict_older_half(&self) -> bool {
-        let Some(OnDisk { reader, offset, charge: Some(charge), .. }) = self.file.get() else {
+        let Some(OnDisk { backing: Backing::Unnamed(file), offset, charge: Some(charge), .. }) =
+            self.file.get()
+        else {
             return false;
         };
         let mut holes = Vec::new();
@@ -254,7 +279,7 @@ impl Blob {
                 holes.push(self.blocks.range(block));
             }
         });
-        let (file, offset, has_evicted) = (reader.clone(), *offset, !holes.is_empty());
+        let (file, offset, has_evicted) = (file.clone(), *offset, !holes.is_empty());
         let free = move |hole: Range<u64>| punch(&file, offset + hole.start, hole.end - hole.start);
         self.store.io(move || holes.into_iter().for_each(free)).await;
         has_evicted
@@ -316,9 +341,13 @@ impl Blob {
 
     async fn place_on_disk(&self) -> io::Result<&OnDisk> {
         let overflow = || async {
-            let (_, allotment) = self.memory.as_ref().expect("any other blob begins with a file");
+            let (taken, allotment) =
+                self.memory.as_ref().expect("any other blob begins with a file");
+            // Two blobs could otherwise each fill half of the disk, and both begin again for ever.
+            let rest_bytes = self.blocks.bytes() - taken.lock().unwrap().bytes();
+            let allotment = allotment.clone().unwrap_or_else(|| self.store.disk.allot(rest_bytes));
             let place = self.store.share_file(self.blocks.bytes()).await?;
-            Ok(OnDisk::unnamed(place, Charge::new(allotment.clone(), self.blocks)))
+            Ok(OnDisk::unnamed(place, Charge::new(allotment, self.blocks)))
         };
         self.file.get_or_try_init(overflow).await
     }
@@ -334,11 +363,14 @@ impl Blob {
 impl Drop for Blob {
     /// Freeing a large file's pages would hold up every other task.
     fn drop(&mut self) {
-        let Some(OnDisk { reader, offset, charge, .. }) = self.file.take() else { return };
+        let Some(OnDisk { backing: Backing::Unnamed(file), offset, charge, .. }) = self.file.take()
+        else {
+            return;
+        };
         let bytes = self.blocks.bytes();
         drop(self.store.threads.run(move || {
             if charge.is_some() {
-                punch(&reader, offset, bytes);
+                punch(&file, offset, bytes);
             }
         }));
     }
@@ -373,7 +405,14 @@ mod tests {
         blob.write(1, "last".into()).await.unwrap();
         blob.write(0, "good".into()).await.unwrap();
         assert_eq!(blob.checksum(), (8, crc32fast::hash(b"goodlast")));
-        blob.file.get().unwrap().reader.write_all_at(b"f", 0).unwrap();
+        blob.file
+            .get()
+            .unwrap()
+            .backing
+            .open(OFlags::WRONLY)
+            .unwrap()
+            .write_all_at(b"f", 0)
+            .unwrap();
 
         assert_eq!(blob.read(0).await.unwrap_err().kind(), io::ErrorKind::InvalidData);
         blob.damaged().await;
@@ -410,6 +449,16 @@ mod tests {
         blob.write(0, "over".into()).await.unwrap();
         assert_eq!(store.disk.free_bytes(), 0);
         assert_eq!([blob.read(0).await.unwrap(), blob.read(1).await.unwrap()], ["over", "fits"]);
+    }
+
+    #[tokio::test]
+    async fn of_two_blobs_that_overflow_and_fit_only_one_at_a_time_the_first_becomes_whole() {
+        let store = store(0, 8);
+        let create = async || store.create(Blocks::new(8, 4), Medium::Any).await.unwrap();
+        let [first, second] = [create().await, create().await];
+        first.write(0, "half".into()).await.unwrap();
+        assert!(second.write(0, "late".into()).await.is_err());
+        first.write(1, "rest".into()).await.unwrap();
     }
 
     #[tokio::test]

@@ -66,6 +66,10 @@ impl Budget {
 }
 
 impl Reservation {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub(crate) fn grow(&mut self, bytes: u64) -> io::Result<()> {
         if let Err(free) =
             self.budget.free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes))

@@ -25,7 +25,7 @@ pub use self::{
     disk::append_from,
 };
 use self::{
-    blob::{Charge, OnDisk},
+    blob::{Backing, Charge, OnDisk},
     disk::DiskThreads,
 };
 
@@ -67,9 +67,13 @@ impl Store {
         })
     }
 
-    /// An empty blob. On the disk, each block is charged to the budget as it is written.
+    /// An empty blob. On the disk, each block is charged to the budget as it is written. But one that
+    /// overflows from memory takes the room for all the rest at once.
     pub async fn create(&self, blocks: Blocks, medium: Medium) -> io::Result<Arc<Blob>> {
-        self.create_within(self.disk.allot(0), blocks, medium).await
+        match medium {
+            Medium::Any => Ok(Blob::in_memory(self, blocks, self.memory.reserve(0)?, None)),
+            _ => self.create_within(self.disk.allot(0), blocks, medium).await,
+        }
     }
 
     /// The same, but the blocks are charged to a part of the disk's budget.
@@ -81,7 +85,7 @@ impl Store {
     ) -> io::Result<Arc<Blob>> {
         let place = match medium {
             Medium::Any => {
-                return Ok(Blob::in_memory(self, blocks, self.memory.reserve(0)?, allotment));
+                return Ok(Blob::in_memory(self, blocks, self.memory.reserve(0)?, Some(allotment)));
             }
             Medium::SharedFile => self.share_file(blocks.bytes()).await?,
             Medium::Disk => (self.new_file().await?, 0),
@@ -108,10 +112,9 @@ impl Store {
     /// room, and removes the file. The file is closed for writing once the blob is whole, since
     /// Linux runs no program that is open for writing.
     pub async fn create_at(&self, path: PathBuf, blocks: Blocks) -> io::Result<Arc<Blob>> {
-        let open = move || File::create(&path).and_then(|_| File::open(&path));
-        let reader = self.io(open).await?;
-        let place =
-            OnDisk { reader: Arc::new(reader), is_closed: false.into(), offset: 0, charge: None };
+        let backing = Backing::Named(path.as_path().into());
+        self.io(move || File::create(path).map(drop)).await?;
+        let place = OnDisk { backing, is_closed: false.into(), offset: 0, charge: None };
         Ok(Blob::on_disk(self, blocks, place))
     }
 

@@ -128,6 +128,10 @@ impl Download {
             if let Ok(bytes) = self.blob.read(block).await {
                 return bytes;
             }
+            // Its file could not be opened just now.
+            if self.blob.has(block) {
+                tokio::time::sleep(gridspan_scheduler::tuning::RETRY_DELAY).await;
+            }
         }
     }
 

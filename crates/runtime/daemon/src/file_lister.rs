@@ -14,6 +14,7 @@ use gridspan_protocol::{
     exports::{Exports, HostFolder},
     gang::BaseReader,
 };
+use gridspan_storage::passing::is_passing;
 use gridspan_storage::{
     base::{Secrets, Server, Working},
     exports,
@@ -151,7 +152,7 @@ impl FileLister {
             Ok((Some(files), rules, done, dead_links, linked))
         };
         let (files, rules, searched, dead_links, linked) =
-            blocking(search).await.map_err(ApiError::Invalid)?;
+            blocking(search).await.map_err(api_error)?;
         // A disk may have been lost during the search.
         Ok(HostListing { dead_links, files, rules, exports: exports().await?, searched, linked })
     }
@@ -189,12 +190,12 @@ impl FileLister {
 
     pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash(&file)).await.map_err(ApiError::Invalid)
+        blocking(move || file_source.hash(&file)).await.map_err(api_error)
     }
 
     pub async fn hash_chunks(&self, segment: Segment) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
+        blocking(move || file_source.hash_chunks(&segment)).await.map_err(api_error)
     }
 
     pub async fn hash_tiles(
@@ -203,7 +204,7 @@ impl FileLister {
         tiling: Tiling,
     ) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash_tiles(&file, &tiling)).await.map_err(ApiError::Invalid)
+        blocking(move || file_source.hash_tiles(&file, &tiling)).await.map_err(api_error)
     }
 
     pub async fn hash_chunks_in_background(
@@ -211,12 +212,16 @@ impl FileLister {
         segment: Segment,
     ) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
-        in_background(move || file_source.hash_chunks(&segment)).await.map_err(ApiError::Invalid)
+        in_background(move || file_source.hash_chunks(&segment)).await.map_err(api_error)
     }
 
     pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Divided, ApiError> {
         let file_source = self.file_source.clone();
         let divided = blocking(move || file_source.divide(file, &split)).await;
-        divided.map(|(input, keys)| Divided::new(input, keys)).map_err(ApiError::Invalid)
+        divided.map(|(input, keys)| Divided::new(input, keys)).map_err(api_error)
     }
+}
+
+fn api_error(why: String) -> ApiError {
+    if is_passing(&why) { ApiError::Unavailable(why) } else { ApiError::Invalid(why) }
 }

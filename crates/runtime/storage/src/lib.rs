@@ -6,6 +6,7 @@ pub mod exports;
 pub mod hidden;
 pub mod input;
 pub mod partial;
+pub mod passing;
 pub mod room;
 mod rules_file;
 pub mod volumes;

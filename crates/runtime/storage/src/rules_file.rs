@@ -10,7 +10,7 @@ use std::{
 
 use gridspan_model::export::{self, Rules};
 
-use crate::exports::read_settings;
+use crate::{exports::read_settings, passing::is_passing};
 
 /// An editor empties the file or moves it aside, and has written the new one within this time.
 const SAVING_TIME: Duration = Duration::from_secs(1);
@@ -28,7 +28,8 @@ pub fn rules_in(folder: &Path) -> io::Result<Option<Rules>> {
     loop {
         let rules = read(&path).transpose();
         let is_sound = rules.as_ref().map(Result::is_ok);
-        if is_sound != was_sound {
+        let says_nothing = matches!(&rules, Some(Err(why)) if is_passing(why));
+        if is_sound != was_sound && !says_nothing {
             if is_sound != Some(true) && began.elapsed() < SAVING_TIME {
                 std::thread::sleep(POLL_INTERVAL);
                 continue;

@@ -69,7 +69,7 @@ impl World {
     }
 
     /// Only as much of it as the scheduler reads.
-    fn membership(&self) -> Membership {
+    pub fn membership(&self) -> Membership {
         let (version, gateways) = (Version::default(), self.with_role(Role::Gateway));
         let member = |&pid: &usize| Member { peer: self.processes[pid].peer, joined: version };
         let members: Vec<_> = gateways.iter().map(member).collect();

@@ -1,6 +1,10 @@
 //! A failure is blamed on the smallest thing that explains it.
 
-use gridspan_model::{Role, status::Outcome, workload::Victim};
+use gridspan_model::{
+    Role,
+    status::Outcome,
+    workload::{Action, Victim},
+};
 
 use super::*;
 
@@ -277,4 +281,41 @@ fn a_bad_node_does_not_fail_a_job_while_a_good_one_comes_and_goes() {
 fn the_wait_for_a_working_site_fails_without_its_fix() {
     gridspan_model::planted::Bug::WorkingSiteNotAwaited.plant();
     a_bad_node_does_not_fail_a_job_while_a_good_one_comes_and_goes();
+}
+
+#[test]
+fn a_job_waits_for_its_one_sound_site_while_ranks_have_the_nodes_there() {
+    let mut world = consortium(&[2; 3], 1);
+    let others = [1, 2].map(|site| world.at(site, Role::Node)).concat();
+    world.kill_all(others, Death::Killed, None, Some(seconds(8.0)));
+    world.run_for(seconds(2.0));
+    crate::chaos::mpi::arrive_as(&mut world, Duration::ZERO, |program, _| {
+        (program.ranks, program.fails_at, program.step_time) = (2, None, seconds(4.0));
+        (program.checkpoints, program.steps_a_checkpoint) = (1, 20);
+    });
+    world.run_for(seconds(10.0));
+    for site in [1, 2] {
+        world.alter(site, misconfigure);
+    }
+    job("job", 12, 0.5).follow(&mut world);
+    world.run_for(seconds(45.0));
+    assert!(!world.clients.endings.contains_key("job"), "{:?}", world.clients.endings["job"]);
+    let why = world.job_record_of("job").progress.waiting_for.unwrap_or_default();
+    assert!(why.contains("ranks have the nodes of a"), "{why}");
+    world.saves_within("job", 60.0);
+}
+
+#[test]
+fn a_new_scheduler_waits_for_the_one_sound_site_that_has_gone_with_the_old() {
+    let mut world = consortium(&[2; 3], 1);
+    let scheduler = world.victims(Victim::Scheduler, None, None)[0];
+    let sound = world.processes[scheduler].site;
+    for site in (0..3).filter(|&site| site != sound) {
+        world.alter(site, misconfigure);
+    }
+    job("job", 40, 0.5).follow_from((sound + 1) % 3, &mut world);
+    world.run_for(seconds(4.0));
+    let sites = vec![world.topology.sites[sound].name];
+    world.apply(Action::Partition { sites, one_way: None }, Some(seconds(15.0)));
+    world.saves_within("job", 60.0);
 }

@@ -169,6 +169,17 @@ impl Submission {
         world.submit_and_wait(0, job);
     }
 
+    /// The same, with its input at another site.
+    fn follow_from(self, site: usize, world: &mut World) {
+        let survey = [(world.topology.sites[site].name, self.chunks)];
+        let work = describe(world.jobs.len(), survey, CHUNK_BYTES, None, None);
+        drop(self.enter(world));
+        let entered = world.jobs.last_mut().unwrap();
+        Rc::get_mut(entered).unwrap().work = work;
+        let entered = entered.clone();
+        world.submit_and_wait(0, entered);
+    }
+
     /// Submits it and goes away.
     fn leave(self, world: &mut World) {
         let job = self.enter(world);

@@ -1,6 +1,6 @@
 //! MPI jobs beside chunks that hang, and on replicas that lose their disks.
 
-use gridspan_model::workload::Disk;
+use gridspan_model::workload::{Action, Disk, Victim};
 
 use super::*;
 use crate::{chaos::mpi, process::Program};
@@ -52,4 +52,26 @@ fn files_that_were_lost_before_every_site_had_stored_its_own_are_not_sealed() {
     }
     assert!(world.run_until(seconds(90.0), |world| world.mpi_users.are_done()));
     assert!(mpi::check(&world).is_empty(), "{:?}", mpi::check(&world));
+}
+
+#[test]
+fn a_new_scheduler_launches_the_ranks_that_the_last_one_placed() {
+    let mut world = consortium(&[0, 0, 0, 2], 1);
+    let sites = vec![world.topology.sites[3].name];
+    world.apply(Action::Partition { sites, one_way: None }, Some(seconds(5.0)));
+    arrive(&mut world, 2);
+    let starts = |world: &World| {
+        let each = world.processes.iter().filter_map(|process| match &process.program {
+            Program::Replica(driver) => driver.replica.catalog()?.job(gridspan_model::JobId(1)),
+            _ => None,
+        });
+        each.map(|job| job.gang.incarnations.len()).max().unwrap_or(0)
+    };
+    assert!(world.run_until(seconds(2.0), |world| starts(world) == 1));
+    world.run_for(seconds(0.2));
+    let scheduler = world.victims(Victim::Scheduler, None, None);
+    world.kill_all(scheduler, Death::PowerCut, None, None);
+    assert!(world.run_until(seconds(60.0), |world| world.mpi_users.are_done()));
+    assert!(mpi::check(&world).is_empty());
+    assert_eq!(starts(&world), 1);
 }

@@ -5,10 +5,14 @@ use gridspan_scheduler::replica::Event;
 
 use super::*;
 
-/// Each chunk writes a tenth of a result of 200 MB, so the job reserves 400 MB.
 fn follow_large(world: &mut World, name: &str) {
+    follow_as_large(world, job(name, 4, 3.0));
+}
+
+/// Each chunk writes a tenth of a result of 200 MB, so the job reserves 400 MB.
+fn follow_as_large(world: &mut World, job: Submission) {
     let image = Image { gb: 0.2, dtype: Dtype::F32, aperture: 0.1 };
-    drop(Submission { image: Some(image), ..job(name, 4, 3.0) }.enter(world));
+    drop(Submission { image: Some(image), ..job }.enter(world));
     let entered = world.jobs.last_mut().unwrap();
     Arc::make_mut(&mut Rc::get_mut(entered).unwrap().work).output = Output::Cells {
         operator: Operator::Sum,
@@ -65,4 +69,21 @@ fn a_user_whose_results_have_nearly_filled_the_replicas_leaves_the_rest_to_other
     );
     follow_large(&mut world, "bob.first");
     await_results(&mut world, 2);
+}
+
+#[test]
+fn a_job_that_no_node_can_run_gives_up_its_room_and_waits_for_it_again() {
+    let mut world = consortium(&[4; 3], 2);
+    announce_room(&mut world, 700_000_000);
+    world.kill_all(world.at(2, Role::Node), Death::Killed, None, Some(seconds(10.0)));
+    world.run_for(seconds(1.0));
+    let sites = [world.topology.sites[2].name].into();
+    follow_as_large(&mut world, job("ada.first", 4, 3.0).needing(|needs| needs.sites = sites));
+    world.run_for(seconds(1.0));
+    follow_as_large(&mut world, job("bob.second", 4, 20.0));
+    world.run_for(seconds(7.0));
+    assert!(world.kernels("bob").count() > 0, "Bob's job has not begun");
+    await_results(&mut world, 2);
+    let second_ended = world.kernels("bob").filter_map(|run| run.ended).max();
+    assert!(world.kernels("ada").map(|run| run.began).min() > second_ended);
 }

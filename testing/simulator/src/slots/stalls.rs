@@ -1,6 +1,10 @@
 //! Jobs that once waited without cause, kept others waiting, or were refused too soon.
 
-use gridspan_model::workload::{Action, Victim};
+use gridspan_model::{
+    membership::{Revocation, Version},
+    workload::{Action, Victim},
+};
+use gridspan_scheduler::replica::Event;
 
 use super::*;
 use crate::chaos::mpi;
@@ -89,4 +93,38 @@ fn nor_while_a_node_that_it_needs_is_away() {
     world.run_for(seconds(5.0));
     on_two_nodes(job("job", 2, 0.5)).follow(&mut world);
     world.saves_within("job", 30.0);
+}
+
+fn dismiss(world: &mut World, site: usize) {
+    lose(world, Victim::Site, site);
+    let name = world.topology.sites[site].name;
+    let mut membership = world.membership();
+    let whom = format!("{name}/gateway").parse().unwrap();
+    membership.retirements.push(Revocation { whom, before: Version(2) });
+    let membership = Arc::new(membership);
+    for pid in world.with_role(Role::Replica) {
+        world.tell_replica(world.processes[pid].incarnation, Event::Membership(membership.clone()));
+    }
+}
+
+#[test]
+fn a_dismissal_ends_the_jobs_that_cannot_do_without_the_site_and_no_other() {
+    let mut world = consortium(&[2; 4], 1);
+    let [a, d] = [0, 3].map(|site| world.topology.sites[site].name);
+    // The last of these is still queued.
+    let readers = ["ada.first", "ada.second", "ada.third"];
+    for name in readers {
+        job(name, ENDLESS, 0.5).follow_from(3, &mut world);
+    }
+    job("bob.there", ENDLESS, 0.5).needing(|needs| needs.sites = [d].into()).follow(&mut world);
+    job("eve.both", 30, 0.5).needing(|needs| needs.sites = [a, d].into()).follow(&mut world);
+    world.run_for(seconds(3.0));
+    dismiss(&mut world, 3);
+    for name in readers.into_iter().chain(["bob.there"]) {
+        let outcome = world.outcome_within(name, 600.0);
+        let names_it =
+            matches!(&outcome, Outcome::Failed(why) if why.contains("d, which has been dismissed"));
+        assert!(names_it, "{name}: {outcome:?}");
+    }
+    world.saves_within("eve.both", 60.0);
 }

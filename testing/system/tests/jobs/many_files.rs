@@ -47,20 +47,19 @@ fn long_lists_of_files_start_at_every_site() {
 }
 
 #[test]
-fn nodes_that_may_open_only_1024_files_take_600_broadcast_files_and_outlive_a_job_with_too_many() {
+fn nodes_that_may_open_only_1024_files_take_a_job_with_as_many_broadcast_files() {
     let workstation = Workstation::new();
     for node in workstation.lab.node_processes("north") {
         let mut limit = std::process::Command::new("prlimit");
         assert!(limit.args(["--nofile=1024", "--pid", &node]).status().unwrap().success());
     }
-    workstation.run("for n in $(seq 1000); do echo $n >t$n; done");
+    workstation.run("for n in $(seq 1020); do echo $n >t$n; done");
     let job = |files: u32| {
         format!(
             "timeout 100 gridspan run --sites north --tasks 1 --reduce concat -o /dev/stdout \
              $(seq {files} | sed 's/.*/-b t&=t&/') -- cat {{t{files}}}"
         )
     };
-    assert_eq!(workstation.run(&job(600)), "600\n");
-    workstation.run(&job(980).replace(" run ", " submit ").replace("-o /dev/stdout", ""));
+    assert_eq!(workstation.run(&job(1020)), "1020\n");
     assert_eq!(workstation.run(&job(1)), "1\n");
 }

@@ -71,6 +71,27 @@ fn a_model_that_no_gateway_could_ever_hold_is_refused_with_the_sizes() {
     assert!(why.contains("200000000 bytes at north") && why.contains("room for more"), "{why}");
 }
 
+/// A chunk goes from its file straight to the nodes of its own site, and through a gateway to others.
+#[test]
+fn a_chunk_that_fits_no_gateway_runs_at_its_own_site_or_fails_with_the_sizes() {
+    let world = World::with(THREE_SITES, |options| {
+        (options.disk_mib, options.memory_mib) = (Some(128), Some(16));
+    });
+    fs::File::create(world.exported("large")).unwrap().set_len(100_000_000).unwrap();
+    fs::write(world.exported("small"), "shot").unwrap();
+    for (id, options) in [
+        ("elsewhere", "-i large --sites east,west"),
+        ("anywhere", "-i large"),
+        ("small", "-i small --sites east,west"),
+    ] {
+        world.submit(id, &format!("{options} --split file --reduce concat"), "wc -c");
+    }
+    let why = world.failure("elsewhere");
+    assert!(why.contains("fits no gateway at east, west: 100000000 bytes"), "{why}");
+    assert_eq!(world.result("anywhere"), b"100000000\n");
+    assert_eq!(world.result("small"), b"4\n");
+}
+
 /// Each replica has room for two partials beside the result. Whether that will do depends on how the
 /// chunks happen to be shared, and mostly it will not.
 #[test]

@@ -39,6 +39,8 @@ pub struct Lease {
     state: watch::Sender<Result<(Grant, Instant), Error>>,
     /// What only one site has read in a step, and a job's closing check has since confirmed.
     confirmed: Mutex<HashSet<(u128, u128)>>,
+    /// The longest that one of its unsaved steps has taken to compute.
+    longest_step: Mutex<Duration>,
 }
 
 impl Lease {
@@ -64,8 +66,13 @@ impl Client {
         let spec = JobSpec { is_lease: true, priority: job.priority, ..spec };
         let status = job_in(self.change(Request::Submit(spec.into())).await?, &job.id)?;
         let state = watch::Sender::new(Ok((Grant::new(), Instant::now())));
-        let lease =
-            Lease { id: job.id.clone(), job: status.job, state, confirmed: Mutex::default() };
+        let lease = Lease {
+            id: job.id.clone(),
+            job: status.job,
+            state,
+            confirmed: Mutex::default(),
+            longest_step: Mutex::default(),
+        };
         while !self.renew(&lease).await? {
             sleep(ASK_EVERY).await;
         }

@@ -37,8 +37,9 @@ use crate::{
     upload::carrying_small_files,
 };
 
-/// Once one site has finished, the others get so many times as long, and no less than the least. A
-/// kernel that takes longer may hang, and only the scheduler repeats such a chunk elsewhere.
+/// The first site gets so many times as long as the lease's longest step, and the others so many times as
+/// long as the first, but none less than the least. A kernel that takes longer may hang, and only the
+/// scheduler repeats such a chunk elsewhere.
 const PATIENCE_TIMES: u32 = 8;
 const LEAST_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -96,6 +97,17 @@ impl Step {
         let servers = served.map(|file| (self.work.origin_of(file), ChunkSet::default()));
         Ok(servers.chain(divide(self.work.chunks(), &grant)).collect())
     }
+}
+
+impl Lease {
+    fn note_step(&self, began: Instant) {
+        let longest = &mut *self.longest_step.lock().unwrap();
+        *longest = began.elapsed().max(*longest);
+    }
+}
+
+fn patience_after(time: Duration) -> Duration {
+    LEAST_PATIENCE.max(time * PATIENCE_TIMES)
 }
 
 /// The nearest sites that can compute the chunks in the fewest rounds.
@@ -209,7 +221,7 @@ impl Client {
         let mut parts = FuturesUnordered::from_iter(shares.into_iter().map(run));
 
         let began = Instant::now();
-        let mut patience = Duration::MAX;
+        let mut patience = patience_after(*lease.longest_step.lock().unwrap());
         let mut register = Compared::default();
         // A site drops the step's files when its connection closes.
         let mut connections = Vec::new();
@@ -227,10 +239,11 @@ impl Client {
             }
             connections.push(connection);
             if step.progress().computed > 0 {
-                patience = LEAST_PATIENCE.max(began.elapsed() * PATIENCE_TIMES);
+                patience = patience_after(began.elapsed());
             }
         }
         drop(parts);
+        lease.note_step(began);
         let confirmed = lease.confirmed.lock().unwrap();
         let unconfirmed =
             register.unconfirmed().filter(|entry| !has_one_site && !confirmed.contains(entry));
@@ -281,6 +294,7 @@ impl Client {
         self.upload_carried(&step.carried, step.carried.blobs()).await?;
         *step.may_be_a_job.lock().unwrap() = true;
         job_in(self.change(Request::Submit(step.spec.clone())).await?, step.id())?;
+        let began = Instant::now();
         let note = |status: &JobStatus| {
             step.progress.lock().unwrap().clone_from(&status.job_record.progress)
         };
@@ -290,6 +304,7 @@ impl Client {
             self.renew(lease).await?;
         }
         let result = Self::output_of(&status)?;
+        lease.note_step(began);
         self.spare_reads(&status, &step.replaced).await?;
         self.collect(step.id(), result, sink).await?;
         if !unconfirmed.is_empty()

@@ -32,9 +32,11 @@ pub struct GangId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GangDirective {
     pub gang: GangId,
-    /// Only from the scheduler that placed the gang, until the gateway has reported on it. So a
-    /// gateway that has restarted never starts the same incarnation again.
+    /// Until the gateway has reported on the gang to this scheduler.
     pub launch: Option<Arc<Launch>>,
+    /// An earlier scheduler has placed the gang. A gateway that has restarted since may have launched
+    /// it already, and never starts the same incarnation again.
+    pub is_inherited: bool,
     pub command: Option<GangCommand>,
     /// The job has been cancelled, so its saving does without files of the user's that are out of reach.
     #[serde(default)]

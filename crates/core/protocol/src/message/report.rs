@@ -130,6 +130,8 @@ pub struct GivenUp {
     pub nodes: u64,
     /// Whether the site has ruled out that only those nodes are at fault.
     pub is_conclusive: bool,
+    /// It fits no gateway there, which says nothing of how it would fare elsewhere.
+    pub is_too_large: bool,
     /// Where and why. Only a report's first few chunks have it.
     pub last: Option<String>,
 }

@@ -19,6 +19,7 @@ use crate::tuning::SLOW_ROUND;
 use crate::{
     View,
     catalog::{Command, Ending},
+    scheduler::dismissals,
 };
 use gridspan_protocol::gang::{
     FileSet, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
@@ -137,7 +138,10 @@ impl GangJob {
     pub fn directive(&self, record: &Record, gateway: Peer) -> Option<GangDirective> {
         let ((incarnation, run), (_, live)) = (self.run.as_ref()?, record.live()?);
         live.parts.iter().find(|part| part.gateway == gateway)?;
-        let launch = (self.placed == Some(*incarnation) && !run.has_reported(gateway)).then(|| {
+        let is_inherited = self.placed != Some(*incarnation);
+        let has_run = record.draft.is_some() || record.checkpoint.number != live.from_checkpoint;
+        let may_launch = !(is_inherited && has_run);
+        let launch = (may_launch && !run.has_reported(gateway)).then(|| {
             let (work, checkpoint) = (self.work.clone(), record.checkpoint.clone());
             let (parts, first_parts) = (live.parts.clone(), record.incarnations[0].parts.clone());
             let JobSpec { name, owner, .. } = &*self.spec;
@@ -153,7 +157,7 @@ impl GangJob {
         });
         let gang = GangId { job: self.id, incarnation: *incarnation };
         let (command, is_cancelled) = (run.command_for(gateway), *record.is_cancelled);
-        Some(GangDirective { gang, launch, command, is_cancelled })
+        Some(GangDirective { gang, launch, is_inherited, command, is_cancelled })
     }
 
     pub fn follow(&mut self, now: Time, wall_clock: Duration, record: &Record) {
@@ -312,6 +316,9 @@ impl GangJob {
             if record.checkpoint.contents.changes.manifest.is_some() {
                 why += &format!(". Its files are those of checkpoint {}", record.checkpoint.number);
             }
+            return Some(self.end(Outcome::Failed(why), 1));
+        }
+        if let Some(why) = dismissals::of_all(view, &self.work.sites) {
             return Some(self.end(Outcome::Failed(why), 1));
         }
         let mut found = availabilities.free_slots(now, view, self.id, &self.work);

@@ -13,6 +13,8 @@ pub struct SiteAgent {
     gangs: BTreeMap<GangId, Gang>,
     /// When a scheduler last sent directives. One without a majority soon stops sending them.
     directed_at: Time,
+    /// This process has had directives, so it knows that a gang which they lacked has never run here.
+    has_been_directed: bool,
 }
 
 #[derive(Default)]
@@ -35,13 +37,15 @@ impl SiteAgent {
     ) -> Vec<(GangId, GangEffect)> {
         let mut effects = self.expire(now, me);
         self.directed_at = now;
+        let knows_its_past = std::mem::replace(&mut self.has_been_directed, true);
         let over = self
             .gangs
             .extract_if(.., |&id, _| directives.iter().all(|directive| directive.gang != id));
         effects.extend(over.filter_map(|(id, gang)| gang.lease.map(|_| (id, GangEffect::End))));
         for directive in directives {
             let gang = self.gangs.entry(directive.gang).or_insert_with(|| {
-                let Some(launch) = &directive.launch else {
+                let may_launch = knows_its_past || !directive.is_inherited;
+                let Some(launch) = directive.launch.as_ref().filter(|_| may_launch) else {
                     return Gang::lost(format!(
                         "{me} restarted, or was never told to start its ranks"
                     ));

@@ -76,10 +76,14 @@ pub enum SourceFault {
     OutOfReach(String),
     /// The file has changed since the job was submitted, or may not be read. Names the file.
     Fatal(String),
+    /// No gateway of this site could ever hold the chunk. Another site may.
+    TooLarge(String),
 }
 
 impl From<SourceFault> for std::io::Error {
-    fn from((SourceFault::OutOfReach(why) | SourceFault::Fatal(why)): SourceFault) -> Self {
+    fn from(fault: SourceFault) -> Self {
+        let (SourceFault::OutOfReach(why) | SourceFault::Fatal(why) | SourceFault::TooLarge(why)) =
+            fault;
         Self::other(why)
     }
 }

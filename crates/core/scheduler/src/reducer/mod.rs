@@ -6,6 +6,7 @@
 //! made tile by tile, while the job runs.
 
 mod interface;
+mod nan;
 mod partial_set;
 mod pulls;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use gridspan_model::{
     tiles::ResultTiles,
 };
 pub use interface::*;
+pub(crate) use nan::first_nan;
 use partial_set::PartialSet;
 
 use crate::tuning::{ABSENCE, ANSWER_TIME};

@@ -12,7 +12,7 @@ use gridspan_model::{
 };
 
 use self::tiling::Tiling;
-use super::{Context, Effect, Inventory, pulls::Pulls};
+use super::{Context, Effect, Inventory, first_nan, pulls::Pulls};
 use crate::tuning::{ABSENCE, DEFAULT_WAIT, FIRST_BACKOFF, PULLS_PER_SOURCE, WORTH_COMBINING};
 use gridspan_protocol::{
     message::{CombineFault, Holding},
@@ -44,6 +44,8 @@ pub struct PartialSet {
     finishing: bool,
     disk_paused_until: Time,
     result: Option<(Blob, Provenance)>,
+    /// What it has heard of, since its tiles and its result may come from other replicas' partials.
+    heard_nan: Option<Chunk>,
     /// The chunks that the result being made or copied will lack.
     leaving_out: ChunkSet,
     skipped: ChunkSet,
@@ -95,6 +97,7 @@ impl PartialSet {
             finishing: false,
             disk_paused_until: Time::default(),
             result: None,
+            heard_nan: None,
             leaving_out: ChunkSet::default(),
             skipped: ChunkSet::default(),
             is_salvaging: false,
@@ -120,6 +123,8 @@ impl PartialSet {
         let (result, provenance) = self.result.clone().unzip();
         let Provenance { left_out, inputs } = provenance
             .unwrap_or_else(|| Provenance { left_out: ChunkSet::default(), inputs: self.inputs() });
+        let own_nan = self.partials.values().find_map(|(_, extent)| extent.first_nan);
+        let combined_nan = self.heard_nan.filter(|_| result.is_some() || self.tiling.steps > 0);
         Holding {
             partials: self.ids(),
             described: if self.tiling.is_tiled { self.described() } else { Vec::new() },
@@ -130,7 +135,7 @@ impl PartialSet {
             left_out,
             skipped: self.skipped.clone(),
             inputs,
-            first_nan: self.partials.values().find_map(|(_, extent)| extent.first_nan),
+            first_nan: own_nan.into_iter().chain(combined_nan).min(),
             failure: self.failure.clone(),
             disk_trouble: self.disk_trouble.clone().or_else(|| self.lasting_shortage()),
             jammed_bytes: self.jammed_bytes(),
@@ -285,6 +290,7 @@ impl PartialSet {
 
     pub(super) fn advance(&mut self, context: Context) -> Vec<Effect> {
         let Context { now, reducers, inventories, .. } = context;
+        self.heard_nan = first_nan(self.heard_nan, inventories);
         let is_over = |shortage: &mut Shortage| now - shortage.latest > DEFAULT_WAIT;
         self.changed |= self.shortage.take_if(is_over).is_some();
         let mut effects = Vec::from_iter(self.choose_tiling(context));

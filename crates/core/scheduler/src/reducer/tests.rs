@@ -177,3 +177,20 @@ fn tiles_are_made_while_a_combine_runs_and_a_duplicate_waits_to_be_removed() {
         matches!(effects[..], [Effect::Tiles { order: TileOrder::Make { tile: 1, .. }, .. }]);
     assert!(is_made, "{effects:?}");
 }
+
+/// A new scheduler has only the word of the replicas that are left.
+#[test]
+fn a_replica_tells_of_a_nan_in_its_result_although_the_partial_lay_on_another() {
+    let (me, other, tree) = (replica("a"), replica("b"), Tree::new(2));
+    let (now, network, reducers) = (Time::default(), &Network::default(), &Reducers::default());
+    let holding =
+        Holding { partials: vec![PartialId::leaf(1)], first_nan: Some(1), ..Holding::default() };
+    let inventories = &[(other, &Inventory::new(tree, holding))];
+    let mut set = PartialSet::new(me, JobId(1), tree, None);
+    set.advance(Context { now, network, reducers, inventories });
+    assert_eq!(set.holding().first_nan, None);
+    set.finished(now, Ok((Blob { digest: Digest([1; 32]), bytes: 1 }, <_>::default())));
+    let own = &[(me, &Inventory::new(tree, set.holding()))];
+    set.advance(Context { now, network, reducers, inventories: own });
+    assert_eq!(set.holding().first_nan, Some(1));
+}

@@ -101,7 +101,9 @@ impl Admission {
         let contenders = BTreeSet::from_iter(waiting.map(|job| job.user)).len();
         let limits = Limits::new(consortium, contenders);
         let spec_of = |job: &OpenJob| view.catalog.job(job.job).map(|entry| &*entry.spec);
-        let running = candidates.values().filter(|(job, _)| job.admitted && !job.is_stalled);
+        let running = candidates
+            .values()
+            .filter(|(job, _)| job.admitted && !job.is_stalled && !job.needs_room_again);
         let room_bytes = room::of_majority(view.voters, view.rooms);
         let running = running.filter_map(|(job, _)| spec_of(job));
         let mut replicas = Reservations::new(room_bytes, running.clone());
@@ -171,7 +173,11 @@ impl<'a> Running<'a> {
         };
         let fits = self.jobs + self.stalled < MOST_RUNNING
             && (self.jobs < ALWAYS_RUNNING || file_bytes <= MOST_FILE_BYTES);
-        if !(job.admitted || is_wanted && fits && !job.lacks_a_site && reserve()) {
+        let may_run = match job.admitted {
+            true => !job.needs_room_again || reserve(),
+            false => is_wanted && fits && !job.lacks_a_site && reserve(),
+        };
+        if !may_run {
             return None;
         }
         let weight = if is_large && *large > 0 { NEXT_IN_LINE } else { 1.0 };
@@ -214,8 +220,11 @@ fn queued_job<'a>(view: View<'a>, consortium: Consortium, job: JobId) -> OpenJob
         admitted: false,
         has_work_left: true,
         is_stalled: false,
+        needs_room_again: false,
+        // If the site has been dismissed, the job starts so that it fails.
         lacks_a_site: work.survey.is_exported()
-            && sources.any(|site| !consortium.site_cores.contains_key(&site)),
+            && sources
+                .any(|site| !consortium.site_cores.contains_key(&site) && !view.is_dismissed(site)),
     }
 }
 

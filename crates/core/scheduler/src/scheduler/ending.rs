@@ -137,6 +137,10 @@ impl ScheduledJob {
         self.disk_trouble = self.disk_trouble_among(view, inventories);
         let is_tainted = self.failure.as_ref().is_some_and(|why| why.ends_with(TAINTED));
         let saved = self.verified_result(view, inventories, offered).filter(|_| !is_tainted);
+        // A new scheduler has yet to hear which chunks the replicas hold.
+        if self.failure.is_none() && now - self.began >= ABSENCE {
+            self.failure = self.loss_by_dismissal(view);
+        }
         let failure = self
             .failure
             .as_ref()

@@ -15,6 +15,7 @@ use super::{
     blame::{ChunkVerdict, Reach, Record, Testimony, Trial, judge_chunk},
     job::ScheduledJob,
     share::Share,
+    sites::Sites,
     thrashing::TrialSites,
 };
 use crate::View;
@@ -33,6 +34,8 @@ pub struct Failures {
     pub has_waited_in_vain: bool,
     /// The sites that have been able to run the job.
     able: BTreeSet<Site>,
+    /// The sites whose nodes could run it, but that ranks have.
+    lent: BTreeSet<Site>,
     trial_sites: TrialSites,
     /// When the chunks that wait for other nodes are condemned. It stands for as long as any chunk
     /// is on trial: a site whose nodes come and go tries a chunk again and again, and must not
@@ -74,6 +77,32 @@ impl Share {
 }
 
 impl ScheduledJob {
+    /// Finds the sites that must have their say about a chunk, although this scheduler has not seen them
+    /// able to run the job. If the job `is_inherited`, an earlier one may have.
+    pub(super) fn note_absent_witnesses(&mut self, view: View, sites: &Sites, is_inherited: bool) {
+        let may_run = || {
+            let able = sites.able(view, &self.work.needs);
+            able.filter(|&site| self.work.may_reach(view.network, site))
+        };
+        if is_inherited && !self.is_admitted() {
+            self.failures.able = may_run().collect();
+        }
+        let is_lent = |site: Site| {
+            // Ranks may be waiting for their own job.
+            self.spec.parent.is_none()
+                && sites.has_ranks(site)
+                && self.shares.get(&site).is_some_and(|share| share.present && !share.can_try())
+        };
+        self.failures.lent = match self.shares.keys().any(|&site| is_lent(site)) {
+            true => may_run().filter(|&site| is_lent(site)).collect(),
+            false => BTreeSet::new(),
+        };
+        // Their nodes are counted again a moment after the ranks have ended.
+        if self.failures.deadline.is_some() {
+            self.failures.able.extend(&self.failures.lent);
+        }
+    }
+
     /// Takes the shares of the sites that are at fault, and says so once others have done better.
     pub(super) fn set_sites_aside(&mut self, view: View) {
         let any_proven = self.shares.values().any(|share| share.record() == Record::Proven);
@@ -120,8 +149,7 @@ impl ScheduledJob {
         let expects_other_nodes = !(self.failures.has_one_node || self.failures.has_waited_in_vain);
         let mut condemned = Vec::new();
         for (place, chunk) in chunks.into_iter().enumerate() {
-            let sites =
-                self.shares.keys().map(|&site| (site, self.testimony(site, chunk))).collect();
+            let sites = self.testimonies(chunk);
             match judge_chunk(&sites, expects_other_nodes) {
                 ChunkVerdict::TryAtOne(untried) => {
                     let chosen = self.sites_for_trial(now, chunk, &sites, untried, place == 0);
@@ -151,6 +179,25 @@ impl ScheduledJob {
         condemned
     }
 
+    fn testimonies(&self, chunk: Chunk) -> BTreeMap<Site, Testimony> {
+        let unheard =
+            Testimony { trial: Trial::Untried, record: Record::Unproven, reach: Reach::Away };
+        let mut sites = BTreeMap::from_iter(self.failures.able.iter().map(|&site| (site, unheard)));
+        sites.extend(self.shares.keys().map(|&site| (site, self.testimony(site, chunk))));
+        for site in self.awaited_lenders(&sites) {
+            sites.entry(site).and_modify(|testimony| testimony.reach = Reach::Away);
+        }
+        sites
+    }
+
+    /// Ranks are awaited for as long as they run, as another job's chunks would be, unless the chunk has
+    /// failed where others succeed.
+    fn awaited_lenders(&self, sites: &BTreeMap<Site, Testimony>) -> Vec<Site> {
+        let is_telling = sites.values().any(|it| it.has_failed() && it.record == Record::Proven);
+        let lent = self.failures.lent.iter().copied();
+        lent.filter(|site| !is_telling && !sites[site].has_failed()).collect()
+    }
+
     fn testimony(&self, site: Site, chunk: Chunk) -> Testimony {
         let share = &self.shares[&site];
         let age = share.age_of(chunk);
@@ -166,7 +213,9 @@ impl ScheduledJob {
             (false, true) => Reach::Away,
             (false, false) => Reach::Never,
         };
-        Testimony { trial, record: share.record(), reach }
+        let is_too_large = share.report.given_up.get(&chunk).is_some_and(|it| it.is_too_large);
+        let record = if is_too_large { Record::Unproven } else { share.record() };
+        Testimony { trial, record, reach }
     }
 
     /// No cost or speed could explain a longer attempt at the chunk.
@@ -227,6 +276,9 @@ impl ScheduledJob {
         // Only --chunk-timeout can tell a costly chunk from one that hangs.
         let may_yet_finish =
             proven().any(|(_, it)| (it.trial, it.reach) == (Trial::Hung, Reach::Able));
+        if !self.awaited_lenders(sites).is_empty() {
+            self.failures.deadline = None;
+        }
         now < *self.failures.deadline.get_or_insert(now + LONG_WAIT)
             || awaits_working_site
             || may_yet_finish
@@ -250,6 +302,12 @@ impl ScheduledJob {
             |chunk| self.shares.values().any(|it| it.report.given_up.contains_key(&chunk));
         self.failures.deadline.is_some()
             && self.ledger.unstarted().ranges().flatten().all(has_failed)
+    }
+
+    /// Tells of a site that is to try a failed chunk once its ranks have ended.
+    pub(super) fn awaited_ranks(&self) -> Option<String> {
+        let site = self.failures.lent.first().filter(|_| self.failures.deadline.is_some())?;
+        Some(format!("a chunk has failed at the other sites, and ranks have the nodes of {site}"))
     }
 
     /// Tells of a chunk that has failed, and whose attempt at another site is taking long.
@@ -283,13 +341,18 @@ impl ScheduledJob {
             .iter()
             .filter_map(|(site, it)| Some((site, it.report.given_up.get(&chunk)?)));
         let last = reports.clone().filter_map(|(_, it)| it.last.clone()).next_back()?;
+        let fits_nowhere = reports.clone().all(|(_, it)| it.is_too_large);
         let nodes: u64 = reports.clone().map(|(_, it)| it.nodes).sum();
         let sites = Vec::from_iter(reports.map(|(site, _)| site.to_string())).join(", ");
         let plural = if nodes == 1 { "" } else { "s" };
         self.failures.condemned.insert(chunk..chunk + 1);
         let number = self.work.survey.number_of(chunk);
-        let why =
-            format!("chunk {number} failed on {nodes} node{plural} at {sites}, last on {last}");
+        let why = match fits_nowhere {
+            true => format!("chunk {number} fits no gateway at {sites}: {last}"),
+            false => {
+                format!("chunk {number} failed on {nodes} node{plural} at {sites}, last on {last}")
+            }
+        };
         Some((chunk, why))
     }
 

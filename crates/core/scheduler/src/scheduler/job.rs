@@ -33,7 +33,10 @@ use super::{
     verify::Verifier,
 };
 use crate::tuning::{ABSENCE, SLICE};
-use crate::{View, reducer::Inventory};
+use crate::{
+    View,
+    reducer::{Inventory, first_nan},
+};
 use gridspan_protocol::message::{Entitlement, JobDirective, JobReport, Preempted};
 
 /// All that the scheduler knows of one open divisible job.
@@ -226,8 +229,9 @@ impl ScheduledJob {
             chunk_time: self.present().filter_map(|(_, it)| Some(it.report.pace?.mean)).max(),
             file_bytes: self.work.file_bytes(),
             admitted: self.is_admitted() || !self.shares.is_empty() || self.spec.is_lease,
-            has_work_left: self.has_work_left() && !self.stall.is_lasting,
-            is_stalled: self.stall.is_lasting,
+            has_work_left: self.has_work_left() && !self.stall.is_parked(),
+            is_stalled: self.stall.is_parked(),
+            needs_room_again: self.stall.has_left_room && !self.stall.is_parked(),
             lacks_a_site: self.stall.lost_source.is_some(),
         }
     }
@@ -311,7 +315,7 @@ impl ScheduledJob {
             .iter()
             .find(|(_, inventory)| inventory.chunks.count() == self.tree.chunks());
         self.inputs = whole.map(|(_, inventory)| inventory.holding.inputs);
-        self.first_nan = reducers::first_nan(self.first_nan, inventories);
+        self.first_nan = first_nan(self.first_nan, inventories);
         let copies = inventories.iter().map(|(_, inventory)| inventory.progress());
         let copies = copies.fold(0, u64::wrapping_add);
         if copies != self.copies.0 {

@@ -298,6 +298,7 @@ impl ScheduledJob {
             let why = self.stall.lost_source.map(out_of_reach);
             return why.or(Some(super::BEHIND_OTHERS.into()));
         }
+        let obstacle = obstacle.or_else(|| self.awaited_ranks());
         let has_no_slot = self.present().all(|(_, share)| share.report.slots == 0);
         let shortage = self.present().find_map(|(_, share)| share.report.shortage.clone());
         let obstacle = obstacle.or(shortage.filter(|_| has_no_slot));

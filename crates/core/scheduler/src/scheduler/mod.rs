@@ -11,6 +11,7 @@ mod calibration;
 mod census;
 mod closing;
 mod credits;
+pub(crate) mod dismissals;
 mod ending;
 mod failures;
 mod fairness;
@@ -292,7 +293,10 @@ impl Scheduler {
 
     fn revise(&mut self, now: Time, view: View, reducer: &Reducer) {
         let site_cores = self.sites.site_cores(now, view);
-        self.jobs.values_mut().for_each(|run| run.note_stall(now, &site_cores));
+        for run in self.jobs.values_mut() {
+            run.note_stall(now, &site_cores);
+            run.note_lack_of_slots(now, view, &self.sites);
+        }
         let cores: u64 = site_cores.values().sum();
         let nodes: u64 = site_cores.keys().map(|&site| self.sites.nodes(site)).sum();
         let mean_node = Capacity { cores: (cores / nodes.max(1)) as u32, ..Capacity::default() };
@@ -315,6 +319,8 @@ impl Scheduler {
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
                 run.plan_pause = plan_pause;
+                run.stall.has_left_room &= run.stall.is_parked();
+                run.note_absent_witnesses(view, &self.sites, Some(*job) < self.first_own_job);
                 run.note_awaited_verifiers(now, view, &self.sites);
                 let sites = (&self.sites, &site_cores);
                 run.revise_reach(now, view, sites, &mut loads, SLOW_ROUND + plan_pause);

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Chunk, ChunkSet, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
+use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
 
 use crate::tuning::SLOW;
 use crate::{View, copies::is_saved, reducer::Inventory};
@@ -176,26 +176,4 @@ pub fn coverage(inventories: &[(Peer, &Inventory)]) -> (ChunkSet, ChunkSet) {
         anywhere.extend(here.ranges());
     }
     (anywhere, at_two_sites)
-}
-
-/// The lowest chunk with a NaN, given the one that was `known`. Tiles and a result outlast the partials that
-/// have gone into them.
-pub fn first_nan(known: Option<Chunk>, inventories: &[(Peer, &Inventory)]) -> Option<Chunk> {
-    let holdings = || inventories.iter().map(|(_, inventory)| &inventory.holding);
-    let is_combined = holdings().any(|holding| holding.result.is_some() || holding.tile_steps > 0);
-    holdings().filter_map(|holding| holding.first_nan).chain(known.filter(|_| is_combined)).min()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_nan_is_forgotten_with_its_partial_only_until_that_has_been_combined() {
-        let replica = crate::replica::tests::peer("a", gridspan_model::Role::Replica, "r");
-        let mut left = Inventory { chunks: ChunkSet::default(), holding: <_>::default() };
-        assert_eq!(first_nan(Some(3), &[(replica, &left)]), None);
-        left.holding.result = Some(gridspan_model::job::Blob::STAND_IN);
-        assert_eq!(first_nan(Some(3), &[(replica, &left)]), Some(3));
-    }
 }

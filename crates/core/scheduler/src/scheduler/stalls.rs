@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridspan_model::{Site, Time};
 
-use super::{job::ScheduledJob, sites::Sites};
+use super::{job::ScheduledJob, share::Share, sites::Sites};
 use crate::{View, tuning::ABSENCE};
 
 /// Whether a job is unable to progress, and since when.
@@ -14,6 +14,18 @@ pub struct Stall {
     pub lost_source: Option<Site>,
     since: Option<Time>,
     pub is_lasting: bool,
+    /// Since when no site has had a slot for it, for another reason than ranks.
+    slotless_since: Option<Time>,
+    has_lasting_lack_of_slots: bool,
+    /// It has been parked before it had written anything, so it must reserve its room again.
+    pub has_left_room: bool,
+}
+
+impl Stall {
+    /// Whether it gives its room, and its place in its user's queue, to other jobs.
+    pub fn is_parked(&self) -> bool {
+        self.is_lasting || self.has_lasting_lack_of_slots
+    }
 }
 
 impl ScheduledJob {
@@ -30,7 +42,26 @@ impl ScheduledJob {
         let is_stalled = is_idle && (lost_source.is_some() || is_blocked) && self.has_work_left();
         let since = is_stalled.then(|| self.stall.since.unwrap_or(now));
         let is_lasting = since.is_some_and(|since| now - since >= ABSENCE);
-        self.stall = Stall { lost_source, since, is_lasting };
+        self.stall = Stall { lost_source, since, is_lasting, ..self.stall };
+    }
+
+    /// Its nodes may have died, or be drained, or no policy may admit it.
+    pub(super) fn note_lack_of_slots(&mut self, now: Time, view: View, sites: &Sites) {
+        let needs = &self.work.needs;
+        let is_closed = |(site, share): (Site, &Share)| {
+            let is_lent = sites.has_ranks(site) && needs.allows_site(site);
+            share.has_reported && share.report.slots == 0 && !is_lent
+        };
+        let lacks_slots = self.is_admitted()
+            && self.has_work_left()
+            && self.present().all(|(_, share)| share.report.dispatched == 0)
+            && (self.present().all(is_closed) || !sites.have_nodes_for(view, needs));
+        let since = lacks_slots.then(|| self.stall.slotless_since.unwrap_or(now));
+        self.stall.slotless_since = since;
+        self.stall.has_lasting_lack_of_slots = since.is_some_and(|since| now - since >= ABSENCE);
+        self.stall.has_left_room |= self.stall.is_parked();
+        // What it has written would stay, and might keep the job that it waits for from ending.
+        self.stall.has_left_room &= self.ledger.kept().is_empty();
     }
 
     /// Whether it is using slots, or could if other jobs left it some.

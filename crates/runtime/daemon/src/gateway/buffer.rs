@@ -7,8 +7,29 @@ use gridspan_model::{blocks::Blocks, job::SiteFile};
 use gridspan_protocol::call::Read;
 use gridspan_scheduler::gateway::SourceFault;
 
-use super::Context;
+use super::{Context, client_api::room};
 use crate::{get::Answer, reading::out_of_reach, transfer::STEP_BYTES};
+
+/// Fails if no gateway of this site could hold the chunk, even if it held nothing else.
+pub async fn require_room_somewhere(context: &Context, read: &Read) -> Result<(), SourceFault> {
+    let memory_bytes = context.store.memory.total_bytes();
+    let on_disk = read.bytes().saturating_sub(memory_bytes);
+    if on_disk <= context.store.disk.total_bytes() {
+        return Ok(());
+    }
+    let disk_bytes = room::greatest_budget_at_site(context).await;
+    if on_disk <= disk_bytes {
+        return Ok(());
+    }
+    Err(SourceFault::TooLarge(format!(
+        "{} bytes of {} would pass through a gateway of {}, where none has room for more than {}. Use \
+         smaller chunks, or have its operator give the gateways a larger disk or `disk_mib`",
+        read.bytes(),
+        read.file.path.display(),
+        context.fabric.peer().site,
+        memory_bytes + disk_bytes
+    )))
+}
 
 /// One whole chunk, in memory if there is room there.
 pub async fn receive(

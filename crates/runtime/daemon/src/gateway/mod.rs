@@ -5,6 +5,7 @@ mod base;
 mod broadcast;
 mod buffer;
 mod cache;
+mod callers;
 mod checkups;
 mod chunk_logs;
 mod client_api;
@@ -86,6 +87,7 @@ pub struct Context {
     hosts: Hosts,
     uploads: client_api::ownership::Uploads,
     upkeep: held::Upkeep,
+    callers: callers::Callers,
     checkups: checkups::Checkups,
     file_lister: FileLister,
     programs: programs::Reported,
@@ -140,6 +142,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         hosts,
         uploads: <_>::default(),
         upkeep: <_>::default(),
+        callers: <_>::default(),
         checkups: <_>::default(),
         file_lister,
         programs: <_>::default(),

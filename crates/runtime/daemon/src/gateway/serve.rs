@@ -27,6 +27,9 @@ use crate::{
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let me = context.fabric.peer();
     context.enrolment.check_address(caller, &stream)?;
+    // A stream on the overlay takes no descriptor.
+    let is_counted = caller.role == Role::User && stream.priority().is_none();
+    let _place = is_counted.then(|| context.callers.admit(caller)).transpose()?;
     let mut call = calls::accept(&mut stream, caller, me).await?;
     // A connection inside the site carries one request after another, and a stream on the overlay one.
     loop {
@@ -157,7 +160,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::Carry { job, file } => broadcast::serve_carrier(&context, (job, file), stream).await,
         Call::Gang(gang, call) => context.site_proxies.serve(caller, gang, call, stream).await,
-        Call::Base(reader) => base::serve(context, reader, stream).await,
+        Call::Base(reader) => base::serve(context.clone(), reader, stream).await,
         Call::Rules(folders) => {
             calls::reply_in_bulk(stream, export_rules::here(&context, folders)).await
         }

@@ -22,10 +22,6 @@ use crate::{
     tasks::{BackgroundDrop, blocking},
 };
 
-/// These are held while a job's files are opened. A node that had none left afterwards could neither
-/// fetch the files nor hear that the job is over.
-const SPARE_DESCRIPTORS: usize = 128;
-
 /// One job's files on this host, whichever of its nodes has made the copy.
 pub struct JobFiles {
     pub work: Arc<Divisible>,
@@ -68,9 +64,6 @@ impl JobFiles {
             return Ok(copy);
         }
         let (spared, software) = self.unpacked_software(context).await.unzip();
-        let null = fs::File::open("/dev/null")?;
-        let count = SPARE_DESCRIPTORS.min(self.work.files.len());
-        let _spare = (0..count).map(|_| null.try_clone()).collect::<io::Result<Vec<_>>>()?;
         let folder = self.on_host.new_copy(&self.work, memory_bytes)?;
         let all = self.work.file_ids().zip(self.paths_in(&folder));
         let (ids, paths): (Vec<_>, Vec<_>) = all.filter(|&(id, _)| Some(id) != spared).unzip();

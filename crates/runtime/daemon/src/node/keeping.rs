@@ -45,7 +45,9 @@ pub async fn hand_over(
         let why = match send(context, &call, file, output.bytes).await {
             Ok(Ok(receipt)) => return Ok(receipt),
             // Another site may have room.
-            Ok(Err(SourceFault::Fatal(why))) => return Err(ChunkFault::Kernel(why)),
+            Ok(Err(SourceFault::Fatal(why) | SourceFault::TooLarge(why))) => {
+                return Err(ChunkFault::Kernel(why));
+            }
             // It costs nothing to make again.
             Ok(Err(SourceFault::OutOfReach(why)))
                 if keeping.stage.is_some() && began.elapsed() > HOLDERS_WAIT =>

@@ -13,6 +13,7 @@ use gridspan_protocol::{
     get::Get,
 };
 use gridspan_scheduler::gateway::SourceFault;
+use gridspan_storage::passing::is_passing;
 use gridspan_transport::{Stream, wire};
 
 pub use self::open_range::{OpenRange, serve_here};
@@ -30,6 +31,11 @@ pub fn out_of_reach(file: &SiteFile, why: impl std::fmt::Display) -> SourceFault
 
 pub fn fatal(file: &SiteFile, why: impl std::fmt::Display) -> SourceFault {
     SourceFault::Fatal(format!("{}:{}: {why}", file.site, file.path.display()))
+}
+
+/// What it means for a job that this error kept its file from being read.
+pub fn fault_of(file: &SiteFile, error: impl std::fmt::Display) -> SourceFault {
+    if is_passing(&error) { out_of_reach(file, error) } else { fatal(file, error) }
 }
 
 /// The digest that a range has now, of which the caller has `cached` this version.

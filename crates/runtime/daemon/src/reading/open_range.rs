@@ -22,7 +22,7 @@ use gridspan_storage::exports;
 use gridspan_transport::{Home, Stream};
 use tokio::{io::AsyncWriteExt, sync::Semaphore};
 
-use super::{Hashed, fatal, out_of_reach};
+use super::{Hashed, fatal, fault_of, out_of_reach};
 use crate::{
     get::{self, LENGTH_BYTES, PATIENCE, Refusal},
     packing,
@@ -75,7 +75,7 @@ impl OpenRange {
             ErrorKind::PermissionDenied if !exports::names(exports, &named.path) => {
                 Refusal::Missing
             }
-            ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fatal(named, error).into(),
+            ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fault_of(named, error).into(),
             _ => out_of_reach(named, error).into(),
         })?;
         let terms = terms(exports, here, &file, &request)?;
@@ -84,7 +84,7 @@ impl OpenRange {
             bytes => gridspan_seismic::chunk_headers(&file, bytes, request.range.clone()),
         };
         require_unchanged(&file, &request)?;
-        Ok(Self { headers: headers.map_err(|error| fatal(named, error))?, file, request, terms })
+        Ok(Self { headers: headers.map_err(|error| fault_of(named, error))?, file, request, terms })
     }
 
     pub async fn serve(self, mut is_packed: bool, stream: &mut Stream) -> io::Result<()> {
@@ -192,11 +192,11 @@ fn terms(
     request: &Read,
 ) -> Result<Terms, SourceFault> {
     let named = &request.file;
-    let rules = exports::rules_for(exports, file).map_err(|error| fatal(named, error))?;
+    let rules = exports::rules_for(exports, file).map_err(|error| fault_of(named, error))?;
     if let Some(why) = rules.refusal(&request.access, here) {
         return Err(fatal(named, why));
     }
-    let folder = exports::folder_of(file).map_err(|error| fatal(named, error))?;
+    let folder = exports::folder_of(file).map_err(|error| fault_of(named, error))?;
     let export = Export { site: here, folder };
     // A file that is open for writing, or lies in memory, is not immutable, whatever its export's rules say.
     let is_immutable =
@@ -262,6 +262,35 @@ mod tests {
                 .unwrap()
                 .is_immutable
         );
+    }
+
+    /// It runs in a process of its own, since it takes all the descriptors.
+    #[test]
+    fn no_lack_of_descriptors_is_fatal_to_a_read() {
+        let name = std::thread::current().name().unwrap().to_owned();
+        if std::env::var_os("IS_ALONE").is_none() {
+            let mut alone = std::process::Command::new("prlimit");
+            alone.arg("--nofile=64").arg(std::env::current_exe().unwrap());
+            let output = alone.args(["--exact", &name]).env("IS_ALONE", "1").output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            return assert!(said.contains("ok. 1 passed"), "{said}");
+        }
+        let export = tempfile::tempdir().unwrap();
+        let path = export.path().join("survey");
+        fs::write(&path, "a").unwrap();
+        fs::write(export.path().join(gridspan_model::export::FILE_NAME), "keep = true\n").unwrap();
+        let site = "north".parse().unwrap();
+        let stamp = exports::stamp(&path.metadata().unwrap());
+        let file = SiteFile { site, path, bytes: 1, stamp };
+        let chunk = ChunkLocation { file, header_bytes: 0, range: 0..1 };
+        let access = Arc::new(Access::new("ada@north".parse().unwrap(), &Needs::default()));
+        let read = Read { chunk, access };
+        let mut taken = Vec::from_iter(std::iter::from_fn(|| File::open("/dev/null").ok()));
+        while let Err(why) = OpenRange::open_here(&[export.path().into()], &[], site, read.clone())
+        {
+            assert!(matches!(why, Refusal::Fault(SourceFault::OutOfReach(_))));
+            taken.pop().unwrap();
+        }
     }
 
     #[test]

@@ -325,6 +325,7 @@ async fn checked<T: Send + 'static>(
     let outcome = blocking(read).await;
     match &outcome {
         Ok(_) => return outcome,
+        Err(error) if gridspan_storage::passing::is_passing(error) => return outcome,
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         Err(error) => tracing::error!(digest = %blob.digest, %error, "a saved copy is damaged"),
     }

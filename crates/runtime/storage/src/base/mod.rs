@@ -249,9 +249,9 @@ pub fn is_state(name: &std::ffi::OsStr) -> bool {
 
 fn refusal(path: &Path, error: io::Error) -> Refusal {
     let why = format!("{}: {error}", path.display());
-    match (error.kind(), error.raw_os_error()) {
-        (ErrorKind::NotFound | ErrorKind::NotADirectory, _) => Refusal::Missing,
-        (_, Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => Refusal::Unavailable(why),
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::NotADirectory => Refusal::Missing,
+        _ if crate::passing::is_passing(&error) => Refusal::Unavailable(why),
         _ => Refusal::Denied(why),
     }
 }

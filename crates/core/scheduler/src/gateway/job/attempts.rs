@@ -384,7 +384,7 @@ impl Attempts {
                 _ => None,
             });
             let is_conclusive = self.is_conclusive(chunk, health);
-            (chunk, GivenUp { nodes: nodes.len() as u64, is_conclusive, last })
+            (chunk, GivenUp { nodes: nodes.len() as u64, is_conclusive, is_too_large: false, last })
         };
         chunks.take(MOST_GIVEN_UP).enumerate().map(describe).collect()
     }

@@ -10,6 +10,7 @@ mod health;
 mod margins;
 mod node_sets;
 mod outcomes;
+mod oversized;
 mod placement;
 mod review;
 mod runs;
@@ -32,6 +33,7 @@ use gridspan_model::{
 use health::Health;
 use margins::Margins;
 use node_sets::NodeSets;
+use oversized::Oversized;
 use placement::Candidates;
 pub use placement::Placed;
 use review::{ReviewStage, SlotCount};
@@ -124,6 +126,7 @@ pub struct SiteJob {
     condemned: u64,
     margins: Margins,
     health: Health,
+    oversized: Oversized,
     unverified: Unverified,
     prefetcher: Prefetcher,
     hosts: Hosts,
@@ -184,6 +187,7 @@ impl SiteJob {
             condemned: 0,
             margins: Margins::new(now),
             health: Health::default(),
+            oversized: Oversized::default(),
             unverified: Unverified::new(work.acceptance.verify),
             prefetcher: Prefetcher::new(&work.survey, site.me.site),
             hosts: Hosts::default(),
@@ -219,6 +223,7 @@ impl SiteJob {
         }
         if std::mem::replace(&mut self.condemned, directive.condemned.count()) != self.condemned {
             for range in directive.condemned.ranges() {
+                self.oversized.settle(range.clone());
                 self.attempts.forget_failures(range);
             }
             self.health.clear_suspicion();
@@ -239,6 +244,7 @@ impl SiteJob {
             if self.attempts.settle(range.clone()) {
                 self.health.note_success_elsewhere();
             }
+            self.oversized.settle(range.clone());
             self.attempts.preempted.forget(range);
         }
         if Bug::FailuresForgotten.is_planted() {
@@ -248,6 +254,7 @@ impl SiteJob {
         let single = |chunk| chunk..chunk + 1;
         let exhausted: ChunkSet =
             self.attempts.exhausted(cx.site.now, &self.health).map(single).collect();
+        let exhausted = exhausted.with(&self.oversized.chunks());
         // A node that held a delivered partial may have gone, and one copy is enough.
         let share = self.share.clone().without(&self.saved).without(&self.partials.delivered);
         for gone in self.started.clone().without(&share).ranges() {
@@ -322,7 +329,8 @@ impl SiteJob {
         let report = self.report(now);
         let lacks_slots = self.is_reviewed && report.slots == 0 && !self.share.is_empty();
         (report.failure.or(report.waiting_for))
-            .or(self.attempts.any_failed().then(|| "a chunk has failed".into()))
+            .or((self.attempts.any_failed() || !report.given_up.is_empty())
+                .then(|| "a chunk has failed".into()))
             .or(lacks_slots.then(|| "the site has no slot for it".into()))
     }
 
@@ -390,6 +398,7 @@ impl SiteJob {
             unverified: self.unverified.report(self.counts.slots),
             ..self.status.report(now)
         };
+        report.given_up.extend(self.oversized.given_up());
         self.pace.report(now, &mut report);
         report
     }
@@ -475,8 +484,13 @@ impl SiteJob {
             self.repeats.insert(chunk);
             self.candidates = Default::default();
         }
-        if let Err(fault) = outcome {
-            self.source_failed(cx.site.now, fault);
+        match outcome {
+            Ok(()) => {}
+            Err(SourceFault::TooLarge(why)) => {
+                self.oversized.insert(chunk, why);
+                self.is_stale = true;
+            }
+            Err(fault) => self.source_failed(cx.site.now, fault),
         }
     }
 
@@ -499,7 +513,9 @@ impl SiteJob {
 
     pub fn source_failed(&mut self, now: Time, fault: SourceFault) {
         match fault {
-            SourceFault::OutOfReach(why) => self.status.note_obstacle(now, why),
+            SourceFault::OutOfReach(why) | SourceFault::TooLarge(why) => {
+                self.status.note_obstacle(now, why)
+            }
             SourceFault::Fatal(why) => self.status.fail(why),
         }
     }

@@ -178,7 +178,9 @@ pub async fn stage_here(
             let outcome = tokio::time::timeout(REPORT_INTERVAL, &mut fetching).await;
             let is_last = outcome.is_ok();
             let report = match outcome {
-                Ok(Err(SourceFault::Fatal(why))) => Err(ApiError::Invalid(why)),
+                Ok(Err(SourceFault::Fatal(why) | SourceFault::TooLarge(why))) => {
+                    Err(ApiError::Invalid(why))
+                }
                 Ok(Err(SourceFault::OutOfReach(why))) => Err(ApiError::Unavailable(why)),
                 Ok(Ok(())) => Ok(*progress.lock().unwrap()),
                 Err(_) if progress.lock().unwrap().left == 0 => continue,
@@ -221,7 +223,7 @@ pub async fn warm(context: Arc<Context>, warming: Arc<Warming>) {
             let Err(fault) = attempt().await else { return };
             tracing::info!(?fault, "the cache cannot be warmed");
             match fault {
-                SourceFault::Fatal(_) => return,
+                SourceFault::Fatal(_) | SourceFault::TooLarge(_) => return,
                 SourceFault::OutOfReach(_) => sleep(delay).await,
             }
         }

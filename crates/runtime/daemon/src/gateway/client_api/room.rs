@@ -88,6 +88,14 @@ pub async fn greatest_budget(context: &Context) -> u64 {
     blocking(move || scratch::greatest_budget(&config, &data)).await
 }
 
+/// The greatest of this site's gateways' budgets. One that does not answer may have any room.
+pub async fn greatest_budget_at_site(context: &Context) -> u64 {
+    let gateways = Vec::from_iter(context.fabric.config().gateways().map(|(gateway, _)| gateway));
+    let here = gateways.into_iter().filter(|gateway| gateway.site == context.fabric.peer().site);
+    let answers = join_all(here.map(|gateway| ask(context, gateway, &Call::GreatestBudget))).await;
+    answers.into_iter().map(|room| room.unwrap_or(u64::MAX)).max().unwrap_or(u64::MAX)
+}
+
 async fn ask(context: &Context, gateway: Peer, call: &Call) -> Option<u64> {
     let asking = async {
         let stream = calls::call_member(&context.fabric, gateway, Priority::Interactive, call);

@@ -272,7 +272,7 @@ async fn retry<T, Attempt: Future<Output = Result<T, SourceFault>>>(
     loop {
         match attempt().await {
             Ok(answer) => return Ok(answer),
-            Err(SourceFault::Fatal(why)) => return Err(why),
+            Err(SourceFault::Fatal(why) | SourceFault::TooLarge(why)) => return Err(why),
             Err(SourceFault::OutOfReach(why)) => {
                 tracing::warn!(why, "the input is not verified yet")
             }

@@ -298,9 +298,14 @@ impl StoreHost {
             }
             ShareRequest::Verify(place, piece) => {
                 let name = (place.file, piece.bytes.start);
-                let verify = move || shares.verify(place.file, place.origin, &piece).is_ok();
+                let verify = move || shares.verify(place.file, place.origin, &piece);
                 let judging = async {
-                    let is_sound = blocking(verify).await;
+                    let is_sound = match blocking(verify).await {
+                        Err(error) if gridspan_storage::passing::is_passing(&error) => {
+                            return Err(error);
+                        }
+                        verdict => verdict.is_ok(),
+                    };
                     let mut condemned = self.condemned.lock().unwrap();
                     if is_sound {
                         condemned.remove(&name)
