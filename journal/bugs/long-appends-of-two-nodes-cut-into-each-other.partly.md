@@ -10,6 +10,8 @@
 
 Linux does not mark the last part. So a record can still be cut if its write stalls for longer, or if another process on its node syncs the file or uses a lock meanwhile. A lock around the append is exact.
 
+**A later fix.** The regular publishing now [waits for the write to end](short-row-that-is-appended-with-writev-is-torn.md), however long it stalls. What is left is another process on the node that uses a lock, or closes the file for the same rank, meanwhile.
+
 **Test.** `another_nodes_appends_do_not_cut_into_a_long_one` in `testing/system/tests/folder`.
 
 **Cost.** A log that ends in a long append is followed up to 10 s later.

@@ -6,7 +6,7 @@
 
 **Cause.** The checksum of calls held only what all ranks know.
 
-**Fix.** A block's sender adds a multiple of its length, and its receiver takes that off. Neighbourhood collectives and intercommunicators still go to the vendor unchecked, and so does a blocking call against a non-blocking one.
+**Fix.** A block's sender adds a multiple of its length, and its receiver takes that off. Neighbourhood collectives and intercommunicators have [a check of their own](ranks-that-disagree-with-neighbours-or-another-group-exit-0.md).
 
 **Test.** `ranks_that_disagree_within_one_site_stop_the_job_and_are_named`.
 

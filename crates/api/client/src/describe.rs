@@ -330,8 +330,12 @@ impl Client {
     }
 
     pub(crate) async fn inspect(&self, what: Inspection) -> Result<Inspected, Error> {
+        let (site, pattern) = (what.site, what.pattern.clone());
         let request = ApiRequest::Inspect(what);
-        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+        let found: Inspected =
+            self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
+        self.note_consulted(site, pattern, &found.listing).await?;
+        Ok(found)
     }
 }
 

@@ -107,7 +107,7 @@ impl Client {
                 Work::Mpi(work) => work.sites.is_empty() || work.sites.contains(&self.site),
             };
         let is_saved = status.outcome.as_ref().is_some_and(|outcome| outcome.result().is_some());
-        if !(status.has_compared_reads && is_for_here && is_saved) {
+        if !(status.has_compared_reads && (is_for_here || self.is_in_rank()) && is_saved) {
             return Ok(());
         }
         let reads = loop {
@@ -122,7 +122,7 @@ impl Client {
             }
         };
         let submitted_at = spec.submitted_at;
-        let search = move || first_that_differs_here(&reads, submitted_at);
+        let search = move || first_that_differs_here(&reads, submitted_at, is_for_here);
         match tokio::task::spawn_blocking(search).await.expect("hashing does not panic") {
             None => Ok(()),
             Some(used) => Err(Error::Failed(format!(
@@ -135,8 +135,13 @@ impl Client {
     }
 }
 
-/// A file that has been written since the submission says nothing of the job. It blocks.
-fn first_that_differs_here(reads: &Reads, submitted_at: Duration) -> Option<Use> {
+/// A file that has been written since the submission says nothing of the job. Unless the job
+/// `is_for_here`, only the calling rank's folder is compared. It blocks.
+fn first_that_differs_here(
+    reads: &Reads,
+    submitted_at: Duration,
+    is_for_here: bool,
+) -> Option<Use> {
     reads.inputs().into_iter().find(|used| {
         let was_here = |file: Metadata| {
             Duration::new(file.ctime() as u64, file.ctime_nsec() as u32) < submitted_at
@@ -148,7 +153,11 @@ fn first_that_differs_here(reads: &Reads, submitted_at: Duration) -> Option<Use>
         // What lies beside a linked program is entered without its prefix.
         used.depth == Depth::Opened
             && used.path().iter().all(|part| part != "..")
-            && reads.compared(used).next().and_then(|(_, theirs)| theirs).is_some_and(differs)
+            && reads
+                .compared(used)
+                .find(|&(site, _)| is_for_here || crate::rank_view::is_in_folder(site, used.path()))
+                .and_then(|(_, theirs)| theirs)
+                .is_some_and(differs)
     })
 }
 

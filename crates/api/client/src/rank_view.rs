@@ -38,6 +38,13 @@ pub(crate) fn origin(path: &Path) -> Option<Site> {
     original_stamp(path).map(|_| site)
 }
 
+/// Whether this path at this site is where the calling rank's job makes and removes files.
+pub(crate) fn is_in_folder(site: Site, path: &Path) -> bool {
+    env::var(FOLDER_SITE_VARIABLE).is_ok_and(|own| own == site.to_string())
+        && path.is_absolute()
+        && is_shared(path)
+}
+
 impl Client {
     pub(crate) fn is_in_rank(&self) -> bool {
         matches!(self.gateways, Gateways::Relayed(_))
@@ -136,7 +143,7 @@ impl Client {
         Ok(digests == [own.await.expect("hashing does not panic").map_err(Error::Invalid)?])
     }
 
-    async fn inspect_whole(
+    pub(crate) async fn inspect_whole(
         &self,
         site: Site,
         pattern: &Path,

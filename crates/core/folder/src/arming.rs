@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, InodeId, Logged, Operation, Place, RestartFiles, Role, Tree,
-    restart_files::is_of_mpi_io, steps::StepName,
+    doubts::{Doubt, Evidence},
+    restart_files::is_of_mpi_io,
+    steps::StepName,
 };
 
 /// A change to a file that has a [`Role`]. Its rank waits until the sequencer has heard of it.
@@ -53,6 +55,9 @@ pub struct Arming {
     was_begun_by_state: bool,
     /// The files that a step begins by emptying. To write over one only completes it, as with a header.
     emptied: BTreeSet<InodeId>,
+    evidence: Evidence,
+    /// Why the next cut must be skipped, and the file that is in doubt.
+    doubt: Option<(Doubt, PathBuf)>,
 }
 
 /// One rank that changes restart files.
@@ -166,6 +171,8 @@ impl Arming {
             unmarked: None,
             was_begun_by_state: false,
             emptied: BTreeSet::new(),
+            evidence: Evidence::default(),
+            doubt: None,
         }
     }
 
@@ -182,11 +189,49 @@ impl Arming {
                 && writers().all(|writer| writer.first != path)
         };
         self.is_armed()
+            && !self.may_lag(rank, role)
             && self.finishers().all(|writer| !writer.may_have_begun)
             && (!self.is_ambiguous(tree, rank, role, intent)
                 || self.finishers().all(Writer::is_whole))
             && (role == Role::State
                 || self.begins(tree, rank, intent) && !may_be_tidying() && !may_be_late())
+    }
+
+    /// Whether a change to the restart state may be a slower rank's part of the finished step.
+    fn may_lag(&self, rank: Rank, role: Role) -> bool {
+        role == Role::State
+            && self.is_armed()
+            && self.writers.get(&rank).is_none_or(|writer| writer.finished.is_empty())
+            && self.evidence.may_be_late(rank)
+    }
+
+    fn note_doubts(&mut self, tree: &Tree, rank: Rank, role: Role, intent: &Intent, fires: bool) {
+        let moves_finished = matches!(intent, Intent::Operate(Operation::Move { from, to, .. })
+            if self.files.role_at(tree, to) == Some(Role::Restart)
+                && self.finishers().any(|it| tree.at(from).is_some_and(|id| it.finished.contains(&id))));
+        let is_unmarked = role == Role::Restart && !self.files.is_marked();
+        let doubt = if self.may_lag(rank, role) {
+            Some(Doubt::LateRank(rank))
+        } else if is_unmarked && fires && self.evidence.may_be_header(intent) {
+            Some(Doubt::Header)
+        } else {
+            (is_unmarked && self.evidence.note_renaming(intent) && moves_finished)
+                .then_some(Doubt::Renamed)
+        };
+        if let Some(doubt) = doubt {
+            self.doubt = Some((doubt, self.path_in(tree, intent).unwrap_or_default()));
+        }
+        if fires {
+            self.evidence.begin_step();
+        }
+        if role == Role::State {
+            self.evidence.note_changer(rank);
+        }
+    }
+
+    /// Why the cut that is about to be concluded will be skipped, if it may lie within a step.
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubt.as_ref().map(|&(doubt, _)| doubt)
     }
 
     /// Whether a change that seems to begin a marked step names no later one, and so may come
@@ -216,6 +261,8 @@ impl Arming {
     /// [`Role::Restart`] is unfinished until its rank [ends](Self::end) it.
     pub fn announce(&mut self, tree: &Tree, rank: Rank, role: Role, intent: &Intent, fires: bool) {
         let mut begins = role == Role::State || self.begins(tree, rank, intent);
+        let is_backing_up = self.evidence.is_backup(intent);
+        self.note_doubts(tree, rank, role, intent, fires);
         if begins && self.is_ambiguous(tree, rank, role, intent) && !fires {
             let writer = self.writers.entry(rank).or_default();
             begins = writer.is_whole();
@@ -232,7 +279,7 @@ impl Arming {
             }
         }
         let writer = self.writers.entry(rank).or_default();
-        writer.is_backing_up = is_backup(intent);
+        writer.is_backing_up = is_backing_up;
         writer.unfinished += u32::from(role == Role::Restart);
         if begins && !fires && !writer.finished.is_empty() {
             (writer.is_ahead, writer.aftermath) = (true, None);
@@ -318,7 +365,7 @@ impl Arming {
             Intent::Operate(operation) => match &tree.decide(operation.clone()) {
                 Ok((_, Some(Change::Make { at, .. } | Change::Link { at, .. }))) => is_next(at),
                 Ok((_, Some(Change::Move { from, to, .. })))
-                    if is_restart(to) && !is_backup(intent) =>
+                    if is_restart(to) && !self.evidence.is_backup(intent) =>
                 {
                     match tree.at(to) {
                         Some(old) => is_present(old) || is_first(old) && !is_restart(from),
@@ -344,6 +391,7 @@ impl Arming {
             writer.earlier_calls = writer.calls;
         }
         writer.finished.insert(inode);
+        self.evidence.note_finished(inode, writer.written.get(&inode));
         writer.may_have_begun = false;
         writer.first = writer.first.take().or_else(|| tree.path_of(inode));
         if let Some(name) = name {
@@ -412,6 +460,11 @@ impl Arming {
     pub fn observe(&mut self, tree: &Tree, Logged { rank, change, .. }: &Logged) {
         self.judge(tree, *rank, change);
         self.note_written(tree, *rank, change);
+        if let Change::Make { inode, .. } | Change::Set { inode, bytes: Some(0), .. } = change
+            && self.writers.get(rank).is_some_and(|writer| writer.unfinished > 0)
+        {
+            self.evidence.note_renewed(*inode);
+        }
         self.history.record(tree, change);
     }
 
@@ -474,18 +527,10 @@ impl Arming {
                 Writer { unfinished, calls, first, is_numbering, usual_files, ..Writer::default() };
         }
         self.history = History::default();
-        match aftermaths.iter_mut().find_map(|aftermath| aftermath.spoiled_by.take()) {
+        let doubted = self.doubt.take().map(|(_, path)| path);
+        match doubted.or(aftermaths.iter_mut().find_map(|aftermath| aftermath.spoiled_by.take())) {
             Some(name) => Err(name),
             None => Ok(aftermaths.into_iter().flat_map(|aftermath| aftermath.grown).collect()),
         }
     }
-}
-
-/// A draft that is renamed into place makes the same calls as a file that is renamed to a backup
-/// before the next is written. Only the names differ: a backup's is the file's with an ending.
-fn is_backup(intent: &Intent) -> bool {
-    let Intent::Operate(Operation::Move { from, to, .. }) = intent else { return false };
-    let [from, to] = [from, to].map(|place| place.name.to_string_lossy());
-    let ending = to.strip_prefix(&*from);
-    ending.is_some_and(|ending| !ending.is_empty() && !ending.contains(char::is_numeric))
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use gridspan_model::{
-    folder::{Kind, Modified, Original, RawPath},
+    folder::{Consulted, Kind, Modified, Original, RawPath},
     job::Blob,
     mpi::Rank,
 };
@@ -113,6 +113,12 @@ pub enum Change {
     Browsed(InodeId),
     /// A rank has found one of the user's files, folders or links by its name.
     Seen(InodeId),
+    Consulted(Consulted),
+    /// A rank's copy no longer has one of the user's files. One that `is_unread` was surely not moved.
+    Dropped {
+        inode: InodeId,
+        is_unread: bool,
+    },
 }
 
 /// A change, with the rank that made it and its site's time.
@@ -170,6 +176,8 @@ impl Change {
             | Self::Missed(_)
             | Self::Browsed(_)
             | Self::Seen(_)
+            | Self::Consulted(_)
+            | Self::Dropped { .. }
             | Self::Cut { .. }
             | Self::Ended(_) => (None, None, None),
         }

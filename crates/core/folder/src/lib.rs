@@ -7,6 +7,7 @@
 mod arming;
 mod change;
 mod clock;
+mod doubts;
 mod joins;
 mod locks;
 mod mirror;
@@ -21,6 +22,7 @@ mod tree;
 pub use arming::{Arming, Calls, Intent};
 pub use change::*;
 pub use clock::Clock;
+pub use doubts::Doubt;
 pub use joins::{Joins, MOST_SEPARATE_STORES, join};
 pub use locks::{Lock, LockKind, LockOwner, Locks};
 pub use mirror::Mirror;

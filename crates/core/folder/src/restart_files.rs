@@ -143,5 +143,5 @@ pub(crate) fn is_of_mpi_io(name: &Path) -> bool {
 
 fn is_draft(path: &Path) -> bool {
     let name = path.to_string_lossy();
-    ["tmp", "temp", "new", "partial", "~"].iter().any(|ending| name.ends_with(ending))
+    ["tmp", "temp", "new", "part", "partial", "~"].iter().any(|ending| name.ends_with(ending))
 }

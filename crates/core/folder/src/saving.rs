@@ -258,7 +258,11 @@ impl Tree {
             unread.map(|found| (found.path.clone(), found.original.clone())).collect()
         });
         let browsed = self.browsed();
-        (ChangeSet { changes, inputs, missed: missed.collect(), browsed, seen }, left_out)
+        let consulted = self.consulted.iter().cloned().collect();
+        (
+            ChangeSet { changes, inputs, missed: missed.collect(), browsed, seen, consulted },
+            left_out,
+        )
     }
 
     /// Where the same job would find a folder. The next run does not make one that this has left.
@@ -355,6 +359,7 @@ impl Tree {
 
     fn gone_originals(&self) -> impl Iterator<Item = &Found> {
         let gone = self.found.iter().filter(|(id, _)| !self.inodes.contains_key(id));
+        let gone = gone.filter(|(id, _)| self.dropped.get(id) != Some(&true));
         let gone = gone.map(|(_, file)| &**file);
         gone.filter(|file| file.original.kind == Kind::File && file.original.bytes > 0)
     }

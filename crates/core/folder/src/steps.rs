@@ -26,7 +26,7 @@ pub(crate) struct StepName {
 
 impl StepName {
     /// For a pattern with a [`STEP_MARK`]. `fits` is shown the path with a [`BLANK`] for each text
-    /// that begins and ends with a whole number.
+    /// that begins and ends with a whole number, and has no word.
     pub(crate) fn marked(path: String, fits: impl Fn(&str) -> bool) -> Self {
         let numbers = numbers_in(&path);
         let mut readings = BTreeSet::new();
@@ -34,7 +34,7 @@ impl StepName {
             for last in &numbers[index..] {
                 let text = &path[first.start..last.end];
                 let blanked = [&path[..first.start], &path[last.end..]].join(BLANK);
-                if !text.contains('/') && fits(&blanked) {
+                if may_be_step(text) && fits(&blanked) {
                     readings.insert(text.to_owned());
                 }
             }
@@ -72,6 +72,16 @@ impl StepName {
     pub(crate) fn is_of_another_step(&self, other: &Self) -> bool {
         self.is_known() && other.is_known() && self.readings.is_disjoint(&other.readings)
     }
+}
+
+/// A number such as `2.5e-3` and a date such as `01-31T18:00` have one letter, just after a digit.
+/// In `7.u.h5` the letters are a part's name and the file's kind.
+fn may_be_step(text: &str) -> bool {
+    let mut pairs = text.chars().zip(text.chars().skip(1));
+    pairs.all(|(before, letter)| {
+        letter != '/' && !letter.is_alphabetic()
+            || before.is_ascii_digit() && "eET".contains(letter)
+    })
 }
 
 fn numbers_in(text: &str) -> Vec<Range<usize>> {

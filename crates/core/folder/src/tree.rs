@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridspan_model::{
-    folder::{Kind, Modified, Original, RawPath},
+    folder::{Consulted, Kind, Modified, Original, RawPath},
     mpi::Rank,
 };
 use rangemap::RangeMap;
@@ -18,6 +18,9 @@ use crate::{Change, InodeId, Logged, PieceId, Place, Source, Store, Stretch};
 
 /// FUSE keeps the number 1 for the root of each mount.
 const FIRST_INODE: u64 = 2;
+
+/// Each is looked up again when a command attaches to the job.
+const MOST_CONSULTED: usize = 4096;
 
 /// All that the ranks have seen of the user's files, with their changes. A checkpoint saves one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,9 +48,18 @@ pub struct Tree {
     /// The folders that ranks have listed.
     #[serde(default)]
     pub(crate) browsed: BTreeSet<InodeId>,
-    /// All of the user's that they have found by name. `None` if an earlier release began the tree.
+    /// All of the user's that they have found by name. `None` if an earlier release began the tree,
+    /// or not all that they have `consulted` is recorded.
     #[serde(default)]
     pub(crate) seen: Option<BTreeSet<InodeId>>,
+    /// For files that are `repeated` by a write at an offset: their old end, and who wrote past it.
+    #[serde(default)]
+    pub(crate) passed_ends: BTreeMap<InodeId, (u64, Rank)>,
+    #[serde(default)]
+    pub(crate) consulted: BTreeSet<Consulted>,
+    /// For the user's files that have gone from ranks' copies: whether all of those were unread.
+    #[serde(default)]
+    pub(crate) dropped: BTreeMap<InodeId, bool>,
 }
 
 /// One of the user's files, and its absolute path.
@@ -205,6 +217,9 @@ impl Tree {
             missed: BTreeSet::new(),
             browsed: BTreeSet::new(),
             seen: Some(BTreeSet::new()),
+            passed_ends: BTreeMap::new(),
+            consulted: BTreeSet::new(),
+            dropped: BTreeMap::new(),
         };
         let original = Original {
             kind: Kind::Directory,
@@ -262,16 +277,28 @@ impl Tree {
             missed,
             browsed: BTreeSet::new(),
             seen: Some(BTreeSet::new()),
+            passed_ends: BTreeMap::new(),
+            consulted: BTreeSet::new(),
+            dropped: BTreeMap::new(),
         };
         changes.for_each(|it| alone.apply(it, &mut Vec::new()));
         alone.inodes.remove(&id)
     }
 
     pub fn apply(&mut self, Logged { rank, time, change }: &Logged, freed: &mut Vec<Freed>) {
-        self.note_repeats(change);
+        self.note_repeats(*rank, change);
         match change {
             Change::Missed(at) => self.missed.extend(self.at(at).is_none().then(|| at.clone())),
             &Change::Seen(inode) => self.seen.iter_mut().for_each(|seen| _ = seen.insert(inode)),
+            Change::Consulted(found) if self.consulted.len() < MOST_CONSULTED => {
+                self.consulted.insert(found.clone());
+            }
+            Change::Consulted(_) => self.seen = None,
+            Change::Dropped { inode, is_unread } => {
+                if self.found.contains_key(inode) {
+                    *self.dropped.entry(*inode).or_insert(true) &= is_unread;
+                }
+            }
             &Change::Browsed(folder) => _ = self.browsed.insert(folder),
             Change::Listed { folder, first, entries, is_last } => {
                 self.list(*folder, *first, entries, *is_last)
@@ -328,8 +355,9 @@ impl Tree {
     }
 
     /// A program that cuts a file back, or writes over its end, does not have its rows twice. One that
-    /// replaces it by an edited copy that is no shorter may.
-    fn note_repeats(&mut self, change: &Change) {
+    /// replaces it by an edited copy that is no shorter may. Ranks that each rewrite their own
+    /// records publish them in any order, so the old last one may come after a new one.
+    fn note_repeats(&mut self, rank: Rank, change: &Change) {
         let (Some(id), _, given) = change.touches() else { return };
         let length_of = |id| self.inodes.get(&id).map_or(0, |file: &Inode| file.bytes);
         let length = length_of(id);
@@ -338,6 +366,15 @@ impl Tree {
             && length >= length_of(replaced)
         {
             self.overrun.insert(id);
+        }
+        if let Some(&(end, passer)) = self.passed_ends.get(&id)
+            && let Change::Write { stretches, .. } = change
+            && passer != rank
+            && stretches.iter().any(|(range, _)| !range.is_empty() && range.end == end)
+            && let Some(path) = self.path_of(id)
+        {
+            self.passed_ends.remove(&id);
+            self.repeated.remove(&RawPath::new(path));
         }
         if !self.overrun.contains(&id) {
             return;
@@ -352,7 +389,11 @@ impl Tree {
             self.overrun.remove(&id);
         } else if spans.iter().any(|span| span.end > length) {
             self.overrun.remove(&id);
-            self.repeated.extend(self.path_of(id).map(RawPath::new));
+            let is_new = self.path_of(id).is_some_and(|it| self.repeated.insert(RawPath::new(it)));
+            self.passed_ends.remove(&id);
+            if is_new && matches!(change, Change::Write { .. }) {
+                self.passed_ends.insert(id, (length, rank));
+            }
         }
     }
 
@@ -371,6 +412,18 @@ impl Tree {
         };
         path.extend(way.iter().rev().map(|id| &*self.inodes[id].name));
         Some(path)
+    }
+
+    /// As [`path_of`](Self::path_of), but by a name that it still has. That may take a search.
+    pub fn path_to(&self, id: InodeId) -> Option<PathBuf> {
+        self.inode(id)?;
+        if self.place_of(id).is_none_or(|place| self.at(&place) == Some(id)) {
+            return self.path_of(id);
+        }
+        self.inodes.iter().find_map(|(&folder, inode)| {
+            let (name, _) = inode.entries.iter().find(|&(_, &entry)| entry == id)?;
+            Some(self.path_of(folder)?.join(&**name))
+        })
     }
 
     /// The working directory and the shares.

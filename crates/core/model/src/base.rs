@@ -44,6 +44,8 @@ pub enum Question {
         stamp: u64,
         block: u64,
     },
+    /// Answered with [`Answer::Same`] if the file is empty, whatever its stamp.
+    CheckEmpty,
 }
 
 /// The answer to a [`Query`].

@@ -126,6 +126,17 @@ pub struct ChangeSet {
     /// All that they have found by name, and not read. `None` for a job of an earlier release.
     #[serde(default)]
     pub seen: Option<Vec<(RawPath, Original)>>,
+    #[serde(default)]
+    pub consulted: Vec<Consulted>,
+}
+
+/// What a rank has found at a site, for a job that it submits.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Consulted {
+    pub site: crate::Site,
+    pub pattern: RawPath,
+    /// Of the paths, lengths and stamps of the files that matched.
+    pub digest: crate::Digest,
 }
 
 /// One of the user's folders that ranks have listed.

@@ -171,6 +171,9 @@ pub enum Recall {
     Pages(InodeId, Range<u64>),
     /// The same for what it has written by other means. Only nodes that may map the file are told.
     Written(InodeId, Range<u64>),
+    /// The same for one write with `O_DSYNC`. The file's maker is not told for that alone, or each
+    /// write of MPI-IO would cross a link.
+    Synced(InodeId, Range<u64>),
     /// A rank has moved this folder.
     Place(InodeId),
 }

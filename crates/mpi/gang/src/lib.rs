@@ -52,14 +52,14 @@ pub fn are_here(marks: &Marks) -> bool {
 }
 
 /// The marked folders. Each is opened once, so that its mark and its identity are the same folder's.
-fn pin(marks: &Marks) -> Option<Vec<Pinned>> {
+fn pin(marks: &Marks) -> Option<Vec<(Pinned, File)>> {
     let pin = |folder: &std::path::PathBuf| {
         let flags = OFlags::PATH | OFlags::DIRECTORY;
         let opened = File::from(rustix::fs::open(folder, flags, Mode::empty()).ok()?);
         let name = Path::new("/proc/self/fd").join(opened.as_raw_fd().to_string());
         let target = name.join(&marks.name).read_link().ok()?;
         (name.read_link().ok()? == *folder && target == marks.user.to_string()).then_some(())?;
-        Pinned::new(folder.clone(), &opened).ok()
+        Some((Pinned::new(folder.clone(), &opened).ok()?, opened))
     };
     let is_mark = is_state(marks.name.as_ref()) && !marks.name.contains('/');
     is_mark.then(|| marks.folders.iter().map(pin).collect())?

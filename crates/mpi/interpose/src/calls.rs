@@ -64,9 +64,6 @@ forward! { counting; Isend(a b c d e f g) Issend(a b c d e f g) Irecv(a b c d e 
 forward! { exchanging;
     Send(a b c d e f) Ssend(a b c d e f) Rsend(a b c d e f) Recv(a b c d e f g) Mrecv(a b c d e)
     Sendrecv(a b c d e f g h i j k l) Sendrecv_replace(a b c d e f g h i)
-    Neighbor_allgather(a b c d e f g) Neighbor_allgatherv(a b c d e f g h)
-    Neighbor_alltoall(a b c d e f g) Neighbor_alltoallv(a b c d e f g h i)
-    Neighbor_alltoallw(a b c d e f g h i)
 }
 
 forward! { waiting;
@@ -129,7 +126,8 @@ pub fn starting(call: impl FnOnce() -> c_int) -> c_int {
     code
 }
 
-fn exchanging(call: impl FnOnce() -> c_int) -> c_int {
+/// Makes a blocking call that sends or receives.
+pub fn exchanging(call: impl FnOnce() -> c_int) -> c_int {
     counting(|| waiting(call))
 }
 

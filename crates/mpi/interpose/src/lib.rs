@@ -44,7 +44,7 @@ use std::{
 use gridspan_rank::{Node, World};
 pub use {
     abi::is,
-    calls::yielding,
+    calls::{exchanging, yielding},
     checkpoint::{count_collective_call, uncounted},
     waiting::{waiting, without_sleeping},
 };

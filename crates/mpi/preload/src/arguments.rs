@@ -82,7 +82,7 @@ impl Even {
 
 impl Blocks {
     /// The length of one rank's block.
-    fn bytes(self, rank: Rank) -> Option<u64> {
+    pub fn bytes(self, rank: Rank) -> Option<u64> {
         fn entry<T: Copy>(array: *const T, rank: Rank) -> Option<T> {
             // SAFETY: MPI demands an entry for each rank.
             (!array.is_null()).then(|| unsafe { *array.add(rank as usize) })

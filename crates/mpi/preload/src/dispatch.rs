@@ -6,7 +6,7 @@ use gridspan_interpose::{count_collective_call, timing::timed, uncounted};
 
 use crate::{
     arguments::Arguments,
-    call::{Call, Kind, within_site},
+    call::{Call, Kind, balance, within_site},
     collectives::Task,
     communicator::Communicator,
     process::Process,
@@ -30,9 +30,9 @@ pub unsafe fn dispatch(
     };
     // SAFETY: no program frees a communicator during a call on it.
     let Some(communicator) = (unsafe { Communicator::of(process, handle) }) else {
-        return vendor();
+        return balance::note_groups(vendor(), handle, &arguments);
     };
-    within_site::note(communicator, kind, &arguments);
+    within_site::note(communicator, kind, true, &arguments);
     if communicator.size() == process.world.site_of.len() {
         count_collective_call();
     }
@@ -89,11 +89,14 @@ pub unsafe fn dispatch_request(
     request: *mut Handle,
     vendor: impl FnOnce() -> c_int,
 ) -> c_int {
+    let Some(process) = Process::get().filter(|_| !request.is_null()) else { return vendor() };
+    // SAFETY: no program frees a communicator during a call on it.
+    let Some(communicator) = (unsafe { Communicator::of(process, handle) }) else {
+        return balance::note_groups(vendor(), handle, &arguments);
+    };
+    within_site::note(communicator, kind, false, &arguments);
     // SAFETY: promised by the caller.
     let ours = || unsafe {
-        let process = Process::get().filter(|_| !request.is_null())?;
-        let communicator = Communicator::of(process, handle)?;
-        within_site::note(communicator, kind, &arguments);
         (communicator.name.get().is_some() && is_ours(communicator, &arguments)).then_some(())?;
         let (signature, task) = arguments.describe(kind, communicator)?;
         request.write(requests::make((handle, communicator), signature, task, form));

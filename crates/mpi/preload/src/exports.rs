@@ -2,11 +2,11 @@
 
 use std::ffi::c_int;
 
-use gridspan_interpose::waiting;
+use gridspan_interpose::{exchanging, waiting};
 
 use crate::{
     arguments::{Arguments, Blocks, Even, Numbers, ResultCounts},
-    call::Kind,
+    call::{Kind, balance::note_neighbours},
     dispatch::{dispatch, dispatch_request},
     requests::Form,
     vendor::{Handle, export},
@@ -29,6 +29,20 @@ macro_rules! replace {
         export!(["MPI_" "MPIX_"] concat!($name, "_init", $suffix),
             ($($parameter: $type,)* on: Handle, info: Handle, request: *mut Handle), |vendor| {
             dispatch_request(Kind::$kind, on, $arguments, Form::Persistent(info), request, vendor)
+        });
+    };
+}
+
+/// A neighbourhood collective is the vendor's, and only has its counts noted.
+macro_rules! count {
+    ($name:literal $non_blocking:literal $suffix:literal,
+     ($($parameter:ident: $type:ty),*) => $sent:expr, $expected:expr) => {
+        export!(concat!($name, $suffix), ($($parameter: $type,)* on: Handle), |vendor| {
+            note_neighbours(exchanging(vendor), on, $sent, $expected)
+        });
+        export!(concat!($non_blocking, $suffix),
+            ($($parameter: $type,)* on: Handle, request: *mut Handle), |vendor| {
+            note_neighbours(vendor(), on, $sent, $expected)
         });
     };
 }
@@ -84,6 +98,30 @@ macro_rules! replace_counted {
             => Arguments::Alltoall(
                 Blocks::Mixed(from, $numbers(sent), $numbers(sent_at), sent_as),
                 Blocks::Mixed(to, $numbers(taken), $numbers(taken_at), taken_as)));
+        count!("Neighbor_allgather" "Ineighbor_allgather" $suffix,
+            (from: Address, sent: $count, sent_as: Handle,
+             to: Address, taken: $count, taken_as: Handle)
+            => row(from, sent, sent_as), row(to, taken, taken_as));
+        count!("Neighbor_allgatherv" "Ineighbor_allgatherv" $suffix,
+            (from: Address, sent: $count, sent_as: Handle,
+             to: Address, taken: *const $count, taken_at: *const $count, taken_as: Handle)
+            => row(from, sent, sent_as),
+                Blocks::Uneven(to, $numbers(taken), $numbers(taken_at), taken_as));
+        count!("Neighbor_alltoall" "Ineighbor_alltoall" $suffix,
+            (from: Address, sent: $count, sent_as: Handle,
+             to: Address, taken: $count, taken_as: Handle)
+            => row(from, sent, sent_as), row(to, taken, taken_as));
+        count!("Neighbor_alltoallv" "Ineighbor_alltoallv" $suffix,
+            (from: Address, sent: *const $count, sent_at: *const $count, sent_as: Handle,
+             to: Address, taken: *const $count, taken_at: *const $count, taken_as: Handle)
+            => Blocks::Uneven(from, $numbers(sent), $numbers(sent_at), sent_as),
+                Blocks::Uneven(to, $numbers(taken), $numbers(taken_at), taken_as));
+        // Its offsets are of another type, and are never read here.
+        count!("Neighbor_alltoallw" "Ineighbor_alltoallw" $suffix,
+            (from: Address, sent: *const $count, sent_at: *const $count, sent_as: *const Handle,
+             to: Address, taken: *const $count, taken_at: *const $count, taken_as: *const Handle)
+            => Blocks::Mixed(from, $numbers(sent), $numbers(sent_at), sent_as),
+                Blocks::Mixed(to, $numbers(taken), $numbers(taken_at), taken_as));
         replace!("Scan" "Iscan" $suffix, Scan,
             (from: Address, to: Address, count: $count, datatype: Handle, operator: Handle)
             => reduce(from, to, datatype, operator,

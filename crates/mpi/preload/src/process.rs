@@ -15,7 +15,7 @@ use gridspan_rank::protocol::Request;
 use gridspan_rank::{Node, Rank, World};
 
 use crate::{
-    call::{Call, Kind, Signature, within_site},
+    call::{Call, Kind, Signature, balance, within_site},
     collectives,
     communicator::{self, Communicator, CommunicatorId},
     inter_site::Transport,
@@ -183,6 +183,7 @@ extern "C" fn end(_: Handle, _: c_int, _: *mut c_void, _: *mut c_void) -> c_int 
         collectives::barrier(&Call::open(world, world.next_own_call(), signature));
     }
     world.inspect(|world| within_site::finish(world));
+    world.inspect(|world| balance::finish(world));
     SUCCESS
 }
 

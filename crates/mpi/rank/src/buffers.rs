@@ -44,10 +44,17 @@ pub(crate) fn flush() -> Vec<UnflushedFile> {
         std::mem::transmute::<*mut c_void, Option<extern "C" fn(c_int) -> bool>>(found)
     };
     let unflushed = |descriptor| {
-        let is_compressed = compressed.contains(&descriptor);
+        let is_compressed = compressed.contains(&descriptor) || is_named_as_archive(descriptor);
         (is_compressed || holds_rows?(descriptor)).then(|| describe(descriptor, is_compressed))?
     };
     written_files().into_iter().filter_map(unflushed).collect()
+}
+
+/// Whatever library writes such a file keeps rows to itself, and ends the file only as it closes it.
+fn is_named_as_archive(descriptor: c_int) -> bool {
+    let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+    let endings = ["gz", "tgz", "bz2", "xz", "zst", "lz4", "zip"];
+    path.extension().is_some_and(|own| endings.iter().any(|ending| own == *ending))
 }
 
 /// `None` for a file that no checkpoint holds, such as one in `$TMPDIR`.

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Priority, Route, codec, mpi::Rank};
+use gridspan_model::{Priority, Route, codec, folder::Consulted, mpi::Rank};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::libraries::Build;
@@ -87,6 +87,8 @@ pub enum Request {
     Progress { collective: u64, messages: u64 },
     /// Comes before a checkpoint or the end of a restart file. Answered with `()`.
     Unflushed(Vec<UnflushedFile>),
+    /// The rank has looked for the input of a job that it submits. Answered with `()`.
+    Consulted(Consulted),
 }
 
 /// A file for which a rank holds bytes that only the program itself can write out.

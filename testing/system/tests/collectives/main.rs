@@ -155,6 +155,26 @@ fn ranks_that_disagree_within_one_site_stop_the_job_and_are_named() {
 }
 
 #[test]
+fn so_do_ranks_that_disagree_with_their_neighbours_or_another_group() {
+    let lab = lab();
+    for mpi in MPIS {
+        compile(&lab, &format!("mpicc.{mpi}"), "unbalanced.c");
+        let (near, far) = ("--sites north", "--map-by round-robin");
+        for (place, how) in
+            [(near, "none"), (far, "none"), (near, "ring"), (far, "line"), (near, "groups")]
+        {
+            let job = format!("timeout 120 gridspan mpirun -n 3 {place} ./program {how}");
+            let output = lab.attempt("north", &job);
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert_eq!(output.status.success(), how == "none", "{mpi}, {how}: {said}");
+            assert_eq!(said.contains("ranks disagree"), how != "none", "{mpi}, {how}: {said}");
+        }
+    }
+    let job = "! timeout 120 gridspan mpirun -n 3 --sites north ./program blocking 2>&1";
+    assert!(lab.run("north", job).contains("rank 1 called MPI_Barrier without blocking"));
+}
+
+#[test]
 fn the_habits_of_programs_under_the_stock_launcher_do_no_harm() {
     let lab = lab();
     for mpi in MPIS {

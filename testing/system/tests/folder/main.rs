@@ -115,6 +115,8 @@ fn another_nodes_appends_do_not_cut_into_a_long_one() {
     lab.run(HOME, &format!("cp {SOURCES}/append.py . && head -c 12M /dev/urandom >record"));
     let job = "timeout 600 gridspan mpirun -n 2 --sites north /usr/bin/python3 append.py";
     assert_eq!(lab.run(HOME, job), "True\n");
+    lab.run(HOME, &format!("cp {SOURCES}/pieces.py . && head -c 8M /dev/urandom >record"));
+    assert_eq!(lab.run(HOME, &job.replace("append.py", "pieces.py")), "True\n");
 }
 
 /// The file is too short for any node to be out of its parent's reach, however they are timed.

@@ -125,6 +125,24 @@ fn a_cancel_waits_for_a_site_that_is_away_and_then_saves_its_files() {
     assert_eq!(["north", "east"].map(|name| user.read(name)), ["\0"; 2]);
 }
 
+#[test]
+fn a_cancel_saves_the_files_of_the_sites_in_reach_if_another_stays_away() {
+    let user = User::at("north");
+    user.run("echo shots >survey");
+    let script = r#"printf "\0" >$GRIDSPAN_SITE; [ $GRIDSPAN_SITE != east ] || rm survey
+        : >ready.$GRIDSPAN_RANK; until [ $(ls ready.* | wc -l) = 3 ]; do sleep .05; done
+        echo up; exec sleep 600"#;
+    let options = "-n 3 --sites north,east,west --map-by round-robin --outage-limit 15";
+    let mut job = user.start("away", &format!("{options} sh -c '{script}'"));
+    job.wait_for_lines(3);
+    user.lab.event(r#"{ do = "partition", sites = ["east"] }"#);
+    user.run("gridspan cancel away");
+    job.expect_exit(1);
+    assert_eq!(["north", "west", "survey"].map(|name| user.read(name)), ["\0", "\0", "shots\n"]);
+    let said = user.read("away.err");
+    assert!(!user.path("east").exists() && said.contains("ranks at east wrote"), "{said}");
+}
+
 /// The user's folder is in no export, so only their command could give the start of `log`. That is
 /// too long to have come whole with a stray read.
 #[test]

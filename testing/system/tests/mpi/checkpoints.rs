@@ -181,17 +181,12 @@ fn a_line_that_has_not_ended_is_in_the_checkpoint() {
     assert!(sorted(&job.output()) == ["0", "0", "1", "1"].map(|rank| rank.repeat(4000)));
 }
 
-/// The program takes whatever it finds for a whole step. On one machine it is killed before its `rest`.
 #[test]
-fn a_program_that_trusts_half_a_step_finds_the_same_half_after_a_crash_on_one_machine() {
+fn a_header_that_is_written_last_is_in_the_checkpoint() {
     let user = &User::at("north");
-    let (start, rest) = ("echo 0 cells >state", "printf 1 1<>state");
-    let look = "grep -H . state*";
-    let crash = format!("bash -c '{start}; kill -9 $$; {rest}'");
-    let alone = user.run(&format!("mkdir alone; cd alone; {crash}; {look}"));
-    let script = [&format!("{start}; {rest}"), look];
+    let script = ["echo 0 cells >state; printf 1 1<>state; :>state", "cat state"];
     let job = across_restart((user, "header"), "--checkpoint-on 'state*'", script, (1, 0));
-    assert_eq!(job.output(), alone);
+    assert_eq!(job.output(), "1 cells\n");
 }
 
 #[test]
@@ -200,6 +195,10 @@ fn a_backup_begins_the_next_step() {
     let script = ["echo 1 >state; mv state state.old; echo 2 >state", "grep -H . state*"];
     let job = across_restart((user, "backup"), "--checkpoint-on 'state*'", script, (1, 0));
     assert_eq!(job.output(), "state:1\n");
+    let steps = "echo 1 >state; for step in 2 3; do mv state state.1; echo $step >state; done";
+    let script = [steps, "grep -H . state*"];
+    let job = across_restart((user, "numbered"), "--checkpoint-on 'state*'", script, (1, 0));
+    assert_eq!(job.output(), "state:2\nstate.1:1\n");
 }
 
 #[test]
@@ -401,6 +400,22 @@ for step in 1, 2, 3:
     let job = across_restart((user, "packed"), options, script, (1, 0));
     assert_eq!(job.output(), "1\n1\n");
     wait_for_words(&job, "table is packed");
+
+    let zlib = r#"
+import ctypes
+zlib = ctypes.CDLL("libz.so.1")
+zlib.gzopen.restype = ctypes.c_void_p
+for step in 1, 2, 3:
+    for name in b"table.gz", b"state.gz":
+        file = ctypes.c_void_p(zlib.gzopen(name, b"a" if name == b"table.gz" else b"w"))
+        zlib.gzputs(file, b"%d\n" % step)
+        if step == 1 or name == b"state.gz": zlib.gzclose(file)
+"#;
+    fs::write(user.path("zlib_table.py"), zlib).unwrap();
+    let script = ["/usr/bin/python3 ../zlib_table.py", "zcat table.gz state.gz"];
+    let job = across_restart((user, "zlib"), "--checkpoint-on state.gz", script, (1, 0));
+    assert_eq!(job.output(), "1\n1\n");
+    wait_for_words(&job, "table.gz is packed");
 
     let fortran = "open(10, file='table', asynchronous='yes'); write(10, *, asynchronous='yes') 1; wait(10)\n\
                    do i = 1, 2; open(9, file='state'); write(9, *) i; close(9); end do\nend\n";

@@ -330,3 +330,15 @@ open({count:?}, 'w').write(str(count))"
     job.expect_exit(0);
     assert_eq!(job.output().len().to_string(), fs::read_to_string(count).unwrap());
 }
+
+#[test]
+fn an_empty_lock_file_may_be_emptied_again_while_the_job_runs() {
+    let user = User::at("north");
+    user.run(": >lock; touch -d 2020-01-01 lock");
+    let script = format!("flock lock echo up; until [ -e {} ]; do sleep .05; done", user.gate());
+    let mut job = user.start("job", &format!("-n 1 sh -c '{script}'"));
+    job.wait_for_lines(1);
+    user.run("flock 9 9>lock");
+    user.open_gate();
+    job.expect_exit(0);
+}

@@ -312,3 +312,37 @@ fn a_job_that_a_rank_submits_has_the_files_that_the_rank_sees_and_obeys_their_ex
     let said = user.run(&format!("survey=$PWD/survey; cd work; {job}"));
     assert_eq!(said, "unchanged 0\ncorrected 2\nmodel 2\npattern 0\nshare 2\n");
 }
+
+#[test]
+fn a_ranks_job_reads_no_older_model_than_the_rank_has_wherever_the_rank_runs() {
+    let user = User::at("north");
+    let rank = r#"
+        job() { gridspan run --sites north --tasks 1 -b par=par --reduce concat -o out -- \
+            sh -c 'head -c 1 $(cat {par})' >/dev/null 2>&1 && cat out || printf refused; }
+        job; printf '1\0' >model; job
+    "#;
+    fs::write(user.path("rank"), rank).unwrap();
+    for site in ["north", "east"] {
+        user.run(r"printf '0\0' >model; echo $PWD/model >par");
+        assert_eq!(user.mpirun(&format!("-n 1 --sites {site} sh rank")), ["0refused"], "{site}");
+    }
+}
+
+#[test]
+fn an_id_knows_the_inputs_of_the_jobs_that_its_ranks_have_submitted() {
+    let user = User::at("north");
+    user.lab.run("east", "mkdir shots; echo monday >shots/1");
+    let shots = user.lab.run("east", "printf %s $PWD/shots");
+    let rank = format!(
+        "gridspan run --input 'east:{shots}/*' --split file --reduce concat -o image -- cat >&2; cat image"
+    );
+    fs::write(user.path("rank"), rank).unwrap();
+    let job = "--id night -n 1 --sites north sh rank";
+    assert_eq!([user.mpirun(job), user.mpirun(job)], [["monday"]; 2]);
+    user.lab.run("east", "echo tuesday >shots/2");
+    user.fails(job, 2, "shots/*");
+    user.lab.run("east", "rm shots/2");
+    assert_eq!(user.mpirun(job), ["monday"]);
+    user.lab.run("east", "echo wednesday >shots/1");
+    user.fails(job, 2, "shots/*");
+}

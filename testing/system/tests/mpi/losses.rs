@@ -107,6 +107,57 @@ fn a_share_in_the_users_home_is_in_that_of_ranks_that_work_in_place() {
     assert_eq!(User::at("north").run(&script), "shots\n");
 }
 
+#[test]
+fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folder() {
+    let user = User::at("north");
+    let job = "timeout 300 gridspan mpirun --in-place --max-restarts 0 -n 1 sh -c";
+    for (script, code, kept) in [
+        ("mv sur* /tmp", 5, "tmp/survey"),
+        ("mkdir ~/raw; mv sur* ~/raw", 1, "home/raw/survey"),
+        ("mv sur* /tmp; exit 3", 3, "tmp/survey"),
+        ("mv sur* /tmp; kill -9 $$", 1, "tmp/survey"),
+    ] {
+        user.run("rm -rf run; mkdir run; echo shots >run/survey");
+        let said = user.run(&format!("cd run; {job} '{script}' 2>&1; echo $?"));
+        assert!(said.ends_with(&format!("\n{code}\n")), "{said}");
+        let look = format!("cat run/left-by-job-*/{kept} 2>/dev/null; true");
+        wait_until(script, || user.run(&look) == "shots\n");
+    }
+    let sound = "echo 1 | tee $TMPDIR/scratch ~/.lesshst >result; : >/tmp/lock";
+    assert_eq!(user.run(&format!("mkdir sound; cd sound; {job} '{sound}' && ls")), "result\n");
+}
+
+#[test]
+fn a_cache_is_not_taken_for_a_file_that_a_rank_has_removed_from_its_copy_unread() {
+    let user = User::at("north");
+    let job = "--no-shared-folder -n 2 --sites north sh -c";
+    let cache = "mkdir -p ~/.cache; echo x >~/.cache/fonts";
+    user.run("seq 99 >old.log");
+    user.mpirun(&format!("{job} '{cache}; rm old.log'"));
+    assert!(!user.path("old.log").exists());
+    for away in ["mv old.log $TMPDIR", "gzip <old.log >~/.cache/log", "ln old.log $TMPDIR"] {
+        user.run("seq 99 >old.log");
+        let script = format!("{cache}; [ $GRIDSPAN_RANK = 0 ] || {away}; rm -f old.log");
+        user.fails(&format!("{job} '{script}'"), 5, "old.log");
+        assert_eq!(user.read("old.log").lines().count(), 99, "{away}");
+    }
+}
+
+#[test]
+fn an_empty_file_or_another_as_long_does_not_stand_for_one_that_is_in_scratch() {
+    let user = User::at("north");
+    for (id, options, then) in [
+        ("empty", "", ": >survey"),
+        ("empty-copy", "--no-shared-folder", ": >survey"),
+        ("touched", "--no-shared-folder", "touch other"),
+    ] {
+        user.run("rm -f survey*; echo shots >survey; echo fresh >other");
+        let job = format!("--id {id} {options} -n 1 sh -c 'mv survey $TMPDIR; {then}'");
+        user.fails(&job, 5, "survey");
+        assert_eq!(user.run("cat survey*"), "shots\n");
+    }
+}
+
 /// The first start's write fails unchecked. The disk is full for long enough to be seen under load.
 #[test]
 fn a_disk_that_has_been_full_costs_neither_a_checkpoint_nor_a_file() {
@@ -185,6 +236,19 @@ fn so_is_one_that_a_node_without_rank_0_had_there_at_a_checkpoint() {
     job.kill_rank(0);
     job.expect_exit(5);
     assert_eq!(user.read("survey"), "shots\n");
+}
+
+#[test]
+fn so_is_one_whose_unfinished_successor_is_as_long_in_the_last_checkpoint() {
+    let user = User::at("north");
+    user.run("echo shots >survey");
+    let take = user.lab.checkpoint();
+    let script = format!("mv survey $TMPDIR; truncate -s 6 survey; {take}; exec sleep 600");
+    let mut job = user.start("job", &format!("-n 1 --max-restarts 0 sh -c '{script}'"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    job.kill_rank(0);
+    job.expect_exit(1);
+    assert_eq!(user.read("survey.before-job"), "shots\n");
 }
 
 #[test]

@@ -52,6 +52,7 @@ impl Client {
         }
         let saved = self.change_set(id).await?.unwrap_or_default();
         self.require_same_folder(id, work, folder, &saved)?;
+        self.require_same_consulted(id, &saved.consulted).await?;
         match installations {
             Comparison::Unknown(why) => Err(unconfirmed(id, &why)),
             _ if saved.seen.is_none() => {

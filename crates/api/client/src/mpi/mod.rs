@@ -1,6 +1,7 @@
 //! MPI jobs: describing one, acting as its ranks' terminal, and fetching the files that they leave.
 
 mod console;
+mod consulted;
 pub(crate) mod folder;
 mod input;
 mod inputs;

@@ -268,6 +268,8 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
         (on, "*{step}", "u100 v100 | v200 u200 | u300", false),
         (on, "r.{step}", "r.1 r.1 r.1 | r.2 r.2 | r.1 r.1", false),
         (on, "r.{step}", "r.0.5 | r.0.75 | r.1", false),
+        (on, "r.{step}", "r.1e-05 | r.2.5E+01 | r.01-31T18", false),
+        (on, "r.{step}", "r.1.u.h5 r.1.v.h5 r.2.u.h5 r.2.v.h5", true),
         (on, "r.{step}.*", "r.0.5.1 r.0.5.2 r.0.7.1 r.0.7.2 | r.1.1 r.1.2", false),
         (on, "d0?_{step}", "d01_01-31_18:00 d02_01-31_18:00 | d01_02-01_00:00", false),
         (on, "r.{step}.*", "+ r.1.u + r.1.v + r.2.u + r.2.v | + r.3.u + r.3.v | +", false),
@@ -306,9 +308,12 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
 fn a_draft_that_has_no_step_is_no_restart_file() {
     let files = RestartFiles::new(&Trigger::On("r.{step}".into()), &[]).unwrap().unwrap();
     let mut job = Job::new();
-    for (name, role) in
-        [("r.7", Some(Role::Restart)), ("r.7.hdr", Some(Role::Restart)), ("r.7.tmp", None)]
-    {
+    for (name, role) in [
+        ("r.7", Some(Role::Restart)),
+        ("r.7.hdr", Some(Role::Restart)),
+        ("r.7.tmp", None),
+        ("r.7.part", None),
+    ] {
         let place = job.place(name).unwrap();
         assert_eq!(files.role_at(job.mirror.head(), &place), role, "{name}");
     }
@@ -375,4 +380,103 @@ fn files_of_one_marked_step_may_follow_different_collective_calls() {
         assert_eq!(job.save(rank, name, calls), None);
     }
     assert_eq!(job.save(1, "r.2.b", 3), Some(Ok(())));
+}
+
+#[test]
+fn ranks_that_rewrite_their_records_in_any_order_have_none_twice() {
+    let end = GIVEN.len() as u64 + 3;
+    let (next, last) = (write("1/a", Some(end)), write("1/a", Some(end - 3)));
+    let whole = Act::Write("1/a".into(), Some(0), vec![1; end as usize + 3]);
+    for (later, is_named) in [
+        ([(0, &next), (1, &last)], false),
+        ([(1, &last), (0, &next)], false),
+        ([(0, &next), (0, &last)], true),
+        ([(0, &next), (1, &whole)], true),
+        ([(0, &next), (1, &write("1/a", Some(0)))], true),
+    ] {
+        let mut job = Job::watching(Trigger::On("restart".into()), &[]);
+        job.save(0, "restart", 0);
+        job.perform(1, &last);
+        assert_eq!(job.save(0, "restart", 0), Some(Ok(())));
+        job.mirror = Mirror::new(job.mirror.checkpoint(1).unwrap(), 1);
+        later.iter().for_each(|(rank, act)| job.perform(*rank, act).unwrap());
+        assert_eq!(job.mirror.head().repeated().count(), usize::from(is_named), "{later:?}");
+    }
+}
+
+/// Each list has a bar wherever a cut fires. `new` makes or empties the restart file and writes it,
+/// `all` and `head` write over all or some of it, and `A>B` renames.
+#[test]
+fn a_header_or_a_numbered_backup_is_not_taken_for_the_next_step() {
+    for (is_there, steps) in [
+        (false, "new head | new head | new head"),
+        (true, "new head | new head | new head"),
+        (false, "new | all | all"),
+        (false, "new head | head | head"),
+        (false, "new r>r.1 new | r>r.1 new | r>r.1 new"),
+        (false, "new r>r.1 new r>r.2 new r>r.3 new"),
+    ] {
+        let (mut job, mut found) = (Job::watching(Trigger::On("r*".into()), &[]), Vec::new());
+        is_there.then(|| job.perform(0, &write("r", None)));
+        for word in steps.split(' ').filter(|&word| word != "|") {
+            let inode = job.find("r").map(|(inode, _)| inode);
+            let (intent, acts, name) = match (word.split_once('>'), inode) {
+                (Some((old, new)), _) => {
+                    let [from, to] = [old, new].map(|name| job.place(name).unwrap());
+                    let intent = Intent::Operate(Operation::Move { from, to, may_replace: true });
+                    (intent, vec![Act::Move(old.into(), new.into())], new)
+                }
+                (_, None) => {
+                    found.extend(job.save(0, "r", 0).into_iter().flatten().map(|_| "|"));
+                    found.push(word);
+                    continue;
+                }
+                (_, Some(inode)) if word == "new" => {
+                    let acts = vec![Act::Truncate("r".into(), 0), write("r", Some(0))];
+                    (Intent::Truncate(inode, 0), acts, "r")
+                }
+                (_, Some(inode)) => {
+                    let bytes = if word == "all" { 3 } else { 1 };
+                    let act = Act::Write("r".into(), Some(0), vec![1; bytes]);
+                    (Intent::Write(inode, 0..bytes as u64), vec![act], "r")
+                }
+            };
+            let fired = job.announce(0, Role::Restart, intent);
+            found.extend(fired.into_iter().flatten().map(|_| "|").chain([word]));
+            acts.iter().for_each(|act| job.perform(0, act).unwrap());
+            let finished = job.find(name).map(|(inode, _)| inode);
+            job.arming.as_mut().unwrap().end(job.mirror.head(), 0, finished, Calls::default());
+        }
+        assert_eq!(found.join(" "), steps);
+    }
+}
+
+/// Rank 0 writes its field and then the restart file. Rank 1's field comes anywhere in each step.
+#[test]
+fn a_slower_ranks_field_is_never_saved_a_step_behind() {
+    sequences(&[0, 1, 2], 5, |places| {
+        let mut job = Job::watching(Trigger::On("restart".into()), &["a"]);
+        let (mut steps, mut cuts) = ([0; 3], 0);
+        for &place in places {
+            let mut order = vec![0, 2];
+            order.insert(place, 1);
+            for file in order {
+                let fired = match ["0/a", "1/a"].get(file) {
+                    Some(path) => {
+                        let field = Intent::Continue(job.find(path).unwrap().0);
+                        let fired = job.announce(file as Rank, Role::State, field);
+                        job.perform(file as Rank, &write(path, None));
+                        fired
+                    }
+                    None => job.save(0, "restart", 0),
+                };
+                if fired == Some(Ok(())) {
+                    assert_eq!(steps, [steps[0]; 3], "{places:?}");
+                    cuts += 1;
+                }
+                steps[file] += 1;
+            }
+        }
+        assert!(cuts == 4 || places.contains(&2), "{places:?}");
+    });
 }

@@ -85,6 +85,37 @@ pub enum GangCommand {
     Store(FileSet),
     /// A rank has failed: end all of them, and say whether anything was lost.
     Stop,
+    /// As `List` of [`FileSet::Printed`], for a cancelled job that does without these sites.
+    ListWithout(PartSet),
+}
+
+impl GangCommand {
+    pub fn lists(self) -> Option<FileSet> {
+        match self {
+            Self::List(file_set) => Some(file_set),
+            Self::ListWithout(_) => Some(FileSet::Printed),
+            Self::Store(_) | Self::Stop => None,
+        }
+    }
+}
+
+/// Some of the first 64 parts of an incarnation, by their places.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSet(u64);
+
+impl PartSet {
+    pub fn of(places: &[u16]) -> Option<Self> {
+        let add = |set: u64, &place: &u16| Some(set | 1u64.checked_shl(place.into())?);
+        places.iter().try_fold(0, add).map(Self)
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = u16> {
+        (0..64).filter(move |place| self.0 >> place & 1 == 1)
+    }
 }
 
 /// What a gateway reports about gangs.

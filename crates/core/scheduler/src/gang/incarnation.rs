@@ -9,7 +9,8 @@ use gridspan_model::{
 };
 
 use gridspan_protocol::gang::{
-    Contents, Failure, FileSet, GangCommand, GangStatus, RECOVERY_TIME, Record, Step, Waiting,
+    Contents, Failure, FileSet, GangCommand, GangStatus, PartSet, RECOVERY_TIME, Record, Step,
+    Waiting,
 };
 
 /// What the sites report of one incarnation's ranks, and the command that they are to carry out.
@@ -19,6 +20,8 @@ pub struct LiveIncarnation {
     command: Option<GangCommand>,
     /// A site has come nearer to stopping its ranks since this was last asked.
     has_progressed: bool,
+    /// The sites that a cancelled job saves its files without. They are no longer among `sites`.
+    left_out: PartSet,
 }
 
 struct Member {
@@ -43,6 +46,7 @@ impl LiveIncarnation {
             sites: parts.iter().map(member).collect(),
             command: None,
             has_progressed: false,
+            left_out: PartSet::default(),
         }
     }
 
@@ -87,9 +91,9 @@ impl LiveIncarnation {
 
     pub fn command_for(&self, gateway: Peer) -> Option<GangCommand> {
         let listed = self.sites.get(&gateway)?.listed.as_ref();
-        self.command.filter(|&command| match command {
-            GangCommand::List(wanted) => listed.is_none_or(|(file_set, _)| *file_set != wanted),
-            GangCommand::Store(_) | GangCommand::Stop => true,
+        self.command.filter(|command| match command.lists() {
+            Some(wanted) => listed.is_none_or(|(file_set, _)| *file_set != wanted),
+            None => true,
         })
     }
 
@@ -109,23 +113,67 @@ impl LiveIncarnation {
                 return Some(Verdict::Fail(first));
             }
         }
+        self.leave_out_silent_sites(now, record);
         if let Some(why) = self.loss(now) {
             return Some(Verdict::Commit(Step::Halt(why)));
         }
         let is_stopped = self.has_stopped();
         self.command = match (first, record.draft.as_ref()) {
             (Some(_), Some((FileSet::Printed, _))) => Some(GangCommand::Store(FileSet::Printed)),
+            (Some(_), _) if !self.left_out.is_empty() => {
+                Some(GangCommand::ListWithout(self.left_out))
+            }
             (Some(_), _) if is_stopped => Some(GangCommand::List(FileSet::Printed)),
             (Some(_), _) => Some(GangCommand::Stop),
             (None, _) => self.next_command(record, finished),
         };
         match self.command? {
             GangCommand::List(file_set) => self.draft(file_set),
+            GangCommand::ListWithout(_) => self.draft(FileSet::Printed),
             GangCommand::Store(file_set) if self.is_stored(file_set) => {
                 Some(Verdict::Commit(Step::Seal(file_set)))
             }
             GangCommand::Store(_) | GangCommand::Stop => None,
         }
+    }
+
+    /// A cancelled job gets no restart, so what the sites in reach have written is saved without the
+    /// rest. That needs the first site, which has the folder's log. A checkpoint is preferred, since
+    /// it is of one instant and a program can go on from it.
+    fn leave_out_silent_sites(&mut self, now: Time, record: &Record) {
+        let is_due = *record.is_cancelled
+            && self.work.folder.is_some()
+            && record.checkpoint.contents.changes.manifest.is_none()
+            && self.command == Some(GangCommand::Stop);
+        let Some((_, live)) = record.live().filter(|_| is_due) else { return };
+        let limit = self.work.outage_limit.saturating_add(RECOVERY_TIME);
+        let silence = |part: &Part| self.sites.get(&part.gateway).map(|it| now - it.reported_at);
+        // Sites that were cut off together have last reported within a round of each other.
+        let is_away = |part: &Part| silence(part).is_some_and(|it| it > self.work.outage_limit);
+        let has_stopped = |part: &Part| {
+            let status = self.sites.get(&part.gateway).and_then(|it| it.status.as_ref());
+            status.is_some_and(|status| status.stopped)
+        };
+        let away = (0..).zip(&live.parts).filter(|(_, part)| is_away(part));
+        let (places, gateways): (Vec<u16>, Vec<Peer>) =
+            away.map(|(at, it)| (at, it.gateway)).unzip();
+        if live.parts.iter().any(|part| silence(part) > Some(limit))
+            && !places.contains(&0)
+            && live.parts.iter().all(|part| is_away(part) || has_stopped(part))
+            && let Some(left_out) = PartSet::of(&places)
+        {
+            self.left_out = left_out;
+            self.sites.retain(|gateway, _| !gateways.contains(gateway));
+        }
+    }
+
+    /// Says whose files a cancelled job has been saved without, if any.
+    pub fn shortfall(&self, parts: &[Part]) -> Option<String> {
+        let sites = self.left_out.iter().map(|place| parts[usize::from(place)].gateway.site);
+        let sites = Vec::from_iter(sites.map(|site| site.to_string())).join(" and ");
+        (!sites.is_empty()).then(|| {
+            format!("what its ranks at {sites} wrote has not been saved: they were out of reach")
+        })
     }
 
     fn is_stored(&self, file_set: FileSet) -> bool {

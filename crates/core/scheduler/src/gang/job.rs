@@ -295,7 +295,12 @@ impl GangJob {
         let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
         Some(match halt.or_else(|| run.next_verdict(now, record))? {
             Verdict::Commit(step) => Command::Gang(gang, step),
-            Verdict::Fail(_) if *record.is_cancelled => self.end(Outcome::Cancelled, 1),
+            Verdict::Fail(_) if *record.is_cancelled => {
+                let shortfall = record.live().and_then(|(_, live)| run.shortfall(&live.parts));
+                let mpi = self.job_record.progress.mpi.get_or_insert_default();
+                mpi.shortfall = shortfall.or(mpi.shortfall.take());
+                self.end(Outcome::Cancelled, 1)
+            }
             // `MPI_Abort` may be given 0, or 256.
             Verdict::Fail(it) => self.end(Outcome::Failed(it.message), it.exit_code.max(1)),
         })

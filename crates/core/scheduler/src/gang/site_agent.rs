@@ -108,9 +108,9 @@ impl SiteAgent {
     pub fn report(&self) -> BTreeMap<GangId, GangStatus> {
         let status = |gang: &Gang| {
             let mut status = gang.status.clone();
-            status
-                .listed
-                .take_if(|(file_set, _)| gang.command != Some(GangCommand::List(*file_set)));
+            status.listed.take_if(|(file_set, _)| {
+                gang.command.and_then(GangCommand::lists) != Some(*file_set)
+            });
             status
         };
         self.gangs.iter().map(|(&id, gang)| (id, status(gang))).collect()

@@ -17,6 +17,7 @@ mod private;
 mod program;
 mod ranks;
 mod reads;
+mod rescue;
 mod room;
 mod scratch;
 mod service;
@@ -91,6 +92,8 @@ struct RankLauncher {
     /// What they read outside their folder, once they are about to start.
     reads: OnceLock<reads::Reads>,
     private: OnceLock<Arc<PrivateFolders>>,
+    /// Only under `--in-place`.
+    rescue: OnceLock<Arc<rescue::Rescue>>,
     /// The user's files that had to be fetched, once they have been.
     fetched: OnceLock<Vec<FetchedFile>>,
     /// The job's own software, once it has been unpacked.
@@ -223,6 +226,7 @@ impl RankLauncher {
             view: OnceLock::new(),
             reads: OnceLock::new(),
             private: OnceLock::new(),
+            rescue: OnceLock::new(),
             fetched: OnceLock::new(),
             software: OnceLock::new(),
             folder: OnceLock::new(),
@@ -267,6 +271,7 @@ impl RankLauncher {
 
     /// Called when the ranks have ended.
     async fn publish_files(&self) {
+        rescue::run(self).await;
         if let Some(folder) = self.folder.get() {
             let is_cancelled = self.is_cancelled().await;
             // A file that was cut short in `$TMPDIR` may have been moved into the folder.

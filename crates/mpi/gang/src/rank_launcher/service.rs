@@ -204,6 +204,10 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             super::unflushed::note(launcher, from, files).await;
             wire::write(&mut stream, &()).await
         }
+        Request::Consulted(found) => {
+            launcher.folder.get().inspect(|folder| folder.note_consulted(from, found));
+            wire::write(&mut stream, &()).await
+        }
         Request::ClientApi => relay(launcher, &mut stream, ChannelToProxy::ClientApi).await,
     }
 }

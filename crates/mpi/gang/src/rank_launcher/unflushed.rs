@@ -21,6 +21,8 @@ pub async fn note(launcher: &RankLauncher, rank: Rank, files: Vec<UnflushedFile>
     let mut reports = Vec::new();
     for file in files {
         let written = match launcher.folder.get() {
+            // That is the one which the rank is about to close.
+            Some(folder) if folder.is_restart_file(InodeId(file.inode)).await => continue,
             Some(folder) => folder.last_write(InodeId(file.inode), rank).await,
             None => None,
         };

@@ -35,6 +35,7 @@ use super::{
     in_place,
     private::PrivateFolders,
     program::Program,
+    rescue::{LastRescue, Rescue},
 };
 use crate::{lock, tasks::BackgroundDrop};
 
@@ -47,6 +48,8 @@ pub struct Workspace {
     pub programs: BTreeMap<usize, Program>,
     environment: Vec<(String, String)>,
     directory: PathBuf,
+    /// It must be dropped before the sandbox.
+    _rescue: Option<LastRescue>,
     pub sandbox: Sandbox,
     /// The cores and GPUs of the ranks, once the chunks that had them have ended.
     pub slots: Vec<Slot>,
@@ -70,6 +73,7 @@ impl Workspace {
         policy.readable.extend(software.iter().map(|it| it.path.clone()));
         policy.counted.push(launcher.scratch.root().into());
         policy.writable.push(launcher.scratch.root().into());
+        let mut in_place = None;
         let sandbox = match (&*work.folder, &work.in_place) {
             (Some(folder), _) if folder.is_copied() => {
                 Folder::copy_for_ranks(launcher, &mut policy).await?;
@@ -83,7 +87,7 @@ impl Workspace {
             }
             (None, terms) => {
                 let terms = terms.as_ref().context("the job has no folder")?;
-                in_place::grant(launcher, terms, &mut policy).await?;
+                in_place = Some(in_place::grant(launcher, terms, &mut policy).await?);
                 let sandbox = Sandbox::start(&policy).await?;
                 link_from_home(terms.home.as_deref(), terms.writable.clone(), &sandbox.home())?;
                 sandbox
@@ -129,7 +133,11 @@ impl Workspace {
             programs
                 .insert(program, Program::locate(launcher, words, search_path, &directory).await?);
         }
-        Ok(Self { programs, environment, directory, sandbox, slots: Vec::new() })
+        let _rescue = in_place.map(|directory| {
+            let rescue = Rescue::new(launcher, directory, private.clone(), sandbox.view().clone());
+            LastRescue(launcher.rescue.get_or_init(|| rescue.into()).clone())
+        });
+        Ok(Self { programs, environment, directory, _rescue, sandbox, slots: Vec::new() })
     }
 
     /// All the programs' words, and the variables that they share.

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_model::{NodeId, mpi::Trigger};
-use gridspan_protocol::gang::{Contents, FileSet, GangCommand, GangStatus, Waiting};
+use gridspan_protocol::gang::{Contents, FileSet, GangCommand, GangStatus, PartSet, Waiting};
 use gridspan_transport::wire;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
@@ -122,6 +122,7 @@ impl<'a> Aggregator<'a> {
             Event::Said(node, message) => self.hear(node, message),
             Event::Shared(gateway, contribution) => self.fences.add_site(gateway, contribution),
             Event::Command(GangCommand::List(file_set)) => self.list(file_set),
+            Event::Command(GangCommand::ListWithout(sites)) => self.list_without(sites),
             Event::Command(GangCommand::Store(file_set)) => self.store(file_set),
             Event::Command(GangCommand::Stop) | Event::End => self.stop(),
             Event::Stored(file_set) if self.has_listed(file_set) => {
@@ -232,6 +233,18 @@ impl<'a> Aggregator<'a> {
         self.tell(&ToRankLauncher::List(file_set), &asked);
         (self.status.listed, self.listing) = (None, Some((file_set, asked, known)));
         self.finish_listing();
+    }
+
+    /// A listing that an earlier scheduler has asked for may rest on other sites' packs.
+    fn list_without(&mut self, sites: PartSet) {
+        if self.asked != Some(FileSet::Printed) {
+            let _ = self.proxy.left_out.set(sites);
+            self.proxy.folder.iter().for_each(|folder| folder.end_for(sites));
+        }
+        match self.proxy.left_out.get() == Some(&sites) {
+            true => self.list(FileSet::Printed),
+            false => self.handle(Event::Lost("a site was lost while the files were saved".into())),
+        }
     }
 
     fn finish_listing(&mut self) {

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeSet,
     io,
+    path::Path,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,7 +12,7 @@ use std::{
 };
 
 use futures::future::{join_all, try_join_all};
-use gridspan_folder::{Calls, Clock, InodeId, Intent, Role, STEP_MARK};
+use gridspan_folder::{Calls, Clock, Doubt, InodeId, Intent, Role, STEP_MARK};
 use gridspan_model::{Peer, Priority, Route, mpi::Rank};
 use gridspan_protocol::{call::Call, gang::GangCall};
 use gridspan_transport::{Stream, wire};
@@ -84,21 +85,36 @@ pub async fn announce(proxy: &Arc<SiteProxy>, rank: Rank, role: Role, intent: In
     if !fires {
         return;
     }
+    let doubt = sequencer::with_arming(proxy, |arming, _| arming.doubt());
     match sequencer::cut(proxy, false) {
         Ok(()) => count(proxy, &mut latest).await,
         Err(name) => {
-            explain(
-                proxy,
-                &format!(
-                    "{} was overwritten or removed after the restart file was finished, so a \
-                     restart would mix two steps. Name it with --restart-files, if each step \
-                     changes it before the restart file",
-                    name.display()
-                ),
-            );
+            why_skipped(&name, doubt).inspect(|why| explain(proxy, why));
             sweep(proxy, Sweep::Skipped).await;
         }
     }
+}
+
+/// `None` if the user need change nothing, since the next step's checkpoint will be taken.
+fn why_skipped(file: &Path, doubt: Option<Doubt>) -> Option<String> {
+    let file = file.display();
+    Some(match doubt {
+        Some(Doubt::Header) => return None,
+        Some(Doubt::Renamed) => format!(
+            "{file} may be a backup, or a new restart file. Give a pattern that matches no backup \
+             and no draft, as in 'restart' or 'restart.{STEP_MARK}'"
+        ),
+        Some(Doubt::LateRank(rank)) => format!(
+            "rank {rank} changed {file} only after the restart file, so that may be of either \
+             step. Have the ranks meet in a barrier before the restart file is written, or call \
+             gridspan_checkpoint()"
+        ),
+        None => format!(
+            "{file} was overwritten or removed after the restart file was finished, so a restart \
+             would mix two steps. Name it with --restart-files, if each step changes it before \
+             the restart file"
+        ),
+    })
 }
 
 /// Returns once whatever any rank does next comes after the end of a change to a restart file.

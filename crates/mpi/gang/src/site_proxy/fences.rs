@@ -109,7 +109,10 @@ pub async fn receive(proxy: &SiteProxy, from: Peer, mut stream: Stream) -> io::R
 
 impl SiteProxy {
     pub(super) fn lose_path(&self, gateway: Peer, outcome: io::Result<()>) {
-        if let Err(error) = outcome {
+        let is_needless = |place| self.launch.parts[usize::from(place)].gateway == gateway;
+        if let Err(error) = outcome
+            && !self.left_out().any(is_needless)
+        {
             self.note(Event::Lost(format!("{} lost {gateway}: {error}", self.me().site)));
         }
     }

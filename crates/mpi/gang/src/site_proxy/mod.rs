@@ -24,7 +24,7 @@ use std::{
 };
 
 use gridspan_model::{NodeId, Peer, mpi::Rank};
-use gridspan_protocol::gang::{Failure, GangCall, GangId, GangStatus, Launch};
+use gridspan_protocol::gang::{Failure, GangCall, GangId, GangStatus, Launch, PartSet};
 use gridspan_scheduler::gang::GangEffect;
 use gridspan_transport::Stream;
 use tokio::sync::{mpsc, watch};
@@ -58,6 +58,8 @@ struct SiteProxy {
     over: CancellationToken,
     /// The user has cancelled the job.
     cancelled: CancellationToken,
+    /// The sites that it is saved without.
+    left_out: OnceLock<PartSet>,
     terminal: Terminal,
     calls: Mutex<calls::Calls>,
     cache: files::Cache,
@@ -209,6 +211,7 @@ impl SiteProxy {
             cache,
             base: Base::default(),
             cancelled: CancellationToken::new(),
+            left_out: OnceLock::new(),
         })
     }
 
@@ -225,6 +228,11 @@ impl SiteProxy {
 
     fn me(&self) -> Peer {
         self.services.fabric().peer()
+    }
+
+    /// The places among the parts of the sites that a cancelled job is saved without.
+    fn left_out(&self) -> impl Iterator<Item = u16> {
+        self.left_out.get().copied().unwrap_or_default().iter()
     }
 
     fn gateway_of(&self, rank: Rank) -> Option<Peer> {

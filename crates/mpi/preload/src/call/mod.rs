@@ -3,6 +3,7 @@
 //! Every call begins in the same way: each rank's claim is checked by its parent in the site, and
 //! each leader's by all other leaders. So any disagreement between ranks is detected.
 
+pub mod balance;
 mod signature;
 pub mod within_site;
 

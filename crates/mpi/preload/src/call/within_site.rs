@@ -39,7 +39,7 @@ struct Notes {
     /// All members of a communicator add a hash of each call, and its rank 0 takes off as many as
     /// there are members. So the site's checksums add up to 0 if all agree.
     checksum: u64,
-    recent: VecDeque<(CommunicatorId, Range<u64>, Signature)>,
+    recent: VecDeque<(CommunicatorId, Range<u64>, (Signature, bool))>,
 }
 
 fn notes() -> MutexGuard<'static, Notes> {
@@ -50,8 +50,9 @@ fn is_checked(process: &Process) -> bool {
     process.site_ranks.len() > 1
 }
 
-/// Notes a call, unless its communicator spans sites.
-pub fn note(on: &Communicator, kind: Kind, arguments: &Arguments) {
+/// Notes a call, unless its communicator spans sites. To the vendor, one that `blocks` never matches
+/// one that does not.
+pub fn note(on: &Communicator, kind: Kind, blocks: bool, arguments: &Arguments) {
     if on.spans_sites() || on.size() == 1 || !is_checked(on.process) {
         return;
     }
@@ -73,11 +74,13 @@ pub fn note(on: &Communicator, kind: Kind, arguments: &Arguments) {
     notes.count += 1;
     match (on.name.get(), notes.recent.back_mut()) {
         (Some(name), Some((last, numbers, same)))
-            if (name, signature, number) == (&*last, *same, numbers.end) =>
+            if (name, (signature, blocks), number) == (&*last, *same, numbers.end) =>
         {
             numbers.end += 1
         }
-        (name, _) => notes.recent.extend(name.map(|&name| (name, number..number + 1, signature))),
+        (name, _) => {
+            notes.recent.extend(name.map(|&name| (name, number..number + 1, (signature, blocks))))
+        }
     }
     if notes.recent.len() > RECENT_CALLS {
         notes.recent.pop_front();
@@ -93,14 +96,9 @@ pub fn finish(world: &Communicator) {
     if !is_checked(process) {
         return;
     }
-    note(world, Kind::Finalize, &Arguments::Barrier);
-    let (mut own, mut sum) = (notes().checksum, 0u64);
-    // SAFETY: this is the function's signature, and each buffer holds one word.
-    must(waiting(|| unsafe {
-        let reduce = original!("Allreduce", (*mut u64, *mut u64, c_int, Handle, Handle, Handle));
-        reduce(&mut own, &mut sum, 1, MPI.word, MPI.sum, process.site)
-    }));
-    if sum != 0 {
+    note(world, Kind::Finalize, true, &Arguments::Barrier);
+    let own = notes().checksum;
+    if sum(process, own) != 0 {
         report(process);
         thread::sleep(NAMING_TIME);
         process::stop(
@@ -109,12 +107,23 @@ pub fn finish(world: &Communicator) {
     }
 }
 
+/// Of one word from each rank at this site, wrapping.
+pub fn sum(process: &Process, mut own: u64) -> u64 {
+    let mut sum = 0;
+    // SAFETY: this is the function's signature, and each buffer holds one word.
+    must(waiting(|| unsafe {
+        let reduce = original!("Allreduce", (*mut u64, *mut u64, c_int, Handle, Handle, Handle));
+        reduce(&mut own, &mut sum, 1, MPI.word, MPI.sum, process.site)
+    }));
+    sum
+}
+
 fn report(process: &Process) {
     let recent = notes().recent.clone();
-    let calls = recent.iter().map(|(communicator, numbers, signature)| RecentCall {
+    let calls = recent.iter().map(|(communicator, numbers, (signature, blocks))| RecentCall {
         communicator: communicator.to_string(),
         numbers: numbers.clone(),
-        what: signature.to_string(),
+        what: format!("{signature}{}", if *blocks { "" } else { " without blocking" }),
     });
     let _ = process.node.ask::<()>(&Request::Calls(calls.collect()));
 }

@@ -18,7 +18,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use rustix::{
-    fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fstat, open, openat, statx},
+    fs::{
+        AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fstat, open, openat, removexattr, statx,
+    },
     mount::{self, MountFlags},
     process::{getegid, geteuid},
 };
@@ -54,6 +56,30 @@ impl Programs {
     /// Starts a thread that looks up a path as the programs would, and returns the length that Linux
     /// then has for it.
     pub fn look_up(&self, path: PathBuf) -> io::Result<thread::JoinHandle<Option<u64>>> {
+        self.visit(path, |file| {
+            fstat(file).ok()?;
+            let known = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            Some(statx(file, "", known, StatxFlags::SIZE).ok()?.stx_size)
+        })
+    }
+
+    /// Starts a thread that asks to remove an extended attribute of a file. Linux passes that on to
+    /// the mount only between two writes to the file.
+    pub fn remove_attribute(
+        &self,
+        path: PathBuf,
+        name: &'static str,
+    ) -> io::Result<thread::JoinHandle<Option<()>>> {
+        self.visit(path, move |file| {
+            removexattr(format!("/proc/thread-self/fd/{}", file.as_raw_fd()), name).ok()
+        })
+    }
+
+    fn visit<T: Send + 'static>(
+        &self,
+        path: PathBuf,
+        act: impl FnOnce(&OwnedFd) -> Option<T> + Send + 'static,
+    ) -> io::Result<thread::JoinHandle<Option<T>>> {
         let flags = OFlags::PATH | OFlags::CLOEXEC;
         let roots = Vec::from_iter(self.processes().map(|process| process.join("root")));
         let kept = self.0.as_raw_fd();
@@ -63,9 +89,7 @@ impl Programs {
             for name in path.iter().skip(1) {
                 folder = openat(folder, name, flags | OFlags::NOFOLLOW, Mode::empty()).ok()?;
             }
-            fstat(&folder).ok()?;
-            let known = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-            Some(statx(folder, "", known, StatxFlags::SIZE).ok()?.stx_size)
+            act(&folder)
         };
         thread::Builder::new().name("lookup".into()).spawn(walk)
     }

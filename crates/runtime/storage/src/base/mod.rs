@@ -121,6 +121,11 @@ impl Server {
         match *what {
             Question::List => handle?.list().map(Answer::Listing).map_err(|it| refusal(path, it)),
             Question::Check { stamp } => file(stamp).map(|_| Answer::Same),
+            Question::CheckEmpty => match &handle {
+                Ok(it) if it.found.is_file() && it.found.len() == 0 => Ok(Answer::Same),
+                Ok(_) | Err(Refusal::Missing) => Err(Refusal::Changed),
+                Err(other) => Err(other.clone()),
+            },
             Question::Extent { stamp, extent, wants_bytes } => {
                 let (handle, mut digests) = (file(stamp)?, Vec::new());
                 let (first, mut last) = (extent.saturating_mul(EXTENT_BLOCKS), None);

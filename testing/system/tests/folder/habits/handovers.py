@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import mmap
 import os
 import struct
 import threading
@@ -15,6 +16,9 @@ world = MPI.COMM_WORLD
 def offsets_after_a_cut() -> list[int]:
     ends = []
     with open("spool", "ab", 0) as spool, open("spool.lock", "a") as guard:
+        if world.rank == 0:
+            os.link("spool", "snapshot")
+            os.unlink("snapshot")
         for turn in range(8):
             world.Barrier()
             if turn % 2 == world.rank:
@@ -94,7 +98,27 @@ def deadlocks() -> int:
     return world.allreduce(found)
 
 
+def counts_beside_synced_writes() -> int:
+    with open(os.open("counter", os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o644), "r+b", 0) as file:
+        if world.rank == 0:
+            file.truncate(4096)
+        world.Barrier()
+        file.read(1)
+        with mmap.mmap(file.fileno(), 4096) as cells:
+            for turn in range(20):
+                count = cells[0]
+                world.Barrier()
+                if turn % 2 == world.rank == 0:
+                    os.pwrite(file.fileno(), bytes([count + 1]), 0)
+                elif turn % 2 == world.rank:
+                    cells[0] = count + 1
+                    cells.flush()
+                world.Barrier()
+            return cells[0]
+
+
 for habit in (
+    counts_beside_synced_writes,
     offsets_after_a_cut,
     a_close_moves_a_date,
     locks_refused_after_a_close,

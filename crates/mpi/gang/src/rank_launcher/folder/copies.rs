@@ -280,6 +280,9 @@ impl Folder {
                 }
             }
             copy.note(&name, inode, original(&path)?);
+            if attributes.maker.is_none() && attributes.bytes > 0 {
+                lock(&self.unread).watch(&path, rank, inode);
+            }
             Ok(())
         };
         let filled: Result<()> =
@@ -437,6 +440,8 @@ impl Folder {
         let Some(((inode, was), at)) = known.zip(copy.place(name)) else { return };
         if was.is_none_or(|was| was.kind != Kind::Directory) {
             if !lock(&copy.of_others).contains(&inode) {
+                let is_unread = lock(&self.unread).was_destroyed(rank, inode);
+                self.record(rank, Change::Dropped { inode, is_unread });
                 self.record(rank, Change::Remove { inode, at });
             }
         } else if now.is_some_and(|now| now.kind == Kind::Directory) {

@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Folder, Outcome,
+    appends::BETWEEN_WRITES,
     handles::Handle,
     names::place,
     open_file::OpenFile,
@@ -407,6 +408,11 @@ impl Filesystem for Mount {
                 let handle = folder.handle(number.0)?;
                 let _reading = handle.file.reading.read().await;
                 if handle.is_uncached() && !folder.is_alone {
+                    // Only a mapping has Linux cache such a file.
+                    if process.is_none() {
+                        let mapping = folder_protocol::Request::MayMap(handle.file.id, handle.rank);
+                        let _ = folder.proxy.ask(mapping).await;
+                    }
                     handle.file.refresh(folder).await?;
                 }
                 let run_start = lock(&folder.handles).note_read(number.0, offset, end);
@@ -482,6 +488,17 @@ impl Filesystem for Mount {
             },
             |()| reply.ok()
         )
+    }
+
+    fn removexattr(&self, _: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (folder, id) = (self.0.folder.clone(), self.0.id(inode));
+        let file = lock(&folder.handles).file(id).filter(|_| name == BETWEEN_WRITES);
+        self.run(async move {
+            if let Some(file) = file {
+                file.publish(&folder, None).await;
+            }
+            reply.error(Errno::EOPNOTSUPP)
+        })
     }
 
     fn fallocate(

@@ -253,7 +253,9 @@ impl Folder {
     /// Returns once no rank here can see what another node has changed as it was before.
     pub async fn obey(&self, recall: Recall) {
         let (inode, range) = match recall {
-            Recall::Pages(inode, range) | Recall::Written(inode, range) => (inode, range),
+            Recall::Pages(inode, range)
+            | Recall::Written(inode, range)
+            | Recall::Synced(inode, range) => (inode, range),
             Recall::Place(folder) => return self.follow(folder).await,
         };
         let file = lock(&self.handles).file(inode);

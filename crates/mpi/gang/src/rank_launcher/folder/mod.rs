@@ -5,6 +5,7 @@
 //! or syncs the file, unlocks it or takes a checkpoint, and otherwise once a second.
 
 mod aliases;
+mod appends;
 mod copies;
 mod fuse;
 mod handles;
@@ -18,6 +19,7 @@ mod proxy;
 mod restarts;
 mod server;
 mod unlocked;
+mod unread;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -34,7 +36,10 @@ use anyhow::{Context, Result, ensure};
 use fuser::Errno;
 use gridspan_executor::sandbox::{Policy, Programs, Sandbox};
 use gridspan_folder::{Change, Found, Freed, InodeId, Refusal, mount_points};
-use gridspan_model::mpi::{Rank, Trigger};
+use gridspan_model::{
+    folder::Consulted,
+    mpi::{Rank, Trigger},
+};
 use gridspan_rank::protocol::FOLDER_LOCK_MARK;
 use tokio::{
     sync::{SetOnce, watch},
@@ -110,6 +115,7 @@ pub struct Folder {
     notes: Mutex<BTreeSet<String>>,
     /// Each rank's own copy, if the folder is not mounted.
     copies: BTreeMap<Rank, copies::RankCopy>,
+    unread: Mutex<unread::Unread>,
 }
 
 impl Folder {
@@ -171,6 +177,7 @@ impl Folder {
             has_stored: AtomicBool::new(false),
             storing_ended: launcher.over.child_token(),
             notes: Mutex::default(),
+            unread: Mutex::default(),
             copies: (spec.ranks.keys().filter(|_| shared.is_copied()))
                 .map(|&rank| (rank, copies::RankCopy::new(launcher.scratch.directory(rank))))
                 .collect(),
@@ -246,7 +253,11 @@ impl Folder {
         loop {
             sleep(PUBLISH_EVERY).await;
             for file in self.open_files() {
-                file.publish_if_named(&self).await;
+                if !file.publish_if_named(&self).await
+                    && let Some(launcher) = self.launcher.upgrade()
+                {
+                    launcher.spawn(self.clone().publish_between_writes(file));
+                }
             }
         }
     }
@@ -293,6 +304,13 @@ impl Folder {
     /// Sends a change without waiting for its answer. It reaches the site before any later request.
     fn record(&self, rank: Rank, change: Change) {
         drop(self.proxy.ask(Request::Submit(rank, Submission::Record(change))));
+    }
+
+    pub fn note_consulted(&self, rank: Rank, found: Consulted) {
+        // No longer pattern matches anything.
+        if found.pattern.as_os_str().len() <= libc::PATH_MAX as usize {
+            self.record(rank, Change::Consulted(found));
+        }
     }
 
     /// A rank reads one of the user's files, which must not change from now on.

@@ -111,7 +111,7 @@ impl Folder {
         None
     }
 
-    async fn path_of(&self, folder: InodeId) -> Option<PathBuf> {
+    pub(super) async fn path_of(&self, folder: InodeId) -> Option<PathBuf> {
         let Ok(Reply::Path(path)) = self.proxy.ask(Request::Path(folder)).await else {
             return None;
         };

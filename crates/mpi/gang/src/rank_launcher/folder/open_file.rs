@@ -20,7 +20,7 @@ use gridspan_model::{base, folder::Modified, mpi::Rank};
 use rangemap::RangeMap;
 use tokio::sync::{Mutex, RwLock, watch};
 
-use super::{Folder, Outcome, handles::Handle};
+use super::{Folder, Outcome, appends, handles::Handle};
 use crate::{
     folder_protocol::{
         Attributes, BLOCK_BYTES, PAGE, Recall, Reply, Request, Submission, blocks_of, nanoseconds,
@@ -33,12 +33,6 @@ const FIRST_STRETCHES: usize = 256;
 
 /// Blocks of a file that is about to be removed, on their way from other nodes.
 const COPIED_AT_ONCE: usize = 16;
-
-/// Linux hands a long write over in parts of at least this length, and does not mark the last.
-const LEAST_PART_BYTES: usize = 124 << 10;
-
-/// The next part is waited for so many turns of the regular publishing.
-const PART_PATIENCE_TURNS: u8 = 10;
 
 /// A file that keeps changing while its length is looked up is not guarded by the lock in hand.
 const MOST_LOOKUPS: usize = 4;
@@ -59,6 +53,8 @@ pub struct OpenFile {
     recalling: Mutex<()>,
     /// How many of its requests wait for the sequencer's leave, perhaps with a page locked.
     held: watch::Sender<usize>,
+    /// Held while the regular publishing waits for the end of an append.
+    pub awaiting_append: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -79,8 +75,8 @@ struct State {
     drafts: BTreeMap<Rank, Draft>,
     /// When one of those was last written.
     drafted: Modified,
-    /// For so many more turns, the latest append may be only a part of one.
-    unended_turns: u8,
+    /// The latest append may be only a part of one.
+    may_go_on: bool,
     /// Linux surely knows that the file is at least this long.
     known_bytes: u64,
     /// Another node has cut it short, and Linux may not know.
@@ -100,7 +96,7 @@ struct Draft {
 impl OpenFile {
     pub fn new(id: InodeId) -> Self {
         let (state, reading, kernel, recalling, held) = Default::default();
-        Self { id, state, reading, kernel, recalling, held }
+        Self { id, state, reading, kernel, recalling, held, awaiting_append: Mutex::default() }
     }
 
     /// Takes in what other nodes have published.
@@ -340,14 +336,16 @@ impl OpenFile {
     }
 
     /// Nobody else can read a file that has no name, so its draft is written over in place.
-    pub async fn publish_if_named(&self, folder: &Folder) {
+    /// Returns false if an append may be under way, into which another node's could then cut.
+    pub async fn publish_if_named(&self, folder: &Folder) -> bool {
         let mut state = self.state.lock().await;
-        match state.unended_turns.checked_sub(1) {
-            // Another node's append could come between the parts.
-            Some(turns) => state.unended_turns = turns,
-            None if state.is_named() => state.publish(folder, self.id, None),
-            None => {}
+        if state.is_named() && !state.drafts.is_empty() {
+            if state.may_go_on {
+                return false;
+            }
+            state.publish(folder, self.id, None);
         }
+        true
     }
 
     /// Does a `removal` that takes the file's last name. The site then forgets where its bytes are,
@@ -654,8 +652,7 @@ impl State {
         bytes: &[u8],
     ) -> io::Result<()> {
         self.note_written(offset.map(|start| start..start + bytes.len() as u64));
-        let may_go_on = offset.is_none() && bytes.len() >= LEAST_PART_BYTES && !folder.is_alone;
-        self.unended_turns = if may_go_on { PART_PATIENCE_TURNS } else { 0 };
+        self.may_go_on = offset.is_none() && !folder.is_alone && !appends::is_whole(bytes);
         let is_in_pages = !folder.bypasses_cache(handle.flags);
         self.write(folder, handle.file.id, handle.rank, offset, bytes, is_in_pages)
     }

@@ -236,6 +236,10 @@ impl Folder {
         true
     }
 
+    pub async fn is_restart_file(&self, id: InodeId) -> bool {
+        self.role_in(&Intent::Continue(id)).await == Some(Role::Restart)
+    }
+
     /// When this node last wrote to a file. `None` unless the rank has it open for writing.
     pub async fn last_write(&self, id: InodeId, rank: Rank) -> Option<Modified> {
         let is_open = lock(&self.handles).is_written_by(id, rank, None);

@@ -18,7 +18,7 @@ use super::{
     handles::{Handle, effective},
 };
 use crate::{
-    folder_protocol::{Attributes, Reply},
+    folder_protocol::{Attributes, Recall, Reply},
     lock,
 };
 
@@ -158,6 +158,12 @@ impl Server {
         // No `close` need follow the end of a mapping.
         if is_mapped || handle.is_uncached() || folder.restarts.writes_through() {
             file.publish(folder, Some(rank)).await;
+        }
+        if let Some(start) =
+            offset.filter(|_| handle.is_uncached() && !is_mapped && !folder.is_alone)
+        {
+            let synced = Recall::Synced(file.id, start..start + bytes.len() as u64);
+            let _ = folder.proxy.recall(synced).await;
         }
         Ok(())
     }

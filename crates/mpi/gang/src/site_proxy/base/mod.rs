@@ -157,8 +157,16 @@ impl Base {
         pins.retain(|(path, _)| !replaced.contains(path));
         let mut unchecked =
             HashSet::<RawPath>::from_iter(pins.iter().map(|(path, _)| path.clone()));
+        // A lock file is emptied anew by whoever takes the lock.
+        let empty = files.iter().filter(|(_, file)| file.bytes == 0);
+        let empty = &HashSet::<RawPath>::from_iter(empty.map(|(path, _)| RawPath::new(path)));
         let check = |(path, stamp): (RawPath, u64)| async move {
-            let query = Query { path, what: Question::Check { stamp } };
+            let what = if empty.contains(&path) {
+                Question::CheckEmpty
+            } else {
+                Question::Check { stamp }
+            };
+            let query = Query { path, what };
             (base.links.ask(&query, Route::Any, |_| {}).await, query.path)
         };
         let mut checks = stream::iter(pins).map(check).buffer_unordered(8 * CALLS_AT_ONCE).boxed();

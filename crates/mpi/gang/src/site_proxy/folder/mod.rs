@@ -25,7 +25,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::Call,
-    gang::{GangCall, Launch},
+    gang::{GangCall, Launch, PartSet},
 };
 use gridspan_transport::{Stream, wire};
 use tokio::sync::{
@@ -111,6 +111,13 @@ impl Folder {
     /// All of this site's ranks have ended, and their rank launchers have published what they wrote.
     pub fn end(&self) {
         self.submit(0, Submission::Record(Change::Ended(self.site)));
+    }
+
+    /// Nothing more is awaited of these sites.
+    pub fn end_for(&self, sites: PartSet) {
+        for site in sites.iter().filter(|_| self.sequencer.is_some()) {
+            self.submit(0, Submission::Record(Change::Ended(site)));
+        }
     }
 
     /// Returns once the mirror has these tickets.

@@ -119,9 +119,7 @@ impl Folder {
                 None => Ok(Reply::Role(None)),
             },
             Request::Path(folder) => {
-                let state = self.state();
-                let tree = state.mirror.head();
-                let path = tree.inode(folder).and_then(|_| tree.path_of(folder));
+                let path = self.state().mirror.head().path_to(folder);
                 Ok(Reply::Path(RawPath::new(path.ok_or(Refusal::Stale)?)))
             }
             Request::MayMap(inode, rank) => {

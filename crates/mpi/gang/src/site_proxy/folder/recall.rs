@@ -36,11 +36,14 @@ pub struct Mappers {
 impl Mappers {
     /// `None` if the recall is for all nodes.
     fn of(proxy: &SiteProxy, recall: &Recall) -> Option<Self> {
-        let (Recall::Written(inode, _), Some(folder)) = (recall, &proxy.folder) else {
+        let (Recall::Written(inode, _) | Recall::Synced(inode, _), Some(folder)) =
+            (recall, &proxy.folder)
+        else {
             return None;
         };
         let mut mappers = lock(&folder.mappers).get(inode).cloned().unwrap_or_default();
         let maker = folder.state().mirror.head().inode(*inode).and_then(|file| file.maker);
+        let maker = maker.filter(|_| matches!(recall, Recall::Written(..)));
         mappers.nodes.extend(maker.and_then(|rank| proxy.node_of.get(&rank)));
         mappers.sites.extend(maker.and_then(|rank| proxy.gateway_of(rank)));
         Some(mappers)

@@ -186,8 +186,9 @@ pub async fn list(
         let unchecked = unchecked.iter().filter(|_| last.is_some()).take(MAX_NAMED);
         contents.lost.extend(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
     }
+    let sites = proxy.launch.parts.len() - proxy.left_out().count();
     let Collected { mut packed, has_strays, .. } =
-        folder.saving.of_all_sites(file_set, proxy.launch.parts.len()).await;
+        folder.saving.of_all_sites(file_set, sites).await;
     if !matches!(file_set, FileSet::Checkpoint(_)) {
         tree = make_whole(proxy, folder, file_set, &mut packed).await?;
     }
@@ -220,7 +221,10 @@ fn may_be_in_scratch(
     let lacks_one = || tree.lacks_an_original(sizes, is_copied);
     let is_likely = tree.may_have_moved_away(sizes);
     match file_set {
-        FileSet::Checkpoint(_) => is_likely || may_be_any && lacks_one(),
+        // In a copy, every file that has changed seems replaced.
+        FileSet::Checkpoint(_) => {
+            is_likely || !is_copied && tree.has_replaced_one_of(sizes) || may_be_any && lacks_one()
+        }
         // A job that ends well has finished whatever it has put in a file's place.
         FileSet::Outputs => (is_likely || may_be_any) && lacks_one(),
         FileSet::Printed => {
@@ -264,7 +268,9 @@ fn write_manifests(
     };
     // Of a file that still rests on one of the user's, only what the job wrote is saved. An update in
     // the middle of one cannot be made whole from that, so what the job made it of is kept too.
-    if changes.changes.iter().any(is_update) {
+    // So it is if a site is left out, whose ranks may have made the successors.
+    let lacks_sites = proxy.left_out().count() > 0;
+    if lacks_sites || changes.changes.iter().any(is_update) {
         for change in changes.changes.iter_mut().filter(|change| !is_update(change)) {
             change.was.take_if(|was| was.kind == Kind::File);
         }
@@ -283,8 +289,11 @@ fn write_manifests(
     left_out.retain(|path| !patches.contains(path));
     if let [first, others @ ..] = &left_out[..] {
         let more = others.len();
-        let why =
-            format!("{first:?} and {more} more cannot be saved: their originals cannot be read");
+        let why = match lacks_sites {
+            true => "their bytes are at a site that is out of reach",
+            false => "their originals cannot be read",
+        };
+        let why = format!("{first:?} and {more} more cannot be saved: {why}");
         proxy.print_note(&why);
         proxy.fail(why);
     }
