@@ -55,36 +55,40 @@ impl Client {
         let mut job = ValidJob { inputs, split, tasks: None, ..options.check()? };
         let exporters = job.inputs.iter().map(|input| input.site.unwrap_or(self.site)).collect();
         let copies = copies.map_or(USUAL_COPIES, NonZeroUsize::get);
-        let holders = match self.holders_of(&job.id).await? {
+        let (holders, reserves) = match self.stage_named(&job.id).await? {
             // A retry must not choose others because nodes have come or gone.
-            Some(holders)
+            Some(Stage { holders, reserves, .. })
                 if holders.len() == copies && (sites.is_empty() || holders.is_subset(&sites)) =>
             {
-                holders
+                (holders, reserves)
             }
-            _ => self.choose_holders(&job, &exporters, &sites, copies).await?,
+            _ => {
+                let mut ranked = self.rank_holders(&job, &exporters, &sites, copies).await?;
+                let reserves = ranked.split_off(copies);
+                (BTreeSet::from_iter(ranked), reserves)
+            }
         };
         // A chunk that another holder copied would cross the links back to its own site.
         job.needs.sites = if exporters.is_subset(&holders) { exporters } else { holders.clone() };
         let keeping = job.chain.keeping.as_mut().expect("it is intermediate");
-        keeping.stage = Some(Stage { holders, split: job.split.clone() });
+        keeping.stage = Some(Stage::new(holders, reserves, job.split.clone()));
         Ok(job)
     }
 
-    async fn holders_of(&self, id: &str) -> Result<Option<BTreeSet<Site>>, Error> {
+    async fn stage_named(&self, id: &str) -> Result<Option<Stage>, Error> {
         let work = self.find(id).await?.and_then(|status| status.spec.work.divisible().cloned());
-        Ok(work.and_then(|work| Some(work.chain.keeping.clone()?.stage?.holders)))
+        Ok(work.and_then(|work| work.chain.keeping.clone()?.stage))
     }
 
-    /// The sites with the widest links, since the others will read from them. One that exports the survey
-    /// has it already, and comes last.
-    async fn choose_holders(
+    /// At least `copies` sites, by the width of their links, since the others will read from them. One that
+    /// exports the survey has it already, and comes after those. Last are those that open only later.
+    async fn rank_holders(
         &self,
         job: &ValidJob,
         exporters: &BTreeSet<Site>,
         named: &BTreeSet<Site>,
         copies: usize,
-    ) -> Result<BTreeSet<Site>, Error> {
+    ) -> Result<Vec<Site>, Error> {
         if let Some(unknown) = named.iter().find(|site| !self.sites.contains(site)) {
             return Err(Error::Invalid(format!("--sites: the consortium has no site {unknown}")));
         }
@@ -101,7 +105,7 @@ impl Client {
         let mut able = cluster.sites;
         able.retain(|status| {
             status.nodes > 0
-                && status.is_open
+                && status.opens
                 && cluster.network.reachable.contains(&status.leader)
                 && rules.computes_at(status.site)
                 && (named.is_empty() || named.contains(&status.site))
@@ -116,8 +120,8 @@ impl Client {
         }
         able.sort_by_key(|status| {
             let width = cluster.network.outbound(status.site).bytes_per_second as u64;
-            (exporters.contains(&status.site), Reverse(width))
+            (!status.is_open, exporters.contains(&status.site), Reverse(width))
         });
-        Ok(able[..copies].iter().map(|status| status.site).collect())
+        Ok(able.iter().map(|status| status.site).collect())
     }
 }

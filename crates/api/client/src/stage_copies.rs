@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridspan_protocol::{
-    chain::FinishedStage,
+    chain::NamedStage,
     client_api::ApiRequest,
     stage_copies::{StageCopies, loss_of},
 };
@@ -20,7 +20,8 @@ impl Client {
         id: &str,
         status: &JobStatus,
     ) -> Result<Option<StageCopies>, Error> {
-        if FinishedStage::of(status.job, &status.spec, status.outcome.as_ref()).is_none() {
+        let stage = NamedStage::of(status.job, &status.spec, status.outcome.as_ref());
+        if stage.is_none_or(|stage| !stage.is_made()) {
             return Ok(None);
         }
         let request = ApiRequest::StageCopies { job: id.into() };

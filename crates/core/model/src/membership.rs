@@ -451,6 +451,13 @@ impl Membership {
         (!self.revokes(member) && self.retired_at(member).is_none()).then_some(member)
     }
 
+    /// Whether a host has joined under this name and has not been dismissed, even if it is revoked.
+    pub fn has_joined(&self, peer: Peer) -> bool {
+        let pinned = self.pins.iter().map(|pin| pin.gateway).filter(|member| member.peer == peer);
+        let latest = self.joinings(peer).chain(pinned.map(|member| member.joined)).max();
+        latest.is_some_and(|joined| self.retired_at(Member { peer, joined }).is_none())
+    }
+
     pub fn site(&self, site: Site) -> Option<&SiteConfig> {
         self.sites.iter().find(|entry| entry.name == site)
     }

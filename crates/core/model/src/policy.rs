@@ -87,6 +87,8 @@ pub struct Terms {
     pub edition: Option<Edition>,
     /// The site has a later policy, of which the gateway has no copy. So there are no permits.
     pub are_outdated: bool,
+    /// The rules that hold only at certain times, whether or not those have come.
+    pub timed: Vec<Permit>,
 }
 
 /// Tells one of a site's policies from the others. The log has each site's last.
@@ -122,6 +124,7 @@ impl Default for Terms {
             on_demand: Vec::new(),
             edition: None,
             are_outdated: false,
+            timed: Vec::new(),
         }
     }
 }
@@ -168,6 +171,13 @@ impl Policy {
             days => time.is_within(rule.hours, days.unwrap_or_default()),
         };
         self.rules.iter().flatten().filter(holds).map(|rule| rule.permit(here)).collect()
+    }
+
+    /// The rules of the site `here` that hold at some times and not at others.
+    pub fn timed_permits(&self, here: Site) -> Vec<Permit> {
+        let is_timed =
+            |rule: &&Rule| rule.days.as_ref().map_or(rule.hours.is_some(), |days| !days.is_empty());
+        self.rules.iter().flatten().filter(is_timed).map(|rule| rule.permit(here)).collect()
     }
 
     /// A line for each rule and each allocation, as they have been understood.
@@ -235,14 +245,16 @@ impl Terms {
         if !self.lag_behind(last) {
             return self;
         }
-        Arc::new(Self { permits: Vec::new(), are_outdated: true, ..Self::clone(&self) })
+        Arc::new(Self {
+            permits: Vec::new(),
+            timed: Vec::new(),
+            are_outdated: true,
+            ..Self::clone(&self)
+        })
     }
 
     fn permit_of(&self, user: User) -> Option<usize> {
-        self.permits.iter().position(|permit| {
-            let mut only = permit.only.iter();
-            only.all(|(users, sites)| users.contains(&user) || sites.contains(&user.site))
-        })
+        self.permits.iter().position(|permit| permit.names(user))
     }
 
     /// The most that the job and the others under its permit may take. `None` if there is no limit.
@@ -268,6 +280,12 @@ impl Terms {
     /// Whether the user may run anything at all.
     pub fn admits(&self, user: User) -> bool {
         self.permit_of(user).is_some_and(|place| self.permits[place].cores != Some(0))
+    }
+
+    /// Whether the user may run now, or has a rule for another time.
+    pub fn ever_admits(&self, user: User) -> bool {
+        self.admits(user)
+            || self.timed.iter().any(|permit| permit.names(user) && permit.cores != Some(0))
     }
 
     /// What to tell a user whose job gets less of the site `here` than it needs.
@@ -302,6 +320,10 @@ impl Terms {
 }
 
 impl Permit {
+    fn names(&self, user: User) -> bool {
+        self.only.iter().all(|(users, sites)| users.contains(&user) || sites.contains(&user.site))
+    }
+
     /// As in "ada@oslo, all of perth".
     pub fn holders(&self) -> String {
         let Some((users, sites)) = &self.only else { return "everybody".into() };

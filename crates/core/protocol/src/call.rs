@@ -179,11 +179,11 @@ pub enum Call {
     /// The same for another site that holds a stage. Answered with a `Result<(), SourceFault>`.
     KeepCopy { user: gridspan_model::User, keeping: Box<Keeping>, output: Blob },
     /// Asks a gateway what its site has of a stage. Answered in bulk with a `Result<Holding, ApiError>`.
-    Holding(Box<crate::chain::FinishedStage>, Scrutiny),
+    Holding(Box<crate::chain::NamedStage>, Scrutiny),
     /// Asks a gateway whether its site is sure not to have a kept output. Answered with a `bool`.
     Lacks { user: gridspan_model::User, dataset: u64, output: Blob },
-    /// An operator asks for the copies of the stages that one site holds, or that any does. Answered in
-    /// bulk with a `Result<Vec<StageCopies>, ApiError>`.
+    /// An operator asks for the copies of all finished stages, or of one site's, whether finished or
+    /// not. Answered in bulk with a `Result<Vec<StageCopies>, ApiError>`.
     CountStages { holder: Option<Site>, scrutiny: Scrutiny },
     /// The closing check of a job's register, from a gateway to one of its nodes.
     Compare(Box<crate::reads::Comparison>),
@@ -325,6 +325,10 @@ impl Call {
             (Self::Holding(..), Gateway, Gateway) => true,
             (Self::Lacks { .. }, Gateway | Replica, Gateway) => true,
             (Self::CountStages { .. }, Gateway | Replica | Store, Gateway) => is_same_site,
+            (Self::CountStages { holder: None, scrutiny: Scrutiny::Listed }, Node, Gateway) => {
+                is_same_site
+            }
+            (Self::CountStages { holder: None, scrutiny: Scrutiny::Listed }, User, Gateway) => true,
             (Self::Get(get), ..) => get.name.may_get(caller, callee),
             (Self::Echo, Gateway, Gateway | Node) => is_same_site,
             (Self::Hold(_) | Self::Carry { .. } | Self::Upload { .. }, Gateway, Gateway) => {

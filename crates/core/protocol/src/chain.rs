@@ -23,30 +23,35 @@ pub enum ChainRequest {
     Take(ChainStep),
     /// Answered with the user's job of this id, even if that user has been revoked.
     Find(User, String),
-    /// Answered with a finished stage that is not one of the `known`, or with `NoSuchJob`.
+    /// Answered with a named stage that is not one of the `known`, or with `NoSuchJob`.
     NextStage { holder: Option<Site>, known: BTreeSet<JobId> },
 }
 
-/// What its holders need to know of a named stage that has been made.
+/// What its holders need to know of a named stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FinishedStage {
+pub struct NamedStage {
     pub job: JobId,
     pub user: User,
     pub keeping: Keeping,
-    pub receipts: Blob,
+    /// `None` until it has been made.
+    pub receipts: Option<Blob>,
 }
 
-impl FinishedStage {
+impl NamedStage {
     /// `None` for any other job.
     pub fn of(job: JobId, spec: &JobSpec, outcome: Option<&Outcome>) -> Option<Self> {
-        let &Outcome::Saved(receipts) = outcome? else { return None };
+        let receipts = if let Some(&Outcome::Saved(blob)) = outcome { Some(blob) } else { None };
         let keeping = spec.work.divisible()?.chain.keeping.as_ref();
         let keeping = keeping.filter(|keeping| keeping.stage.is_some())?.clone();
         Some(Self { job, user: spec.owner.user(), keeping, receipts })
     }
 
-    pub fn holders(&self) -> impl Iterator<Item = Site> {
-        self.keeping.stage.iter().flat_map(|stage| &stage.holders).copied()
+    pub fn is_made(&self) -> bool {
+        self.receipts.is_some()
+    }
+
+    pub fn may_be_on_nodes_at(&self, site: Site) -> bool {
+        self.keeping.stage.as_ref().is_some_and(|stage| stage.may_be_on_nodes_at(site))
     }
 }
 
@@ -64,4 +69,6 @@ pub enum ChainStep {
     Repair { lost: JobId, site: Site, reader: Option<JobId> },
     /// What the exports at this site now allow of a kept job's files.
     Hear { job: JobId, exporter: Site, rules: Rules },
+    /// The site's gateways have had all of a stage that release 0.5 made.
+    LeaveNodes { job: JobId, site: Site },
 }

@@ -322,6 +322,8 @@ pub struct SiteStatus {
     pub busy: bool,
     /// It is not drained, and its policy lets the user who asks run there now.
     pub is_open: bool,
+    /// The same, but at any hour of the week.
+    pub opens: bool,
 }
 
 /// One job, in a [`ClusterStatus`].

@@ -35,19 +35,27 @@ pub struct Holding {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Holder {
     Answered(Holding),
+    /// None of its gateways is in reach.
     Silent,
+    /// It is in reach, and could not count for this reason.
+    Failed(String),
     Dismissed,
 }
 
 /// A count of a stage's copies, all of it made after it was asked for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StageCopies {
-    pub user: User,
+    /// `None`, and with no `id`, for somebody who may not know whose it is.
+    pub user: Option<User>,
     pub id: String,
+    /// Until it is, each holder numbers the outputs that it has so far, and has `found` them all.
+    pub is_made: bool,
     pub outputs: u64,
     pub holders: BTreeMap<Site, Holder>,
     /// Every holder has said for certain that it lacks one and the same output.
     pub is_lost: bool,
+    /// No host in reach has one of the outputs, but release 0.5 may have left it on a node.
+    pub may_be_on_nodes: bool,
 }
 
 /// What to tell the user of a stage that can never be read whole again.
@@ -80,39 +88,76 @@ impl StageCopies {
         self.is_lost || self.holders.values().all(is_settled)
     }
 
+    /// Whether the operator of this site should wait before taking a host down. One whose site holds none
+    /// of it can do it no harm, and waits only for copies that are being made.
+    pub fn holds_up(&self, site: Site) -> bool {
+        let holdings = self.holders.values().filter_map(Holder::holding);
+        let found = ChunkSet::from_iter(holdings.flat_map(|holding| holding.found.ranges()));
+        let is_copying = |holder: &Holder| match holder {
+            Holder::Answered(Holding { counted, obstacle: None, .. }) => {
+                !self.has_all(holder) && !counted.is_empty() && found.count() == self.outputs
+            }
+            other => matches!(other, Holder::Failed(_)),
+        };
+        !self.is_settled()
+            && (self.holders.contains_key(&site) || self.holders.values().any(is_copying))
+    }
+
+    /// Whether it needs the site, and all its other holders have left or are leaving too.
+    pub fn is_left_to(&self, site: Site) -> bool {
+        let is_leaving = |holder: &Holder| match holder {
+            Holder::Answered(holding) => holding.counted.is_empty() && holding.away.is_empty(),
+            other => matches!(other, Holder::Dismissed),
+        };
+        !self.can_spare(MemberPattern { site, role: None, name: None })
+            && self.holders.iter().all(|(&other, holder)| other == site || is_leaving(holder))
+    }
+
     /// A gateway can go once its site has a whole copy without it, and a site once another has one. Of a
-    /// stage that is lost, what is left must be safe.
+    /// stage that is lost, what is left must be safe. One that is not made yet fails without a holder,
+    /// and its survey is still at its export.
     pub fn can_spare(&self, whom: MemberPattern) -> bool {
         let Some(own) = self.holders.get(&whom.site).map(Holder::holding) else { return true };
-        let needed = match own.filter(|_| self.is_lost) {
+        let needed = match own.filter(|_| self.is_lost || !self.is_made) {
             Some(own) => own.found.clone(),
             None => (0..self.outputs).into(),
         };
         let suffices = |holding: &Holding| needed.clone().without(&holding.safe).is_empty();
         let others = self.holders.iter().filter(|&(&site, _)| site != whom.site);
+        let mut others = others.filter_map(|(_, holder)| holder.holding());
         match whom.peer() {
-            Some(gateway) => {
-                own.is_some_and(|own| suffices(own) && !own.counted.contains(&gateway))
-            }
-            None => {
-                needed.is_empty() || others.filter_map(|(_, holder)| holder.holding()).any(suffices)
-            }
+            Some(gateway) => own.is_some_and(|own| {
+                // With no receipts, only the hosts themselves know what they have.
+                let is_all_known = self.is_made
+                    || !own.away.contains(&gateway)
+                    || others.any(|other| other.away.is_empty());
+                is_all_known && suffices(own) && !own.counted.contains(&gateway)
+            }),
+            None => !self.is_made || needed.is_empty() || others.any(suffices),
         }
     }
 }
 
 impl fmt::Display for StageCopies {
     fn fmt(&self, text: &mut fmt::Formatter) -> fmt::Result {
-        let Self { user, id, outputs, holders, is_lost } = self;
-        if *is_lost {
-            return write!(text, "{user}: {}", loss_of(id));
+        let Self { user, id, is_made, outputs, holders, is_lost, may_be_on_nodes } = self;
+        match user {
+            Some(user) if *is_lost => return write!(text, "{user}: {}", loss_of(id)),
+            Some(user) => write!(text, "{id} of {user}")?,
+            None => write!(text, "a user's stage")?,
         }
-        write!(text, "{id} of {user} has {} of {} copies", self.whole_copies(), holders.len())?;
-        for (site, holder) in holders.iter().filter(|(_, holder)| !self.has_all(holder)) {
+        match is_made {
+            true => write!(text, " has {} of {} copies", self.whole_copies(), holders.len())?,
+            false => write!(text, " is not finished")?,
+        }
+        for (site, holder) in holders.iter().filter(|(_, holder)| !is_made || !self.has_all(holder))
+        {
             match holder {
                 Holder::Silent => write!(text, ". {site} is out of reach")?,
+                Holder::Failed(why) => write!(text, ". {site} cannot count its chunks: {why}")?,
                 Holder::Dismissed => write!(text, ". {site} has been dismissed")?,
-                Holder::Answered(Holding { safe, away, obstacle, .. }) => {
+                Holder::Answered(Holding { safe, found, away, obstacle, .. }) => {
+                    let outputs = if *is_made { *outputs } else { found.count() };
                     write!(
                         text,
                         ". {site} has {} chunks to copy",
@@ -122,6 +167,12 @@ impl fmt::Display for StageCopies {
                     away.iter().try_for_each(|peer| write!(text, ". {peer} is out of touch"))?;
                 }
             }
+        }
+        if *may_be_on_nodes {
+            write!(
+                text,
+                ". Release 0.5 may have left chunks on the holders' nodes: start those, or stage the survey anew if they are gone"
+            )?;
         }
         Ok(())
     }

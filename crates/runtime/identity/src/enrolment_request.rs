@@ -47,11 +47,13 @@ pub enum Amendment {
         site: Site,
         draining: bool,
     },
-    /// Stops a replica, a store host or a gateway's cache from counting, for good. It keeps its
+    /// Stops a replica, a store host or a gateway's cache from counting. It keeps its
     /// certificate, so that the others can still copy from it.
     Retire(Peer),
     /// Takes a site, a gateway or a replica off the list.
     Dismiss(MemberPattern),
+    /// Lets the retired gateways among these count again.
+    Reinstate(MemberPattern),
 }
 
 /// Who may redeem an invitation.

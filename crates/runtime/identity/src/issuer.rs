@@ -37,7 +37,7 @@ pub fn is_own_affair(amendment: &Amendment, site: Site, charter: &Membership) ->
         Amendment::Revoke(whom) => whom.site == site && whom.role.is_some(),
         Amendment::Drain { site: at, .. } => *at == site && !charter.draining.contains(at),
         Amendment::Retire(whom) => whom.site == site && whom.role == Role::Store,
-        Amendment::Dismiss(_) => false,
+        Amendment::Dismiss(_) | Amendment::Reinstate(_) => false,
     }
 }
 
@@ -157,7 +157,9 @@ impl Issuer {
                 let host = known.member(host).with_context(|| format!("there is no {host}"))?;
                 amend_record(&self.credentials, |record| _ = record.leaving.insert(host))?;
             }
-            Amendment::Dismiss(_) => unreachable!("that takes the root key"),
+            Amendment::Dismiss(_) | Amendment::Reinstate(_) => {
+                unreachable!("that takes the root key")
+            }
         }
         Ok(EnrolmentResponse::Amended { membership: self.known()?.text().into() })
     }

@@ -184,6 +184,11 @@ impl Root {
                 check_placement(&charter)?;
             }
             Amendment::Dismiss(whom) => dismiss(&mut charter, &self.known, whom)?,
+            Amendment::Reinstate(whom) => {
+                charter
+                    .leaving
+                    .retain(|host| host.peer.role != Role::Gateway || !whom.covers(host.peer));
+            }
         }
         self.sign(charter).map(|()| None)
     }

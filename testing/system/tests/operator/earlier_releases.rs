@@ -170,6 +170,9 @@ fn upgrade_from(release: &str) {
 
     hosts.on_all(|_, host| format!("{old} gridspan down --folder {host}"));
     world.run(USER, &format!("cp -a $GRIDSPAN_HOME old-user; cp -a {third}/replica old-replica"));
+    if has_stages {
+        a_stage_is_not_lost_while_nodes_may_have_it(&hosts);
+    }
     hosts.on_all(|_, host| format!("gridspan up --folder {host}"));
     hosts.wait_for_voters(3);
     world.run(USER, "gridspan fetch image -o image; cmp image export/input");
@@ -194,6 +197,21 @@ fn upgrade_from(release: &str) {
     world.fails(USER, &old_client, "no version of the protocol in common");
     hosts.copy_input(BOB, "new", "");
     the_old_release_cannot_harm_the_disk(world, &old, third);
+}
+
+/// Without their caches, the gateways are as those whose nodes had all of it. They get them back.
+fn a_stage_is_not_lost_while_nodes_may_have_it(hosts: &Hosts) {
+    hosts.on_all(|_, host| {
+        format!("mv {host}/gateway-data/cache {host}/away; gridspan up --folder {host}")
+    });
+    wait_until("both holders answer", || {
+        let status = said(&hosts.0.shell(USER, "gridspan status stage:raw").output().unwrap());
+        assert!(!status.contains("gridspan remove"), "{status}");
+        status.matches("chunks to copy").count() == 2 && status.contains("start those")
+    });
+    hosts.on_all(|_, host| {
+        format!("gridspan down --folder {host}; cd {host}; rm -rf gateway-data/cache; mv away gateway-data/cache")
+    });
 }
 
 fn the_old_release_cannot_harm_the_disk(world: &World, old: &str, host: &str) {

@@ -229,6 +229,19 @@ fn no_nodes_are_asked_for_a_waiting_job_nor_at_once_by_a_new_leader() {
 }
 
 #[test]
+fn a_stage_is_made_by_day_at_a_holder_that_opens_at_night() {
+    let world = world();
+    let hours = world.run(USER, "echo $(date -d +3hours +%H):00-$(date -d +9hours +%H):00");
+    write_policy(&world, &format!("[[allow]]\nhours = '{}'\n", hours.trim()));
+    world.run(USER, "gridspan submit --id later --sites b --tasks 1 --reduce concat -- sleep 600");
+    wait_for_reason(&world, "later", "does not let");
+    world.run(
+        USER,
+        "echo shot >export/shots; timeout 100 gridspan stage --name s -i a:shots --split file --sites a,b",
+    );
+}
+
+#[test]
 fn a_stage_passes_over_a_site_whose_policy_bars_its_user() {
     let world = world();
     write_policy(&world, "allow = []\n");

@@ -22,6 +22,17 @@ impl World {
         ));
     }
 
+    /// Each with a gateway and a node.
+    fn add_sites(&mut self, sites: &[&str]) {
+        for site in sites {
+            self.add(&format!("{site}/gateway/g0"));
+            self.add(&format!("{site}/node/n0"));
+        }
+        self.wait_for_nodes(3 + sites.len() as u64);
+        // This tells her home of them.
+        self.shell(USER, "gridspan doctor").output().unwrap();
+    }
+
     fn wipe(&mut self, who: &str) {
         self.kill(who);
         self.run(who, "rm -r $GRIDSPAN_HOME.data/cache");
@@ -31,6 +42,69 @@ impl World {
         fs::read_dir(self.home(who).with_extension("data").join("cache/objects"))
             .map_or(0, Iterator::count)
     }
+}
+
+#[test]
+fn a_gateway_hands_over_a_stage_that_is_still_being_made() {
+    let mut world = World::whole("");
+    world.run(USER, "head -c 2000000 /dev/urandom >export/survey; cp export/survey .");
+    let stage = "exec timeout 120 gridspan stage --name s -i export/survey --split bytes:4000 --sites b --copies 1";
+    let mut staging = world.shell(USER, stage).spawn().unwrap();
+    wait_until("it has begun", || world.status("stage:s")["saved"].as_u64() > Some(0));
+    world.kill("b/node/n0");
+    world.add("b/gateway/g1");
+    world.run(AUTHORITY, "gridspan dismiss b/gateway/g0");
+    world.wipe("b/gateway/g0");
+    world.add("b/node/n0");
+    assert!(staging.wait().unwrap().success());
+    world.run(USER, READ);
+}
+
+#[test]
+fn a_dismissed_holder_is_replaced_and_two_cannot_leave_together() {
+    let mut world = World::whole("");
+    world.add_sites(&["d", "e"]);
+    world.stage("--sites d,e");
+    let dismissals = ["d", "e"].map(|site| {
+        let dismiss = format!("exec timeout 60 gridspan dismiss {site}");
+        (site, world.shell(AUTHORITY, &dismiss).spawn().unwrap())
+    });
+    let codes = dismissals.map(|(site, mut dismissal)| (site, dismissal.wait().unwrap().code()));
+    assert!(codes.iter().all(|(_, code)| matches!(code, Some(0 | 1))), "{codes:?}");
+    let (left, _) = codes.iter().find(|(_, code)| *code == Some(1)).expect("one is refused");
+    world.run(USER, &format!("{READ}; gridspan remove stage:s"));
+
+    // The exporting site is chosen last.
+    world.stage(&format!("--sites a,b,{left}"));
+    world.run(AUTHORITY, &format!("gridspan dismiss {left}"));
+    world.wipe(&format!("{left}/gateway/g0"));
+    world.run(USER, "timeout 60 gridspan wait stage:s");
+    assert_eq!(world.status("stage:s")["copies"], 2);
+    world.wipe("b/gateway/g0");
+    world.run(USER, READ);
+}
+
+#[test]
+fn a_holder_that_is_away_has_lost_nothing_and_holds_up_only_the_other_holders() {
+    let mut world = World::whole("");
+    world.add_sites(&["d"]);
+    world.stage("--sites c,d");
+    world.kill("d/gateway/g0");
+    world.run("a/replica/r0", "gridspan upgrade wait --timeout 60s");
+    wait_until("a wait at the other holder names the stage, but not to a node", || {
+        let wait = world.shell("c/node/n0", "gridspan upgrade wait --timeout 0s").output().unwrap();
+        !wait.status.success() && said(&wait).contains("a user's stage has 1 of 2 copies")
+    });
+
+    world.wipe("c/gateway/g0");
+    world.start("c/gateway/g0");
+    world.add("d/gateway/g1");
+    world.run(AUTHORITY, "gridspan revoke d/gateway/g0");
+    wait_until("both holders answer", || {
+        let status = said(&world.shell(USER, "gridspan status stage:s").output().unwrap());
+        assert!(!status.contains("gridspan remove"), "{status}");
+        status.contains("c has 16 chunks") && status.contains("d/gateway/g0 is out of touch")
+    });
 }
 
 #[test]
@@ -47,11 +121,7 @@ fn a_stages_only_copy_outlives_the_gateway_that_had_it() {
 #[test]
 fn a_site_is_not_dismissed_with_a_stages_last_sound_copy() {
     let mut world = World::whole("");
-    world.add("d/gateway/g0");
-    world.add("d/node/n0");
-    world.wait_for_nodes(4);
-    // This tells her home of the new site.
-    world.shell(USER, "gridspan doctor").output().unwrap();
+    world.add_sites(&["d"]);
     world.stage("--sites d --copies 1");
     world.fails(AUTHORITY, "gridspan dismiss d", "last copy of a named stage");
     world.run(USER, "gridspan remove stage:s");

@@ -170,7 +170,7 @@ pub(super) async fn cancel_on_signal(
     Ok(128 + signal as u8)
 }
 
-async fn next_signal() -> i32 {
+pub async fn next_signal() -> i32 {
     let listen = |number| async move {
         match signal(SignalKind::from_raw(number)) {
             Ok(mut signals) => signals.recv().await.map_or(number, |()| number),

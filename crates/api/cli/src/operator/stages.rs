@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use gridspan_identity::Amendment;
-use gridspan_model::{Role, Site, membership::MemberPattern};
+use gridspan_model::{Peer, Role, Site, membership::MemberPattern};
 use gridspan_protocol::{
     call::Call,
     client_api::ApiError,
@@ -14,6 +14,7 @@ use gridspan_transport::{Home, heartbeat};
 use tokio::time::{Instant, sleep};
 
 use super::members::Operator;
+use crate::jobs::mpirun::next_signal;
 
 /// Each look has every holder list its part.
 const REST: Duration = Duration::from_secs(1);
@@ -37,16 +38,14 @@ async fn count(home: &Home, holder: Option<Site>, scrutiny: Scrutiny) -> Result<
     )
 }
 
-/// The stages that lack a copy. Users and nodes are told of none.
+/// The stages that lack a copy.
 pub async fn short(home: &Home) -> Result<Vec<StageCopies>> {
-    if matches!(home.credentials.peer().role, Role::User | Role::Node) {
-        return Ok(Vec::new());
-    }
     let stages = count(home, None, Scrutiny::Listed).await?;
     Ok(stages.into_iter().filter(|stage| !stage.is_whole()).collect())
 }
 
 /// The gateways stop counting. This returns once every stage that they held reads back without them.
+/// If it fails or is interrupted, they count again.
 pub async fn release(operator: &Operator, home: &Home, whom: MemberPattern) -> Result<()> {
     let root = operator.root(home)?;
     root.check_dismissal(whom)?;
@@ -55,44 +54,87 @@ pub async fn release(operator: &Operator, home: &Home, whom: MemberPattern) -> R
         gateways.filter(|&peer| whom.covers(peer) && root.known.member(peer).is_some()),
     );
     drop(root);
-    // Stages do not move to other sites, so a wait might never end.
-    if whom.role.is_none()
-        && let Err(why) = check(home, whom, Scrutiny::Listed).await
-    {
-        bail!(
-            "{whom} may have the last copy of a named stage. Wait for the other holders, or have its \
-             owner stage the survey elsewhere and remove this one. --abandon-results gives it up.\n  {why}"
-        );
+    // A reserve takes a site's place only once that has gone, so a wait might never end.
+    if whom.role.is_none() {
+        match needy(home, whom, Scrutiny::Listed).await {
+            Ok(stages) if stages.is_empty() => {}
+            outcome => bail!(last_copy(whom, outcome)),
+        }
     }
-    for gateway in leaving {
-        operator.order(Amendment::Retire(gateway)).await?;
+    let handing_over = async {
+        for &gateway in &leaving {
+            operator.order(Amendment::Retire(gateway)).await?;
+        }
+        wait_for_copies(operator, home, whom, &leaving).await
+    };
+    let outcome = tokio::select! {
+        outcome = handing_over => outcome,
+        _ = next_signal() => Err(anyhow!("{whom} has not been dismissed, and counts again")),
+    };
+    if outcome.is_err() && !leaving.is_empty() {
+        operator.order(Amendment::Reinstate(whom)).await?;
     }
+    outcome
+}
+
+async fn wait_for_copies(
+    operator: &Operator,
+    home: &Home,
+    whom: MemberPattern,
+    leaving: &[Peer],
+) -> Result<()> {
     let began = Instant::now();
     let mut explain_after = EXPLAIN_AFTER;
-    let look = async || {
-        check(home, whom, Scrutiny::Listed).await?;
-        check(home, whom, Scrutiny::Read).await
-    };
-    while let Err(why) = look().await {
+    loop {
+        let mut outcome = needy(home, whom, Scrutiny::Listed).await;
+        if outcome.as_ref().is_ok_and(Vec::is_empty) {
+            outcome = needy(home, whom, Scrutiny::Read).await;
+        }
+        let known = operator.root(home)?.known;
+        ensure!(
+            leaving.iter().all(|&gateway| known.is_leaving(gateway)),
+            "{whom} counts again, since another command has given up its dismissal or it has joined anew"
+        );
+        match &outcome {
+            Ok(stages) if stages.is_empty() => return Ok(()),
+            Ok(stages)
+                if whom.role.is_none()
+                    && stages.iter().any(|stage| stage.is_left_to(whom.site)) =>
+            {
+                bail!(last_copy(whom, outcome))
+            }
+            _ => {}
+        }
         if began.elapsed() > explain_after {
             explain_after = 4 * began.elapsed();
             eprintln!(
                 "{whom} no longer counts. Leave it running until every named stage is whole without it. \
                  If a host that is named here is gone for good, --abandon-results gives up what only it \
-                 had.\n  {why}"
+                 had.\n  {}",
+                describe(outcome)
             );
         }
         sleep(REST).await;
     }
-    Ok(())
 }
 
-/// The error names the stages that need `whom`.
-async fn check(home: &Home, whom: MemberPattern, scrutiny: Scrutiny) -> Result<()> {
+/// The stages that need `whom`.
+async fn needy(home: &Home, whom: MemberPattern, scrutiny: Scrutiny) -> Result<Vec<StageCopies>> {
     let stages = count(home, Some(whom.site), scrutiny).await?;
-    let needy = stages.iter().filter(|stage| !stage.can_spare(whom));
-    match Vec::from_iter(needy.map(ToString::to_string)).join("\n  ") {
-        lines if lines.is_empty() => Ok(()),
-        lines => bail!(lines),
+    Ok(stages.into_iter().filter(|stage| !stage.can_spare(whom)).collect())
+}
+
+fn describe(needy: Result<Vec<StageCopies>>) -> String {
+    match needy {
+        Ok(stages) => Vec::from_iter(stages.iter().map(ToString::to_string)).join("\n  "),
+        Err(why) => why.to_string(),
     }
+}
+
+fn last_copy(site: MemberPattern, needy: Result<Vec<StageCopies>>) -> String {
+    format!(
+        "{site} may have the last copy of a named stage. Wait for the other holders, or have its owner \
+         stage the survey elsewhere and remove this one. --abandon-results gives it up.\n  {}",
+        describe(needy)
+    )
 }

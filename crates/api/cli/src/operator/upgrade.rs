@@ -76,8 +76,12 @@ impl Upgrade {
                 let count_voters = async || loop {
                     let count = Fleet::look(&home, &mut question).await?.voters()?;
                     if question.accept() {
-                        for stage in super::stages::short(&home).await? {
-                            ensure!(stage.is_settled(), "{stage}");
+                        let short = super::stages::short(&home).await?;
+                        for stage in &short {
+                            ensure!(!stage.holds_up(home.credentials.peer().site), "{stage}");
+                        }
+                        for stage in short.iter().filter(|stage| !stage.is_settled()) {
+                            eprintln!("warning: {stage}. Its holders must empty no gateway.");
                         }
                         return Ok(count);
                     }

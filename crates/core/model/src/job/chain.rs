@@ -107,6 +107,38 @@ pub struct Stage {
     /// Each has all the chunks.
     pub holders: BTreeSet<Site>,
     pub split: Split,
+    /// The other sites that could have been chosen. They take the places of holders that have gone, in this order.
+    #[serde(default)]
+    pub reserves: Vec<Site>,
+    /// How many holders it began with. Release 0.5 did not note that.
+    #[serde(default)]
+    pub copies: usize,
+    /// The holders that are known to need no node for it. Release 0.5 kept chunks on nodes too.
+    #[serde(default)]
+    pub on_gateways: BTreeSet<Site>,
+}
+
+impl Stage {
+    pub fn new(holders: BTreeSet<Site>, reserves: Vec<Site>, split: Split) -> Self {
+        Self { copies: holders.len(), on_gateways: holders.clone(), holders, split, reserves }
+    }
+
+    /// All that hold it, or may come to.
+    pub fn sites(&self) -> impl Iterator<Item = Site> {
+        self.holders.iter().chain(&self.reserves).copied()
+    }
+
+    /// Those that should have it now, once it is made. A dismissed one is listed only if no reserve is left.
+    pub fn present_holders(&self, is_dismissed: impl Fn(Site) -> bool) -> BTreeSet<Site> {
+        let mut sites = Vec::from_iter(self.sites());
+        sites.sort_by_key(|&site| is_dismissed(site));
+        sites.into_iter().take(self.copies.max(self.holders.len())).collect()
+    }
+
+    /// Nobody knows which nodes those would be, so the site cannot be sure that it lacks a chunk.
+    pub fn may_be_on_nodes_at(&self, site: Site) -> bool {
+        self.holders.contains(&site) && !self.on_gateways.contains(&site)
+    }
 }
 
 /// Stands for one kept output in its job's result.
@@ -280,7 +312,8 @@ impl Divisible {
             let why = "an export of the job's files lets nothing be kept of them, as a stage or by --intermediate";
             return Err(why.into());
         }
-        if let Some(stage) = &keeping.stage {
+        if let Some(stage) = &mut keeping.stage {
+            stage.reserves.retain(|&site| rules.computes_at(site));
             if !rules.relay {
                 let why =
                     "its export forbids relaying the survey, which the holders of a stage would do";

@@ -42,7 +42,7 @@ impl Keeping {
 
     /// The site that has the files themselves need not give up what was made of them.
     pub fn may_lie_at(&self, site: Site) -> bool {
-        self.stage.as_ref().is_none_or(|stage| stage.holders.contains(&site))
+        self.stage.as_ref().is_none_or(|stage| stage.sites().any(|other| other == site))
             && self
                 .heard
                 .iter()

@@ -202,6 +202,8 @@ pub enum Request {
     Put(Put),
     /// Answered with a `Vec<DiskUsage>`, after clearing if there is a filter.
     Usage { clear: Option<Filter> },
+    /// Answered with `Vec<Blob>` until one is empty: what is kept of one job, even if it is in doubt.
+    Outputs(FileKey),
 }
 
 /// Describes bytes that are to be cached. The host that takes them works out their digest.

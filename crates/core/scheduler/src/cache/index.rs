@@ -11,6 +11,7 @@ use std::{
 
 use gridspan_model::Digest;
 
+use gridspan_model::job::Blob;
 use gridspan_protocol::cache::{
     CachedChunk, Change, Dataset, DatasetId, DatasetUsage, Entry, Export, FileKey, Filter, Key,
     Kind, Put, Room, Version, charge,
@@ -99,6 +100,11 @@ impl Index {
             }
             None => self.entries.iter().map(version).collect(),
         }
+    }
+
+    pub fn blobs(&self, file: FileKey) -> Vec<Blob> {
+        let entries = self.entries.range(file.keys()).map(|(_, (entry, _))| entry);
+        entries.map(|entry| Blob { digest: entry.version.digest, bytes: entry.bytes }).collect()
     }
 
     /// The jobs' files of this length.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use gridspan_model::{
     JobId, Site,
     export::Rules,
-    job::{Divisible, Earlier, JobSpec, Made, Work},
+    job::{Divisible, Earlier, JobSpec, Made, Stage, Work},
     status::{JobRecord, Outcome},
 };
 use gridspan_protocol::chain::ChainStep;
@@ -35,6 +35,10 @@ impl Entry {
 
     pub(crate) fn is_kept(&self) -> bool {
         self.divisible().is_some_and(|work| work.chain.keeping.is_some())
+    }
+
+    pub(crate) fn stage(&self) -> Option<&Stage> {
+        self.divisible()?.chain.keeping.as_ref()?.stage.as_ref()
     }
 
     fn lineage_bytes_with(&self, news: &[Option<Made>]) -> usize {
@@ -83,6 +87,10 @@ impl Catalog {
                     self.job(*job).and_then(|entry| entry.divisible()?.chain.keeping.as_ref());
                 keeping.is_some_and(|keeping| keeping.rules_from(*exporter) != *rules)
             }
+            &ChainStep::LeaveNodes { job, site } => {
+                let stage = self.job(job).and_then(Entry::stage);
+                stage.is_some_and(|stage| stage.may_be_on_nodes_at(site))
+            }
         }
     }
 
@@ -111,6 +119,11 @@ impl Catalog {
             }
             ChainStep::StartAgain(job) => self.reopen(job, Reopening::WaitAgain),
             ChainStep::Hear { job, exporter, rules } => self.hear(job, exporter, rules),
+            ChainStep::LeaveNodes { job, site } => self.change(job, |entry| {
+                let keeping = work_of(&mut entry.spec).chain.keeping.as_mut();
+                let stage = keeping.and_then(|keeping| keeping.stage.as_mut());
+                stage.expect("the step is needed").on_gateways.insert(site);
+            }),
         }
     }
 
@@ -119,6 +132,9 @@ impl Catalog {
         let entry = self.jobs.get_mut(&job).expect("the step is needed");
         let is_whole = entry.is_whole();
         let keeping = work_of(&mut entry.spec).chain.keeping.as_mut().expect("the step is needed");
+        if let Some(stage) = &mut keeping.stage {
+            stage.reserves.retain(|&site| rules.lets_keep_at(site));
+        }
         keeping.heard.insert(exporter, rules);
         let (Some(mut stage), Some(ending), true) =
             (keeping.stage.clone(), &mut entry.ending, is_whole)
@@ -126,7 +142,7 @@ impl Catalog {
             return;
         };
         stage.holders.retain(|&holder| keeping.may_lie_at(holder));
-        match stage.holders.is_empty() {
+        match stage.holders.is_empty() && stage.reserves.is_empty() {
             true => {
                 ending.outcome =
                     Outcome::Failed("its export has withdrawn it from its holders".into())

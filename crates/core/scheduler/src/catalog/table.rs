@@ -56,7 +56,7 @@ pub(crate) enum Class {
     Waiting,
     /// Its earlier jobs have ended, and its description has yet to be finished.
     Due,
-    /// A finished stage that this site holds, or that any does.
+    /// A named stage that this site holds or may come to, or any.
     Stage(Option<Site>),
 }
 
@@ -219,11 +219,8 @@ impl Keys {
             sources: work.survey.stretches.iter().map(|stretch| stretch.site).collect(),
             needs: work.needs.clone(),
         });
-        let keeping = work.and_then(|work| work.chain.keeping.as_ref());
-        let stage = keeping.and_then(|keeping| keeping.stage.as_ref()).filter(|_| entry.is_whole());
-        let holders = stage
-            .into_iter()
-            .flat_map(|stage| stage.holders.iter().copied().map(Some).chain([None]));
+        let holders =
+            entry.stage().into_iter().flat_map(|stage| stage.sites().map(Some).chain([None]));
         let earlier = work.into_iter().flat_map(|work| work.earlier()).map(|earlier| &earlier.job);
         let sources = earlier.chain(&entry.removed_sources.jobs);
         let saved = entry.blobs().filter(|_| has_result);

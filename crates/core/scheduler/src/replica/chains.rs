@@ -40,7 +40,8 @@ pub(super) fn advance(
             ChainRequest::Take(
                 step @ (ChainStep::Repair { .. }
                 | ChainStep::StartAgain(_)
-                | ChainStep::Hear { .. }),
+                | ChainStep::Hear { .. }
+                | ChainStep::LeaveNodes { .. }),
             ),
             Role::Replica | Role::Gateway,
         ) => step.clone(),

@@ -73,10 +73,13 @@ impl LeaderView<'_> {
     pub fn cluster(&self, log: &Consensus<Catalog>, user: Peer) -> Response {
         let (catalog, members) = log.state().expect("a leader has caught up");
         let replicas = members.peers().collect::<BTreeSet<_>>().into_iter();
+        let is_drained = |site| self.membership.is_some_and(|known| known.draining.contains(&site));
         let site_status = |leader: Peer| SiteStatus {
             site: leader.site,
-            is_open: self.scheduler.admits(leader, user.user())
-                && self.membership.is_none_or(|known| !known.draining.contains(&leader.site)),
+            is_open: !is_drained(leader.site)
+                && self.scheduler.terms(leader).is_none_or(|terms| terms.admits(user.user())),
+            opens: !is_drained(leader.site)
+                && self.scheduler.terms(leader).is_none_or(|terms| terms.ever_admits(user.user())),
             leader,
             nodes: self.scheduler.nodes(leader.site),
             slots: self.scheduler.cores(leader.site),

@@ -1,7 +1,7 @@
 //! Tells a retry from a different job under the same name.
 
 use gridspan_model::{
-    job::{Blob, Divisible, Earlier, Origin, Work},
+    job::{Blob, Divisible, Earlier, Origin, Stage, Work},
     mpi::{Mpi, SOFTWARE_PATH},
     software::FILE_NAME,
 };
@@ -72,8 +72,11 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
         own.dataset = known.dataset;
         own.split.clone_from(&known.split);
         // No user chooses what a stage allows, and an earlier release chose otherwise.
-        if own.stage.is_some() {
+        if let Some(own) = &mut own.stage {
             now.acceptance.clone_from(&earlier.acceptance);
+            if let Some(known) = known.stage.clone() {
+                *own = Stage { holders: own.holders.clone(), split: own.split.clone(), ..known };
+            }
         }
         own.repair.clone_from(&known.repair);
         own.rules.clone_from(&known.rules);
@@ -169,7 +172,7 @@ mod tests {
                 job: "stage:s".into(),
                 traces: None,
                 rules: <_>::default(),
-                stage: Some(Stage { holders: <_>::default(), split: Split::File }),
+                stage: Some(Stage::new([].into(), Vec::new(), Split::File)),
                 repair: None,
                 heard: <_>::default(),
                 split: is_new.then_some(Split::File),

@@ -167,9 +167,9 @@ impl Scheduler {
         Some(fit::Refusal { why, restarting })
     }
 
-    /// False if this leader's policy is known to bar the user.
-    pub fn admits(&self, leader: Peer, user: gridspan_model::User) -> bool {
-        self.gangs.availability(leader).is_none_or(|site| site.tenancy.terms.admits(user))
+    /// What this leader's policy comes to, if that has been heard.
+    pub fn terms(&self, leader: Peer) -> Option<&gridspan_model::policy::Terms> {
+        Some(&self.gangs.availability(leader)?.tenancy.terms)
     }
 
     /// Whether the site has chunks of any job that are not saved yet.

@@ -148,6 +148,16 @@ impl Cache {
                 reply(stream, &room).await?;
                 send_list(stream, &entries).await
             }
+            Request::Outputs(file) => {
+                let trouble = self.trouble.clone();
+                let outputs = self.with_disks(move |disks| match trouble.lock().unwrap().clone() {
+                    Some(trouble) => Err(io::Error::other(trouble)),
+                    None => Ok(Vec::from_iter(
+                        disks.iter().flat_map(|disk| disk.with(|index| index.blobs(file))),
+                    )),
+                });
+                send_list(stream, &outputs.await?).await
+            }
             Request::Files { bytes } => {
                 let files = self.with_disks(move |disks| {
                     Vec::from_iter(disks.iter().flat_map(|it| it.with(|it| it.files(bytes))))

@@ -144,7 +144,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             calls::reply_after(stream, cache::lacks(&context, user, dataset, output)).await
         }
         Call::CountStages { holder, scrutiny } => {
-            calls::reply_in_bulk(stream, held::count_stages(&context, holder, scrutiny)).await
+            calls::reply_in_bulk(stream, held::count_stages(&context, caller, holder, scrutiny))
+                .await
         }
         Call::Hold(hold) => holds::hold(&context, caller, hold, stream).await,
         Call::Upload { job, partial, from, to, user } => {

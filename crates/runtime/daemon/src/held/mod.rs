@@ -126,8 +126,14 @@ pub async fn load_all(fabric: &Fabric, blob: Blob) -> Result<Vec<u8>, ApiError> 
 pub fn whole_at(fabric: &Fabric, earlier: &Earlier) -> BTreeSet<Site> {
     match earlier.keeping() {
         None => fabric.config().replicas().map(|replica| replica.site).collect(),
-        Some(keeping) => keeping.stage.iter().flat_map(|stage| stage.holders.clone()).collect(),
+        Some(keeping) => holders_of(fabric, keeping),
     }
+}
+
+/// The sites that should now have a finished stage.
+pub fn holders_of(fabric: &Fabric, keeping: &Keeping) -> BTreeSet<Site> {
+    let stage = keeping.stage.as_ref();
+    stage.map(|stage| stage.present_holders(|site| is_dismissed(fabric, site))).unwrap_or_default()
 }
 
 /// Part of a saved blob, from the nearest replica that has it.
@@ -149,11 +155,12 @@ pub async fn is_lost(fabric: &Fabric, user: User, keeping: &Keeping, output: Blo
     let Some(stage) = &keeping.stage else { return false };
     let call = &Call::Lacks { user, dataset: keeping.dataset, output };
     let lacks = |site| async move {
-        let gateway = any_gateway(fabric, site)?;
+        let gateway = any_gateway(fabric, site).filter(|_| !stage.may_be_on_nodes_at(site))?;
         let stream = calls::call_member(fabric, gateway, Priority::Interactive, call).await;
         heartbeat::listen::<bool>(&mut stream.ok()?).await.ok()
     };
-    let members = stage.holders.iter().copied().filter(|&site| !is_dismissed(fabric, site));
+    let members =
+        holders_of(fabric, keeping).into_iter().filter(|&site| !is_dismissed(fabric, site));
     join_all(Vec::from_iter(members.map(lacks))).await.iter().all(|&lacks| lacks == Some(true))
 }
 

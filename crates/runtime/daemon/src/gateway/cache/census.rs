@@ -1,6 +1,9 @@
 //! Which of the site's hosts have a stage's outputs, and which of those count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use futures::{StreamExt, future::join_all, stream};
 use gridspan_model::{Digest, Peer, User, job::Blob};
@@ -9,8 +12,8 @@ use gridspan_protocol::{
     stage_copies::Holding,
 };
 
-use super::{Context, ask, ask_each, chunks::list, hosts, kept};
-use crate::transfer::INTER_SITE_STALL;
+use super::{Context, ask, ask_each, call, chunks::list, hosts, kept};
+use crate::{cache::receive_list, transfer::INTER_SITE_STALL};
 
 /// Keeps a disk busy, and leaves it time for jobs.
 const READS_AT_ONCE: usize = 4;
@@ -28,14 +31,15 @@ pub(super) fn counts(context: &Context, host: Host) -> bool {
     matches!(host, Host::Gateway(peer) if known.is_none_or(|known| !known.is_leaving(peer)))
 }
 
-/// The site's gateways that have joined, and are not among those `present`.
+/// The site's gateways that have joined, and are not among those `present`. One that is revoked may be
+/// invited again with its disk.
 pub(super) fn away(context: &Context, present: &[Host]) -> Vec<Peer> {
     let config = context.fabric.config();
     let known = context.fabric.credentials().membership();
     let own = config.site(context.fabric.peer().site);
     let listed = own.into_iter().flat_map(|site| site.gateway_peers()).map(|(peer, _)| peer);
-    let is_member = |peer| known.as_ref().is_none_or(|known| known.member(peer).is_some());
-    listed.filter(|&peer| is_member(peer) && !present.contains(&Host::Gateway(peer))).collect()
+    let has_joined = |peer| known.as_ref().is_none_or(|known| known.has_joined(peer));
+    listed.filter(|&peer| has_joined(peer) && !present.contains(&Host::Gateway(peer))).collect()
 }
 
 /// Whether the site is sure not to have the output: no gateway is away, and no host is in doubt.
@@ -55,6 +59,27 @@ impl Census {
             (host, entries.into_iter().map(|(_, version)| version.digest).collect())
         });
         Self { user, dataset, listed: listed.collect() }
+    }
+
+    /// For a stage that has no receipts yet: also what the gateways have of it, in the order of the digests.
+    pub async fn take_with_outputs(
+        context: &Context,
+        user: User,
+        dataset: u64,
+    ) -> io::Result<(Self, Vec<Blob>)> {
+        let mut gateways = hosts(context);
+        gateways.retain(|host| matches!(host, Host::Gateway(_)));
+        let mut outputs = Vec::new();
+        for &host in &gateways {
+            let request = Request::Outputs(kept::file_key(user, dataset));
+            outputs.extend(receive_list::<Blob>(&mut call(context, host, request).await?).await?);
+        }
+        outputs.sort_unstable_by_key(|output| output.digest);
+        outputs.dedup();
+        let mut census = Self::take(context, user, dataset).await;
+        // One that has just come back was not asked, and so is still away.
+        census.listed.retain(|host, _| gateways.contains(host));
+        Ok((census, outputs))
     }
 
     fn has(&self, host: Host, output: Blob) -> bool {

@@ -119,15 +119,18 @@ pub async fn put(
             "{gateway} is down or has a slow disk, and no other host there has room"
         ));
     }
+    // A dismissal that has begun meanwhile may have counted what the host had before this.
+    let stays = |host| keeping.stage.is_none() || census::counts(context, host);
     for host in hosts {
-        if output.bytes == 0 || has(context, host, key, output).await {
+        if output.bytes == 0 || has(context, host, key, output).await && stays(host) {
             return Ok(());
         }
         let in_use = context.cache.in_use();
         let placement = Placement { host, dataset: dataset.clone(), chunk: 0, in_use };
         let put = Put { key, bytes: output.bytes, stamp: None, export: None, placement };
         match async { Sink::open(context, put).await?.write_blob(bytes).await }.await {
-            Ok(()) => return Ok(()),
+            Ok(()) if stays(host) => return Ok(()),
+            Ok(()) => fault = SourceFault::OutOfReach(format!("a gateway at {site} is leaving")),
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
             Err(error) => {
                 fault = SourceFault::OutOfReach(format!("a cache host at {site}: {error}"))

@@ -25,7 +25,7 @@ use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::Fabric;
 use tokio::sync::OnceCell;
 
-use super::{fault_of, require_released, until_gone};
+use super::{fault_of, present_keeping, require_released, until_gone};
 use crate::{
     gateway::{Context, job::GatewayJob, peers::gateway_of, relay},
     held::{HeldFile, LOST_AFTER, Place, files_of, whole_at},
@@ -89,8 +89,11 @@ impl HeldInputs {
         let files = source.files.get_or_try_init(|| files_of(fabric, &source.earlier)).await;
         let file = files.map_err(fault_of)?.get(place.file);
         let file = file.filter(|file| file.bytes() == read.file.bytes).ok_or_else(malformed)?;
-        let sites =
-            source.new_sites_of(place.file).unwrap_or_else(|| file.sites.clone()).into_iter();
+        let sites = match source.earlier.is_intermediate() {
+            true => source.new_sites_of(place.file).unwrap_or_else(|| file.sites.clone()),
+            false => Vec::from_iter(whole_at(fabric, &source.earlier)),
+        }
+        .into_iter();
         read.chunk.file.site = self.best_of(fabric, sites, read.file.site).ok_or_else(malformed)?;
         read.access =
             Arc::new(Access { held: Some(file.held.clone()), ..Access::clone(&read.access) });
@@ -153,9 +156,11 @@ impl HeldInputs {
         let is_lost = earlier.keeping().is_some() && since.elapsed() >= LOST_AFTER;
         if is_lost && let Ok(_alone) = recovering.try_lock() {
             self.recover(context, job, place, site).await?;
-            if let (Some(keeping), &Some(Held::Kept { output, .. })) =
-                (earlier.keeping(), &read.access.held)
-                && crate::held::is_lost(&context.fabric, job.owner.user(), keeping, output).await
+            let user = job.owner.user();
+            if let Some(Held::Kept { output, .. }) = read.access.held
+                && !earlier.is_intermediate()
+                && let Ok(Some(keeping)) = Box::pin(present_keeping(context, user, earlier)).await
+                && crate::held::is_lost(&context.fabric, user, &keeping, output).await
             {
                 return Err(SourceFault::Fatal(loss_of(&keeping.job)));
             }

@@ -18,7 +18,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::Read,
-    chain::{ChainRequest, FinishedStage},
+    chain::{ChainRequest, ChainStep, NamedStage},
     client_api::ApiError,
     request::{Request, Response},
 };
@@ -39,7 +39,7 @@ use crate::{
         relay,
     },
     get::Answer,
-    held::latest_receipts,
+    held::{holders_of, latest_receipts},
 };
 
 /// While a gateway is away for less than this, nothing is copied in its place.
@@ -78,9 +78,9 @@ impl Upkeep {
 }
 
 /// A stage, at one of the sites that hold it.
-struct Holding {
-    context: Arc<Context>,
-    stage: FinishedStage,
+pub(super) struct Holding<'a> {
+    pub context: &'a Context,
+    pub stage: &'a NamedStage,
 }
 
 /// Looks after each stage that the site should hold, while this gateway leads it.
@@ -92,13 +92,18 @@ pub async fn keep_stages_whole(context: Arc<Context>) {
         let leads = context.leader_of(me.site) == Some(me);
         tasks.retain(|_, task| leads && !task.is_finished());
         context.upkeep.obstacles.lock().unwrap().retain(|job, _| tasks.contains_key(job));
+        let mut known = BTreeSet::from_iter(tasks.keys().copied());
         while leads
-            && let Ok(Some(stage)) =
-                next_stage(&context, Some(me.site), tasks.keys().copied().collect()).await
+            && let Ok(Some(stage)) = next_stage(&context, Some(me.site), known.clone()).await
         {
             let job = stage.job;
-            let holding = Holding { context: context.clone(), stage };
+            known.insert(job);
+            if !stage.is_made() || !holders_of(&context.fabric, &stage.keeping).contains(&me.site) {
+                continue;
+            }
+            let context = context.clone();
             let task = tokio::spawn(async move {
+                let holding = Holding { context: &context, stage: &stage };
                 tokio::select! {
                     () = holding.keep_whole() => {}
                     () = holding.until_removed() => {}
@@ -114,11 +119,11 @@ pub(super) async fn next_stage(
     context: &Context,
     holder: Option<Site>,
     known: BTreeSet<JobId>,
-) -> Result<Option<FinishedStage>, String> {
+) -> Result<Option<NamedStage>, String> {
     let request = Request::Chain(ChainRequest::NextStage { holder, known });
     match relay::ask(context, context.fabric.peer(), request).await {
         Response::Job(status) => {
-            Ok(FinishedStage::of(status.job, &status.spec, status.outcome.as_ref()))
+            Ok(NamedStage::of(status.job, &status.spec, status.outcome.as_ref()))
         }
         Response::NoSuchJob => Ok(None),
         Response::Unavailable { why, .. } => Err(why),
@@ -126,26 +131,31 @@ pub(super) async fn next_stage(
     }
 }
 
-impl Holding {
+impl Holding<'_> {
     fn other_holders(&self) -> Vec<Site> {
-        self.stage.holders().filter(|&site| site != self.context.fabric.peer().site).collect()
+        holders_of(&self.context.fabric, &self.stage.keeping)
+            .into_iter()
+            .filter(|&site| site != self.context.fabric.peer().site)
+            .collect()
     }
 
     async fn until_removed(&self) {
         let dataset = kept::dataset(self.stage.user, &self.stage.keeping);
-        while !kept::is_removed(&self.context, &dataset).await {
+        while !kept::is_removed(self.context, &dataset).await {
             sleep(LEAST_PAUSE).await;
         }
     }
 
     async fn keep_whole(&self) {
         let outputs = loop {
-            match outputs_of(&self.context, &self.stage).await {
+            match outputs_of(self.context, self.stage).await {
                 Ok(outputs) => break outputs,
                 Err(_) => sleep(LEAST_PAUSE).await,
             }
         };
-        let Self { context, stage } = self;
+        let Self { context, stage } = *self;
+        let site = context.fabric.peer().site;
+        let mut may_be_on_nodes = stage.may_be_on_nodes_at(site);
         let least_pause = LEAST_PAUSE + PAUSE_EACH * outputs.len() as u32;
         let mut unread = outputs.iter().cycle().skip(rand::random_range(0..=outputs.len()));
         let mut next_read = Instant::now() + LEAST_PAUSE;
@@ -174,6 +184,11 @@ impl Holding {
             let lacking = Vec::from_iter(
                 lacking.map(|number| (outputs[number as usize], holding.found.contains(number))),
             );
+            if may_be_on_nodes && lacking.is_empty() {
+                let step = ChainRequest::Take(ChainStep::LeaveNodes { job: stage.job, site });
+                let answer = relay::ask(context, context.fabric.peer(), Request::Chain(step)).await;
+                may_be_on_nodes = !matches!(answer, Response::Confirmed);
+            }
             let may_be_restarting =
                 !holding.away.is_empty() && now - all_present_at < 2 * LEAST_PAUSE;
             let is_resting = refused.as_ref().is_some_and(|(_, at, pause)| at.elapsed() < *pause);
@@ -193,7 +208,7 @@ impl Holding {
 
     /// Each output comes with whether another host of this site has it. Begins none after `until`, by
     /// when their gateway may be back. The error is why this site cannot keep them.
-    async fn restore(
+    pub(super) async fn restore(
         &self,
         mut lacking: Vec<(Blob, bool)>,
         until: Instant,
@@ -216,7 +231,7 @@ impl Holding {
         let here = is_here.then_some(self.context.fabric.peer().site);
         for site in here.into_iter().chain(self.other_holders()) {
             if let Some(copy) = self.fetch(site, output).await {
-                kept::put(&self.context, self.stage.user, &self.stage.keeping, output, &copy)
+                kept::put(self.context, self.stage.user, &self.stage.keeping, output, &copy)
                     .await?;
                 return Ok(true);
             }
@@ -226,7 +241,7 @@ impl Holding {
 
     /// With what the links have to spare. A stage's rules allow relaying.
     async fn fetch(&self, site: Site, output: Blob) -> Option<Arc<gridspan_blob::Blob>> {
-        let (context, gateway) = (&self.context, gateway_of(&self.context, site)?);
+        let (context, gateway) = (self.context, gateway_of(self.context, site)?);
         let path = self.stage.keeping.job.clone().into();
         let file = SiteFile { site, path, bytes: output.bytes, stamp: 0 };
         let held = Some(Held::Kept { dataset: self.stage.keeping.dataset, output });
@@ -249,9 +264,9 @@ impl Holding {
 /// Each that is not empty, once, in the same order at every site.
 pub(super) async fn outputs_of(
     context: &Context,
-    stage: &FinishedStage,
+    stage: &NamedStage,
 ) -> Result<Vec<Blob>, ApiError> {
-    let receipts = latest_receipts(&context.fabric, &stage.keeping, Some(stage.receipts)).await?;
+    let receipts = latest_receipts(&context.fabric, &stage.keeping, stage.receipts).await?;
     let all = receipts.into_iter().map(|receipt| receipt.output);
     let mut outputs = Vec::from_iter(all.filter(|output| output.bytes > 0));
     outputs.sort_unstable_by_key(|output| output.digest);

@@ -156,6 +156,7 @@ impl Governor {
             on_demand: on_demand.collect(),
             edition: edition.or_else(|| self.edition_without_a_policy()),
             are_outdated: false,
+            timed: policy.timed_permits(self.fabric.peer().site),
         };
         let terms = Arc::new(terms).given_edition(self.expected());
         self.allocations.lock().unwrap().clone_from(&policy.allocations);
