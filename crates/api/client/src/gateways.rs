@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     io,
+    sync::Arc,
     sync::{
         Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -23,6 +24,7 @@ use tokio::{
     net::UnixStream,
     time::{sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
 
@@ -54,7 +56,7 @@ pub enum Gateways {
         /// Whose gateways those are, unless the user has named the addresses.
         site: Option<Site>,
         preferred: AtomicUsize,
-        renewal_tried: Mutex<Option<Instant>>,
+        renewal_tried: Arc<Mutex<Option<Instant>>>,
     },
     /// A rank's node relays, and vouches that the rank acts for its job's owner.
     Relayed(gridspan_rank::Node),
@@ -66,6 +68,8 @@ pub struct Connection {
     gateway: String,
     /// What was agreed with the gateway, if it was dialled.
     version: Option<ProtocolVersion>,
+    /// A wait on one connection may outlast the certificate.
+    _renewing: Option<AbortOnDropHandle<()>>,
 }
 
 impl Gateways {
@@ -92,10 +96,10 @@ impl Gateways {
     }
 
     async fn connect(&self) -> Result<Connection, Error> {
-        let (credentials, addresses, preferred) = match self {
+        let (credentials, addresses, preferred, tried) = match self {
             Self::Dialled { credentials, addresses, preferred, renewal_tried, .. } => {
                 renew_if_due(credentials, renewal_tried).await;
-                (credentials, &addresses.lock().unwrap().clone(), preferred)
+                (credentials, &addresses.lock().unwrap().clone(), preferred, renewal_tried)
             }
             Self::Relayed(node) => {
                 let stream = node.client_api().and_then(|stream| {
@@ -107,6 +111,7 @@ impl Gateways {
                     stream: Box::new(stream),
                     gateway: "this rank's node".into(),
                     version: None,
+                    _renewing: None,
                 });
             }
         };
@@ -123,7 +128,8 @@ impl Gateways {
         let ((index, connection), _) =
             select_ok(attempts).await.inspect_err(|_| self.look_for_successors())?;
         preferred.store(index, Relaxed);
-        Ok(connection)
+        let renewing = tokio::spawn(keep_renewed(Credentials::clone(credentials), tried.clone()));
+        Ok(Connection { _renewing: Some(AbortOnDropHandle::new(renewing)), ..connection })
     }
 
     /// Takes up the gateways that the home has heard of since this client began.
@@ -255,13 +261,24 @@ pub fn require_sound(
     (received.finalize() == blob.digest.0).then_some(()).ok_or_else(damaged)
 }
 
+fn renewal_age(Holder { issued, expires, .. }: &Holder) -> Duration {
+    RENEWAL_AGE.min(expires.duration_since(*issued).unwrap_or_default() / 10)
+}
+
+async fn keep_renewed(credentials: Credentials, tried: Arc<Mutex<Option<Instant>>>) {
+    loop {
+        sleep(renewal_age(&credentials.holder()).max(RENEWAL_TIMEOUT)).await;
+        renew_if_due(&credentials, &tried).await;
+    }
+}
+
 /// After a failure a later command tries again, since most of the certificate's life is left.
 async fn renew_if_due(credentials: &Credentials, tried: &Mutex<Option<Instant>>) {
-    let Holder { issued, expires, .. } = credentials.holder();
-    let age = RENEWAL_AGE.min(expires.duration_since(issued).unwrap_or_default() / 10);
+    let holder = credentials.holder();
+    let age = renewal_age(&holder);
     {
         let mut tried = tried.lock().unwrap();
-        let is_due = SystemTime::now() >= issued + age || credentials.has_lost_its_issuer();
+        let is_due = SystemTime::now() >= holder.issued + age || credentials.has_lost_its_issuer();
         if !is_due || tried.is_some_and(|at| at.elapsed() < age) {
             return;
         }
@@ -285,9 +302,12 @@ async fn dial(credentials: &Credentials, address: &str) -> Result<Connection, Er
         Ok(stream)
     };
     match within(heartbeat::SILENCE, opening).await {
-        Ok(stream) => {
-            Ok(Connection { version: stream.version(), stream: Box::new(stream), gateway })
-        }
+        Ok(stream) => Ok(Connection {
+            version: stream.version(),
+            stream: Box::new(stream),
+            gateway,
+            _renewing: None,
+        }),
         // A gateway that hung up was reached, so the user is not at the wrong site.
         Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {
             Err(Error::Unavailable(error.to_string()))

@@ -42,6 +42,9 @@ pub struct Health {
     /// From a replica that has the log, unless it or one of its store hosts was too slow to answer.
     #[serde(default)]
     pub copies: Option<CopiesHealth>,
+    /// From a store host: its replica.
+    #[serde(default)]
+    pub serves: Option<Peer>,
 }
 
 /// What a replica has of the saved data, as it found after it was asked.

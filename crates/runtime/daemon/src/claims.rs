@@ -123,10 +123,26 @@ fn is_of_a_host(folder: &Path) -> bool {
     is_hex(identity.trim_end(), 32) || holds_only(folder, |_| false)
 }
 
-/// Its index may be damaged, or may not have been written yet.
+/// Its index may be damaged, or may not have been written yet. A purge of old files may have left any
+/// part of it, so one sign is enough.
 fn is_of_a_cache(entry: &Path) -> bool {
-    entry.with_file_name("lock").metadata().is_ok_and(|lock| lock.len() == 0)
-        && holds_only(&entry.with_file_name("objects"), |name| is_draft(name) || is_hex(name, 64))
+    let objects = entry.with_file_name("objects");
+    holds_only(&objects, |name| is_draft(name) || is_hex(name, 64))
+        && (entry.with_file_name("lock").metadata().is_ok_and(|lock| lock.len() == 0)
+            || begins_with(&entry.with_file_name("index"), b"gridcache")
+            || entry == objects && has_an_object(&objects))
+}
+
+/// Whether the smallest file that has a digest for its name has that digest.
+fn has_an_object(folder: &Path) -> bool {
+    let entries = folder.read_dir().into_iter().flatten().flatten();
+    let named = entries.filter(|entry| entry.file_name().len() == 64);
+    let smallest = named.min_by_key(|entry| entry.metadata().map_or(u64::MAX, |about| about.len()));
+    smallest.filter(|entry| entry.path().is_file()).is_some_and(|entry| {
+        let mut hasher = blake3::Hasher::new();
+        File::open(entry.path()).is_ok_and(|file| hasher.update_reader(file).is_ok())
+            && entry.file_name() == hasher.finalize().to_hex().as_str()
+    })
 }
 
 fn is_scratch(name: &str) -> bool {
@@ -191,6 +207,16 @@ mod tests {
             fill(folder.path(), files);
             assert!(claim(folder.path(), entries).is_err(), "{files}");
             assert!(holds_only(folder.path(), |name| !name.starts_with('.')), "{files}");
+        }
+    }
+
+    #[test]
+    fn what_a_purge_has_left_of_a_cache_is_taken_over() {
+        let object = format!("objects/{}=shot", blake3::hash(b"shot"));
+        for files in ["index=gridcache2 objects/##", &object] {
+            let folder = tempfile::tempdir().unwrap();
+            fill(folder.path(), files);
+            claim(folder.path(), CACHE).expect(files);
         }
     }
 

@@ -52,6 +52,7 @@ pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) ->
         gateway: None,
         mount_failure: None,
         is_site_busy: None,
+        serves: None,
         copies: None,
         own_gateways: own_gateways(credentials),
         dial_failures: join_all(dialled.collect::<Vec<_>>()).await.into_iter().flatten().collect(),

@@ -16,7 +16,6 @@ use tokio::{
 
 use crate::{
     changes,
-    consortium::settings_for,
     enrolment_request::{
         Application, EnrolmentError, EnrolmentRequest, EnrolmentResponse, EnrolmentResult,
     },
@@ -62,8 +61,8 @@ impl EnrolmentService {
         }
         let networks = Networks::of(&config, fabric.peer()).await;
         tracing::info!(?networks, "the site's hosts may join from these networks");
-        let node_settings = settings_for(Role::Node, toml::Table::try_from(&*config)?).to_string();
-        let mut issuer = Issuer { credentials, node_settings };
+        let settings = toml::Table::try_from(&*config)?;
+        let mut issuer = Issuer { credentials, settings };
         if issuer.credentials.membership().is_some() {
             issuer.begin()?;
         }

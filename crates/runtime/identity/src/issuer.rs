@@ -14,6 +14,7 @@ use gridspan_transport::{Chain, Credentials, PublicKey, SignedMembership, Subjec
 
 use crate::{
     Amendment, Invitation, Invitee, NO_MEMBERSHIP, admission,
+    consortium::settings_for,
     enrolment_request::EnrolmentResponse,
     invitation::{InvitationTerms, JoinRequest},
     wall_clock,
@@ -22,8 +23,8 @@ use crate::{
 /// A gateway as its site's issuer.
 pub struct Issuer {
     pub credentials: Credentials,
-    /// The site's settings for its nodes, as TOML.
-    pub node_settings: String,
+    /// The gateway's own, of which members get their parts.
+    pub settings: toml::Table,
 }
 
 /// Whether a gateway of `site` can carry the order out. Any other takes the root key.
@@ -271,7 +272,10 @@ impl Issuer {
             Role::Replica | Role::Store => Duration::MAX,
             _ => Duration::from_secs(known.certificate_life_s),
         };
-        let is_node = member.peer.role == Role::Node;
+        let settings = match member.peer.role {
+            Role::User => String::new(),
+            role => settings_for(role, self.settings.clone()).to_string(),
+        };
         Ok(EnrolmentResponse::Certified {
             root: known.root_pem().into(),
             certificate: self.credentials.certify(Subject {
@@ -281,7 +285,7 @@ impl Issuer {
                 sponsors: &sponsors,
             })?,
             membership: known.text().into(),
-            settings: if is_node { self.node_settings.clone() } else { String::new() },
+            settings,
         })
     }
 

@@ -17,6 +17,9 @@ use std::{
 /// Kept free for the log, whose failure stops the replica: this, or a twentieth of a small disk.
 const RESERVE_BYTES: u64 = 512 << 20;
 
+/// With fewer inodes than this, or than a tenth of a small disk's, a job's partials may not fit.
+const RESERVE_FILES: u64 = 1000;
+
 /// What is left of one disk. Its clones share the claims. Everything here blocks.
 #[derive(Clone, Debug)]
 pub struct Room {
@@ -50,6 +53,19 @@ impl Room {
     /// How many more bytes would leave the log its reserve, and every claim its room.
     pub fn free_bytes(&self) -> io::Result<u64> {
         self.free_beside(&mut self.claims.lock().unwrap())
+    }
+
+    /// The same, but none if the disk can hardly make another file. A quota shows only in a trial.
+    pub fn usable_bytes(&self) -> io::Result<u64> {
+        let disk = nix::sys::statvfs::statvfs(&self.folder)?;
+        if disk.files_available() < RESERVE_FILES.min(disk.files() / 10) {
+            return Ok(0);
+        }
+        let trial = tempfile::tempfile_in(&self.folder).and_then(|mut file| file.write_all(&[0]));
+        match trial.map_err(|error| error.kind()) {
+            Err(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Ok(0),
+            _ => self.free_bytes(),
+        }
     }
 
     /// How many bytes would be free if the disk were empty. A file system that does not say has no limit.

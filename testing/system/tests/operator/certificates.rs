@@ -221,3 +221,16 @@ fn a_membership_list_that_has_been_edited_is_refused() {
     let edit = "sed -i 's/draining = \\[/&\"b\"/' $GRIDSPAN_HOME/membership.toml";
     world.fails(AUTHORITY, &format!("{edit}; gridspan links"), "it has been changed");
 }
+
+#[test]
+fn a_command_renews_its_users_certificate_while_it_waits() {
+    let world = World::whole("--certificate-life 100s");
+    let job = "exec gridspan run --tasks 1 --reduce concat -o out -- \
+               sh -c 'touch $0/began; until test -e $0/gate; do sleep 0.1; done; echo' $PWD/open";
+    let mut waiting = world.shell(USER, job).spawn().unwrap();
+    wait_until("the job runs", || world.path("open/began").exists());
+    let first = world.credentials(USER).expires();
+    wait_until("it is renewed", || world.credentials(USER).expires() > first);
+    world.run(USER, "touch open/gate");
+    assert!(waiting.wait().unwrap().success());
+}

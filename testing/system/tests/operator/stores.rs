@@ -63,3 +63,27 @@ fn a_store_hosts_folder_serves_its_successor_but_no_other_consortium() {
     admit(&mut other, "b/store/s0");
     other.fails("b/store/s0", &format!("timeout 60 {run}"), "the data of another consortium");
 }
+
+#[test]
+fn a_store_host_has_its_sites_ports_and_no_room_without_inodes_and_leaves_with_its_replica() {
+    let mut world = World::whole("");
+    let (operator, store) = ("b/gateway/g0", "b/store/s0");
+    world.kill(operator);
+    world.run(operator, "sed -i '1i ports = \"24000-24499\"' $GRIDSPAN_HOME/gridspan.toml");
+    world.start(operator);
+    world.join(store, &world.run(operator, "gridspan invite b/store/s0"));
+    world.run(store, "grep 24000-24499 $GRIDSPAN_HOME/gridspan.toml");
+
+    let start = "mkdir disk; exec unshare -rm sh -ec 'mount -t tmpfs -o size=1g,nr_inodes=1000 none disk
+        (cd disk; seq 920 | xargs touch); exec gridspan store --data disk/store' 2>$GRIDSPAN_HOME.log";
+    world.adopt(store, world.shell(store, start).spawn().unwrap());
+    wait_until("it joins", || world.log("b/replica/r0").contains("a store host has joined"));
+    assert!(world.log("b/replica/r0").contains("host=b/store/s0 free_bytes=0 "));
+
+    world.add("b/replica/r1");
+    wait_until("four replicas vote", || {
+        let wait = world.shell(AUTHORITY, "gridspan upgrade wait").output().unwrap();
+        said(&wait).contains("All 4 replicas")
+    });
+    world.run(AUTHORITY, "gridspan dismiss b/replica/r0; gridspan upgrade wait --timeout 60s");
+}

@@ -437,6 +437,7 @@ mod tests {
             mount_failure: None,
             own_gateways: Vec::new(),
             is_site_busy: None,
+            serves: None,
             copies: None,
         };
         let mut nodes: Vec<_> = (0..500).map(node).collect();

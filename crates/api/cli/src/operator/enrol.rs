@@ -94,7 +94,7 @@ pub struct Settings {
     listen: Option<String>,
     /// Where a node and its ranks listen [default: 20000-29999]
     #[arg(long, value_name = "FIRST-LAST")]
-    ports: Option<Ports>,
+    pub ports: Option<Ports>,
     /// What a gateway may keep in memory [default: 1024]
     #[arg(long, value_name = "MIB")]
     memory_mib: Option<u64>,

@@ -294,8 +294,9 @@ impl Up {
             Some(secret) => secret.reconfigure(daemon.role, &home.config, &earlier)?,
             None => home.config.clone(),
         };
-        if !matches!(daemon.role, Role::Replica | Role::Store) {
-            config = self.settings.apply_to(config)?;
+        match daemon.role {
+            Role::Replica | Role::Store => config.ports = self.settings.ports.or(config.ports),
+            _ => config = self.settings.apply_to(config)?,
         }
         if daemon.role == Role::Node {
             self.hide_secrets(daemon, &home.config, &mut config)?;

@@ -143,6 +143,7 @@ mod tests {
             mount_failure: None,
             own_gateways: Vec::new(),
             is_site_busy: None,
+            serves: None,
             copies: None,
             cgroup: None,
             dial_failures: Vec::new(),

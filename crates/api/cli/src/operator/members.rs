@@ -269,6 +269,7 @@ impl Dismiss {
             if !self.abandon_results {
                 retire::wait_for_copies(&home, replica).await?;
             }
+            retire::revoke_stores_of(&self.at, &home, replica).await?;
         }
         if let Some(gateway) = self.whom.peer().filter(|peer| peer.role == Role::Gateway) {
             retire::wait_for_replicas(&home, gateway).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridspan_identity::Amendment;
-use gridspan_model::{Peer, membership::site_with_half};
+use gridspan_model::{Peer, Role, membership::site_with_half};
 use gridspan_protocol::{call::Call, health::Health, request::ReplicaStatus};
 use gridspan_scheduler::{copies::tally::Tally, replica::objection_to_retiring};
 use gridspan_transport::Home;
@@ -35,6 +35,20 @@ pub async fn wait_for_copies(home: &Home, replica: Peer) -> Result<()> {
     let advice =
         format!("{replica} no longer votes. Leave it running: the others are copying results.");
     copies::wait_until(home, &advice, Tally::is_safe).await
+}
+
+/// A store host serves one replica for good, so it leaves with that. One that is down cannot start again.
+pub async fn revoke_stores_of(operator: &Operator, home: &Home, replica: Peer) -> Result<()> {
+    let answers: Vec<Health> = query(home, Call::ClusterHealth).await?;
+    let is_own = |health: &&Health| {
+        (health.peer.site, health.peer.role, health.serves)
+            == (replica.site, Role::Store, Some(replica))
+    };
+    for Health { peer, .. } in answers.iter().filter(is_own) {
+        operator.order(Amendment::Revoke((*peer).into())).await?;
+        println!("Dismissed its store host {peer}.");
+    }
+    Ok(())
 }
 
 /// A store host first stops counting, and is cut off once all is safe without it. Meanwhile its replica

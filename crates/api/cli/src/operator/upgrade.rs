@@ -259,6 +259,7 @@ mod tests {
             mount_failure: None,
             own_gateways: Vec::new(),
             is_site_busy: None,
+            serves: None,
             copies: None,
         };
         let members = ["a/gateway/g0", "a/node/shared"].map(upgraded);

@@ -75,7 +75,7 @@ pub async fn supply(proxy: &SiteProxy, blob: Blob, launcher: &mut Channel) -> io
         }
     };
     for block in Blocks::of(blob.bytes).all() {
-        let bytes = retry(proxy, || read(block)).await.inspect_err(|error| {
+        let bytes = retry_load(proxy, || read(block)).await.inspect_err(|error| {
             proxy.note(Event::Lost(format!(
                 "{} could not load the job's files: {error}",
                 proxy.me()
@@ -191,13 +191,58 @@ pub async fn retry<T, F>(proxy: &SiteProxy, attempt: impl Fn() -> F) -> io::Resu
 where
     F: Future<Output = io::Result<T>>,
 {
+    retry_for(longest_outage(proxy), || false, attempt).await
+}
+
+/// The same for what the replicas have saved. While a host that may have it is away, it is not lost, and
+/// a restart would only be spent on the same wait.
+pub async fn retry_load<T, F>(proxy: &SiteProxy, attempt: impl Fn() -> F) -> io::Result<T>
+where
+    F: Future<Output = io::Result<T>>,
+{
+    retry_for(longest_outage(proxy), || proxy.services.is_a_keeper_away(), attempt).await
+}
+
+fn longest_outage(proxy: &SiteProxy) -> Duration {
+    proxy.launch.work.outage_limit + RECOVERY_TIME
+}
+
+/// The time begins anew whenever a failure `is_excused`.
+async fn retry_for<T, F>(
+    time: Duration,
+    is_excused: impl Fn() -> bool,
+    attempt: impl Fn() -> F,
+) -> io::Result<T>
+where
+    F: Future<Output = io::Result<T>>,
+{
     let mut first_failure = None;
     loop {
         let outcome = attempt().await;
-        let failing_for = first_failure.get_or_insert_with(tokio::time::Instant::now).elapsed();
-        if outcome.is_ok() || failing_for > proxy.launch.work.outage_limit + RECOVERY_TIME {
+        let now = tokio::time::Instant::now();
+        if outcome.is_err() && is_excused() {
+            first_failure = None;
+        } else if outcome.is_ok() || now - *first_failure.get_or_insert(now) > time {
             return outcome;
         }
         tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_load_is_given_up_only_once_no_host_is_away() {
+        let attempts = Cell::new(0);
+        let attempt = || async {
+            attempts.set(attempts.get() + 1);
+            io::Result::<()>::Err(io::ErrorKind::NotFound.into())
+        };
+        retry_for(Duration::ZERO, || attempts.get() <= 2, attempt).await.unwrap_err();
+        assert_eq!(attempts.get(), 4);
     }
 }

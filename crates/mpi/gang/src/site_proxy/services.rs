@@ -32,6 +32,9 @@ pub trait Services: Send + Sync {
     /// A range of a blob, from the replicas.
     fn load(&self, blob: Blob, range: Range<u64>) -> Box<dyn AsyncRead + Send + Unpin>;
 
+    /// Whether a replica or a store host is out of reach, and has not been dismissed.
+    fn is_a_keeper_away(&self) -> bool;
+
     /// Puts a file on a majority of replicas, which keep it for `lease` unless the log names it.
     fn save<'a>(
         &'a self,

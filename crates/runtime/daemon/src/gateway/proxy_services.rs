@@ -34,6 +34,16 @@ impl Services for Context {
         Box::new(blob_store::load_range(&self.fabric, &replicas, blob, range, Priority::Urgent))
     }
 
+    fn is_a_keeper_away(&self) -> bool {
+        let Some(known) = self.fabric.credentials().membership() else { return false };
+        let network = self.fabric.network();
+        let replicas = known.replicas();
+        let stores = known.store_hosts().into_iter();
+        let stores = stores.filter(|host| replicas.iter().any(|replica| replica.site == host.site));
+        let joined = replicas.iter().copied().filter(|&replica| known.has_joined(replica));
+        joined.chain(stores).any(|host| !network.reachable.contains(&host))
+    }
+
     fn save<'a>(
         &'a self,
         blob: Blob,

@@ -83,6 +83,7 @@ pub async fn answer_call(
                 super::copies::count(context)
             );
             health.copies = copies;
+            health.serves = context.stores.served();
             health.waiting = context.waiting.borrow().clone();
             wire::write(stream, &health).await?
         }

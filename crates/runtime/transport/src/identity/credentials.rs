@@ -30,6 +30,8 @@ use crate::tls::Protocol;
 
 const CERTIFICATE_FILE: &str = "certificate.pem";
 pub(super) const KEY_FILE: &str = "key.pem";
+/// A new key waits here until its certificate is saved, so that the home always has a pair that fits.
+const NEXT_KEY_FILE: &str = ".gridspan-next-key.pem";
 
 /// A member's key and certificate, and the latest membership that it knows.
 #[derive(Clone)]
@@ -84,9 +86,16 @@ impl Credentials {
     pub fn load(home: &Path) -> Result<Self, IdentityError> {
         let at_home = |error| IdentityError::at(home, error);
         let root_pem = read_file(home, AUTHORITY_FILE)?;
-        let key = Key::from_pem(&read_file(home, KEY_FILE)?).map_err(at_home)?;
-        let loaded = Self::new(root_pem.clone(), read_file(home, CERTIFICATE_FILE)?, key)
-            .map_err(at_home)?;
+        let with_key = |name| {
+            let key = Key::from_pem(&read_file(home, name)?).map_err(at_home)?;
+            Self::new(root_pem.clone(), read_file(home, CERTIFICATE_FILE)?, key).map_err(at_home)
+        };
+        let loaded = with_key(KEY_FILE).or_else(|error| {
+            let interrupted = with_key(NEXT_KEY_FILE).map_err(|_| error)?;
+            // If this fails too, the next load finds the key as this one did.
+            _ = interrupted.put_key_in_place(home);
+            Ok::<_, IdentityError>(interrupted)
+        })?;
         if home.join(MEMBERSHIP_FILE).exists() {
             let known = SignedMembership::open_own(&read_file(home, MEMBERSHIP_FILE)?, &root_pem);
             loaded.install(known.map_err(at_home)?)?;
@@ -99,8 +108,15 @@ impl Credentials {
         if let Some(membership) = self.membership() {
             write_file(home, MEMBERSHIP_FILE, membership.text(), Readers::Anyone)?;
         }
+        write_file(home, NEXT_KEY_FILE, &self.shared.key.to_pem(), Readers::Owner)?;
+        write_file(home, CERTIFICATE_FILE, &self.certificate_pem(), Readers::Anyone)?;
+        self.put_key_in_place(home)
+    }
+
+    fn put_key_in_place(&self, home: &Path) -> Result<(), IdentityError> {
         write_file(home, KEY_FILE, &self.shared.key.to_pem(), Readers::Owner)?;
-        write_file(home, CERTIFICATE_FILE, &self.certificate_pem(), Readers::Anyone)
+        _ = std::fs::remove_file(home.join(NEXT_KEY_FILE));
+        Ok(())
     }
 
     pub fn peer(&self) -> Peer {
@@ -397,5 +413,34 @@ impl Certified {
                 IdentityError::invalid("the key and certificates do not fit", error)
             })?;
         Ok(Self { holder: chain.holder, pem, settings })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, time::Duration};
+
+    use gridspan_model::membership::MemberPattern;
+
+    use super::*;
+    use crate::Authority;
+
+    #[test]
+    fn a_home_keeps_a_pair_that_fits_whichever_write_of_a_new_one_fails() {
+        let authority = Authority::create().unwrap();
+        let node = "a/node/n0".parse::<MemberPattern>().unwrap().peer().unwrap();
+        let issue = || authority.issue(node, Duration::from_secs(3600)).unwrap();
+        for name in [CERTIFICATE_FILE, KEY_FILE] {
+            let home = tempfile::tempdir().unwrap();
+            let (file, aside) = (home.path().join(name), home.path().join("aside"));
+            issue().save(home.path()).unwrap();
+            // No file can replace a folder.
+            fs::rename(&file, &aside).unwrap();
+            fs::create_dir(&file).unwrap();
+            issue().save(home.path()).unwrap_err();
+            fs::remove_dir(&file).unwrap();
+            fs::rename(&aside, &file).unwrap();
+            assert!(!Credentials::load(home.path()).expect(name).has_been_replaced());
+        }
     }
 }

@@ -129,7 +129,7 @@ async fn fetch(proxy: &SiteProxy, store: Store, block: u64) -> io::Result<Option
                 let mut load = proxy.services.load(pack, range);
                 load.read_to_end(&mut bytes).await.map(|_| Some(Bytes::from(bytes)))
             };
-            files::retry(proxy, load).await?
+            files::retry_load(proxy, load).await?
         }
         Store::Original(_) => return Err(io::ErrorKind::InvalidInput.into()),
     };

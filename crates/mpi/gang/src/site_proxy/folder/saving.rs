@@ -119,7 +119,7 @@ pub async fn restore(proxy: &SiteProxy) -> io::Result<Option<Tree>> {
         proxy.services.load(manifest, 0..manifest.bytes).read_to_end(&mut bytes).await?;
         Ok(bytes)
     };
-    let tree: Tree = codec::decode(&files::retry(proxy, load).await?)?;
+    let tree: Tree = codec::decode(&files::retry_load(proxy, load).await?)?;
     *lock(&proxy.shared_folder()?.saving.restored) = tree.packs();
     Ok(Some(tree))
 }

@@ -68,7 +68,7 @@ pub struct Options {
 /// What a store host has that a log host has not.
 #[derive(Clone)]
 pub(super) struct StoreHost {
-    replica: Peer,
+    pub replica: Peer,
     shares: ShareStore,
     links: Arc<Mutex<BTreeMap<Peer, Arc<Link>>>>,
     /// The files and starts of the pieces that the log host knows to be damaged.
@@ -351,7 +351,7 @@ async fn free_bytes(context: &Context) -> io::Result<u64> {
         return Err(io::Error::other("this host is sick"));
     }
     let room = context.blob_store.room().clone();
-    blocking(move || room.free_bytes()).await
+    blocking(move || room.usable_bytes()).await
 }
 
 /// A folder that cannot be read has nothing that could be used.

@@ -64,6 +64,11 @@ impl State {
 }
 
 impl Stores {
+    /// On a store host, its replica.
+    pub fn served(&self) -> Option<Peer> {
+        self.store_host.as_ref().map(|host| host.replica)
+    }
+
     /// Also returns the news, of which there are no more than there are partials, tiles and blobs.
     pub fn new(me: Peer) -> (Self, mpsc::UnboundedReceiver<Input>) {
         let (news, received) = mpsc::unbounded_channel();
