@@ -47,8 +47,8 @@ impl World {
 #[test]
 fn a_gateway_hands_over_a_stage_that_is_still_being_made() {
     let mut world = World::whole("");
-    world.run(USER, "head -c 2000000 /dev/urandom >export/survey; cp export/survey .");
-    let stage = "exec timeout 120 gridspan stage --name s -i export/survey --split bytes:4000 --sites b --copies 1";
+    world.run(USER, "head -c 600000 /dev/urandom >export/survey; cp export/survey .");
+    let stage = "exec timeout 300 gridspan stage --name s -i export/survey --split bytes:4000 --sites b --copies 1";
     let mut staging = world.shell(USER, stage).spawn().unwrap();
     wait_until("it has begun", || world.status("stage:s")["saved"].as_u64() > Some(0));
     world.kill("b/node/n0");

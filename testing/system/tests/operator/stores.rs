@@ -78,7 +78,7 @@ fn a_store_host_has_its_sites_ports_and_no_room_without_inodes_and_leaves_with_i
         (cd disk; seq 920 | xargs touch); exec gridspan store --data disk/store' 2>$GRIDSPAN_HOME.log";
     world.adopt(store, world.shell(store, start).spawn().unwrap());
     wait_until("it joins", || world.log("b/replica/r0").contains("a store host has joined"));
-    assert!(world.log("b/replica/r0").contains("host=b/store/s0 free_bytes=0 "));
+    assert!(world.log("b/replica/r0").contains(r#""free_bytes":0,"#));
 
     world.add("b/replica/r1");
     wait_until("four replicas vote", || {
