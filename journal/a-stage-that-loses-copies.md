@@ -33,7 +33,7 @@ What was copied meanwhile is then dropped.
 | --- | --- |
 | Look, and dismiss if another holder is whole | Two commands each see the other's copy, and a stage with one copy could never change gateways |
 | Have the gateway hand over what it has | A dead one hands over nothing |
-| **Mark it as leaving in the membership, and wait until its site is whole without it** | It needs the log, and the mark cannot be taken back. So a site's dismissal looks once before it marks anything |
+| **Mark it as leaving in the membership, and wait until its site is whole without it** | It needs the log. At first the mark could not be taken back, which left two sites that were dismissed at once unable to hold anything. A dismissal that fails now removes it |
 
 ## A holder that is down while the stage is made
 
@@ -42,7 +42,21 @@ What was copied meanwhile is then dropped.
 | Go on without it, and let it catch up | The log would call a stage done that has one copy |
 | **Give the slots back, and fetch nothing meanwhile** | The sound holder waits too |
 
+## A gateway that leaves while the stage is made
+
+| option | against |
+| --- | --- |
+| Wait until the stage is finished | It may be waiting for nodes, or be cancelled and resumed next week |
+| Make the lost chunks again | The job's saved receipts would have to be taken back |
+| **Have the gateways list what they have, and copy that as part of the dismissal's count** | Nobody knows what a dead gateway had |
+
+## Replacing a holder
+
+| option | against |
+| --- | --- |
+| The log chooses a new holder | It knows neither the membership nor the user's `--sites`, and every open job has a copy of the old list, by which it would call the stage lost |
+| **The stage notes its reserves in order, and everybody takes the first that are not dismissed** | A site that joins later is never chosen, and a reserve's room is not looked at beforehand |
+
 ## Not done
 
-A stage's holders never change, so a site that is gone for good leaves one copy fewer: the log does not record which other sites the user would allow.
 A holder reads 16 MiB of each stage every 10 s, so rot in a terabyte can go unseen for a week. No rate has been measured.

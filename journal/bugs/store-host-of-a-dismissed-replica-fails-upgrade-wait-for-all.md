@@ -6,9 +6,9 @@
 
 **Cause:** They took its lack of a replica for a replica that had not recovered.
 
-**Fix:** Both pass over the store hosts of a site that has no replica. **Left:** a site that still has another replica must dismiss the host.
+**Fix:** Both pass over the store hosts of a site that has no replica. A replica's dismissal also revokes the running store hosts that serve it, which covers a site that keeps another replica.
 
-**Test:** None in the project: the script that showed it was run again.
+**Test:** `a_store_host_has_its_sites_ports_and_no_room_without_inodes_and_leaves_with_its_replica`.
 
 **Cost:** None.
 
