@@ -122,7 +122,26 @@ pub fn nothing_is_done_while_a_majority_s_syncs_fail(trial: &Trial) -> Result<()
         job.finish_at(HOME).with_context(|| format!("after syncs of {files} failed"))?;
         trial.heal()?;
     }
-    Ok(())
+    a_small_result_needs_only_the_logs(trial)
+}
+
+/// It is done on the logs' word, so it must outlast the only replicas whose stores have it.
+fn a_small_result_needs_only_the_logs(trial: &Trial) -> Result<()> {
+    trial.may_crash.store(true, Relaxed);
+    let replicas = trial.hosts(Role::Replica);
+    let (failing, sound) = replicas.split_at(3);
+    let job = WatchedJob::submit(trial, Phase::Save)?;
+    wait_until("most chunks are computed", || Ok(job.ended().len() >= CHUNKS * 3 / 4))?;
+    trial.fault_injection.start(failing, IoFault::FailSyncs, "/blob_store", 0)?;
+    trial.count(Fault::FailSyncs);
+    job.open_gate()?;
+    wait_until("a sync has failed", || Ok(trial.fault_injection.has_hit(failing)))?;
+    job.finish_at(HOME).context("while a majority's stores cannot sync")?;
+    for peer in sound {
+        trial.inject(&format!("do = 'kill', what = 'replica', site = '{}'", peer.site))?;
+    }
+    trial.fault_injection.stop(failing)?;
+    job.finish_at(HOME).context("without the replicas whose stores could sync")
 }
 
 pub fn the_log_is_compacted_past_a_dead_replica(trial: &Trial) -> Result<()> {

@@ -50,13 +50,15 @@ impl Night {
         self.overwrite(shot, &self.truth.input_for_cat()[shot * SHOT_BYTES..][..SHOT_BYTES]);
     }
 
-    /// While the gate is shut, a damaged shot waits before it fails.
+    /// While the gate is shut, a damaged shot waits before it fails. Any shot waits for `hold` to go.
     fn job(&self) -> String {
         let (runs, gate) = (self.workstation.outside("runs"), self.workstation.gate());
         let kernel = format!(
-            "cat >shot; touch {}/$GRIDSPAN_CHUNK; grep -q CORRUPT shot || exec cat shot; \
+            "cat >shot; touch {}/$GRIDSPAN_CHUNK; while [ -e {} ]; do sleep .05; done; \
+             grep -q CORRUPT shot || exec cat shot; \
              until [ -e {} ]; do sleep .05; done; echo bad trace >&2; exit 1",
             runs.display(),
+            self.workstation.outside("hold").display(),
             gate.display()
         );
         format!(
@@ -76,6 +78,17 @@ impl Night {
             fs::read_dir(self.workstation.outside("runs")).unwrap().map(|it| it.unwrap().path());
         let paths = paths.inspect(|path| fs::remove_file(path).unwrap());
         paths.map(|path| path.file_name().unwrap().to_str().unwrap().parse().unwrap()).collect()
+    }
+
+    fn resume_and_lose_the_scheduler(&self, options: &str) {
+        let (workstation, hold) = (&self.workstation, self.workstation.outside("hold"));
+        fs::write(&hold, "").unwrap();
+        let id = workstation.run(&format!("gridspan resume {options}"));
+        let state =
+            workstation.json(&format!("gridspan status {} --json", id.trim()))["state"].clone();
+        assert_eq!(state, "running", "the fault would miss the job");
+        workstation.lab.event(r#"{ do = "kill", what = "scheduler", for_s = 1 }"#);
+        fs::remove_file(hold).unwrap();
     }
 
     fn wait_until_salvaged(&self) {
@@ -199,8 +212,7 @@ fn a_finished_shot_that_has_changed_and_kept_work_that_has_rotted_are_computed_a
     night.truth.outputs[50].bits[0] += 1 << 40;
     [5, 50].into_iter().for_each(|shot| night.repair(shot));
     night.take_runs();
-    night.workstation.run("gridspan resume night");
-    night.workstation.lab.event(r#"{ do = "kill", what = "scheduler", for_s = 1 }"#);
+    night.resume_and_lose_the_scheduler("night");
     night.workstation.run("gridspan wait night && gridspan fetch night -o out");
     night.expect_output_without(&[]);
     assert!(night.take_runs().is_superset(&[0, 5, 50].into()));
@@ -233,8 +245,7 @@ fn skipped_chunks_keep_their_numbers_and_never_end_in_exit_0() {
             &["--skip-failed 2"],
         );
     }
-    workstation.run("gridspan resume strict --skip-failed 3");
-    workstation.lab.event(r#"{ do = "kill", what = "scheduler", for_s = 1 }"#);
+    night.resume_and_lose_the_scheduler("strict --skip-failed 3");
     workstation.fails("gridspan wait strict; gridspan fetch strict -o out", 5, &["0, 22, 63"]);
     night.expect_output_without(&bad);
 

@@ -143,13 +143,19 @@ fn jobs_with_faults_leave_no_descriptors_or_files_behind() {
     let bytes_at_first = scratch_bytes(&workstation);
     workstation.write("model", vec![1; 1 << 20]);
     workstation.write("survey", [2; 48]);
-    let job =
-        "-i survey --split bytes:1 --broadcast m=model --reduce concat -- sh -c 'sleep 0.2; cat'";
+    let gate = workstation.gate();
+    let job = format!(
+        "-i survey --split bytes:1 --broadcast m=model --reduce concat -- sh -c \
+         'sleep 0.2; while [ $GRIDSPAN_CHUNK = 47 -a ! -e {} ]; do sleep .05; done; cat'",
+        gate.display()
+    );
     let night = |id: &str, fault: &str| {
         workstation.run(&format!("gridspan submit --id {id} {job}"));
         workstation.wait_until_computed(id, 4);
         workstation.lab.event(&format!(r#"{{ {fault}, site = "east", for_s = 0.5 }}"#));
+        workstation.open_gate();
         workstation.run(&format!("gridspan wait {id} && gridspan fetch {id} -o {id}"));
+        fs::remove_file(&gate).unwrap();
         assert_eq!(workstation.read(id), [2; 48]);
         workstation.lab.wait_until_whole().unwrap();
         wait_until("the job's files are gone", || scratch_bytes(&workstation) == bytes_at_first);

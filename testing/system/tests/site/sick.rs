@@ -22,13 +22,14 @@ link = [
 "#;
 
 /// A lab on which a job is under way. It lies in memory, since a disk that other tests keep busy
-/// would never be called slow.
+/// would never be called slow. The last chunk waits, so that no fault comes after the job.
 fn with_a_job(topology: &str) -> World {
     let world = World::with(topology, |options| {
         (options.sick_disks, options.in_memory) = (true, true);
     });
     fs::write(world.exported("survey"), noise(64 << 18)).unwrap();
-    let kernel = "touch $OUTSIDE/begun; sleep 0.5; cat";
+    let kernel = "touch $OUTSIDE/begun; sleep 0.5; \
+                  while [ $GRIDSPAN_CHUNK = 63 -a ! -e $OUTSIDE/go ]; do sleep .1; done; cat";
     world.submit("job", "-i survey --split bytes:262144 --reduce concat", kernel);
     world.wait_for_word("begun");
     world
@@ -62,6 +63,7 @@ impl World {
     }
 
     fn job_ends_right(&self) {
+        fs::write(self.outside("go"), "").unwrap();
         assert!(self.result("job") == fs::read(self.exported("survey")).unwrap());
     }
 }

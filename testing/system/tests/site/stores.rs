@@ -2,6 +2,7 @@
 
 mod operators;
 mod rot;
+mod sealing;
 
 use std::fs;
 
@@ -55,9 +56,19 @@ impl Consortium {
     }
 
     fn on_topology(topology: &str, stores: usize, chunks: usize) -> Self {
+        Self::adjusted(topology, stores, chunks, |_| {})
+    }
+
+    fn adjusted(
+        topology: &str,
+        stores: usize,
+        chunks: usize,
+        adjust: impl FnOnce(&mut gridspan_lab::Options),
+    ) -> Self {
         let lab = TestLab::up_with(env!("GRIDSPAN_PROGRAM"), topology, |options| {
             options.disk_mib = Some(DISK_MIB);
             options.stores = Some(stores as u32);
+            adjust(options);
         });
         let result = noise(chunks * CHUNK_BYTES);
         let cells = CHUNK_BYTES as u64 / 4;
