@@ -209,6 +209,8 @@ class Task:
                         _check_concatenated(numpy.shape(output), shape)
                     else:
                         _shaped("result", _cells.plain(output).squeeze(), tuple(it for it in shape if it > 1))
+                elif not self.windows and self.is_concatenated and _is_one_column(numpy.shape(output), shape):
+                    _check_concatenated(numpy.shape(output), shape)
                 self._write(chunk, output, dtype, shape, 0)
             else:
                 self._write_named(chunk, output)
@@ -264,6 +266,10 @@ def _axes(shape: tuple[int, ...]) -> int:
 def _steps(shape: tuple[int, ...], below: int) -> set[int]:
     """How many cells lie between one row and the next, one plane and the next, and so on."""
     return {step for axis in range(len(shape)) if 1 < (step := math.prod(shape[axis + 1 :])) < below}
+
+
+def _is_one_column(given: tuple[int, ...], shape: tuple[int, ...]) -> bool:
+    return len(given) == len(shape) == _axes(shape) > 1 and given[0] == shape[0]
 
 
 def _check_concatenated(given: tuple[int, ...], shape: tuple[int, ...]) -> None:

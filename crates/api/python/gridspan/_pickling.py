@@ -7,6 +7,7 @@ import enum
 import importlib
 import inspect
 import io
+import itertools
 import math
 import os
 import pickle
@@ -188,8 +189,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif isinstance(value, CodeType):
             self.names.update(value.co_names)
             self.strings.update(_environ.names_in(value.co_consts))
-            steps = dis.get_instructions(value)
-            self.modules.update(step.argval for step in steps if step.opname == "IMPORT_NAME")
+            self.modules.update(_imported_by(value))
         elif type(value) is _changes.WeakEntries:
             rows = [tuple(map(self._or_absent, row)) for row in value.rows]
             return list, ([row[0] if len(row) == 1 else row for row in rows],)
@@ -463,6 +463,15 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
     changed += [(_settings.name_of(place),) for place in settings]
     changed += [("os.environ", name) for name in variables.changed]
     return [*dict.fromkeys(map(_graph.name_of, changed)), *(["sys.argv"] if task.argv else [])]
+
+
+def _imported_by(code: CodeType) -> Iterator[str]:
+    """By a statement, or by a call that writes the name out."""
+    steps = [step for step in dis.get_instructions(code) if step.opname != "PUSH_NULL"]
+    for before, step in itertools.pairwise(steps):
+        is_given = before.opcode in dis.hasname and before.argval in _sources.IMPORTERS and step.opname == "LOAD_CONST"
+        if step.opname == "IMPORT_NAME" or is_given and type(step.argval) is str:
+            yield step.argval
 
 
 def _atoms_of(modules: Iterable[str]) -> _changes.NamedAtoms:

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from importlib.machinery import PathFinder
 from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 
 from ._environ import may_read_any, names_in
 from ._errors import InvalidJob
@@ -22,8 +22,12 @@ from ._errors import InvalidJob
 FIXED_DATE_S = 1_000_000_000
 # A package's tables and templates go with its code. A larger file is data, to be broadcast.
 _LARGEST_DATA_BYTES = 1 << 20
+# NumPy has no settings, and nearly every job would wait for its import.
+_WITHOUT_SETTINGS = frozenset({*sys.stdlib_module_names, "numpy", "cloudpickle"})
 # The names by which code reads the program's arguments.
 ARGUMENT_READERS = re.compile(r"argv|parse_(known_)?(intermixed_)?args")
+# The functions that find a module by its name.
+IMPORTERS = frozenset({"import_module", "find_spec", "__import__"})
 _ASKS_FOR_FILES = {"exists", "is_file", "isfile", "is_dir", "isdir", "glob", "rglob", "FileNotFoundError", "OSError"}
 
 
@@ -72,9 +76,10 @@ class Copies:
                     # Beside a package lie its libraries and the record of its version.
                     beside = [*place.parent.glob(f"{name}.libs"), *place.parent.glob(f"{name}-*.dist-info")]
                     pending += self._copy(file for it in [place, *beside] for file in _files(it, None))
-            # NumPy has no settings, and nearly every job would wait for its import.
-            if name not in self.own and name not in {*sys.stdlib_module_names, "numpy", "cloudpickle"}:
+            if name not in self.own and name not in _WITHOUT_SETTINGS:
                 self.installed.add(name)
+        if self.installed and (others := _held_by_script() - self._seen):
+            self.installed.update(others & _used_by(frozenset(self.installed), len(sys.modules)) - _WITHOUT_SETTINGS)
         return len(self.own) + len(self.installed) > known
 
     def nonexistent(self) -> list[str]:
@@ -117,6 +122,30 @@ class Copies:
                     constants = (node.value for node in nodes if isinstance(node, ast.Constant))
                     self.strings.update(names_in(constants))
                 yield from _imports(nodes)
+
+
+def _packages_in(module: object) -> set[str]:
+    """Those whose modules, classes or functions are among its globals."""
+    held = list(vars(module).values()) if type(module) is ModuleType else []
+    names = [vars(value).get("__name__") for value in held if type(value) is ModuleType]
+    names += [value.__module__ for value in held if type(value) in (FunctionType, type)]
+    return {name.partition(".")[0] for name in names if type(name) is str}
+
+
+def _held_by_script() -> set[str]:
+    """The packages to which the script can have given a setting."""
+    return _packages_in(sys.modules["__main__"]) - _WITHOUT_SETTINGS
+
+
+@functools.lru_cache(16)
+def _used_by(packages: frozenset[str], _modules: int) -> set[str]:
+    """These, and those that they use in turn. Is searched again once more modules have been imported."""
+    used, new = set(packages), set(packages)
+    while new:
+        modules = [module for name, module in sys.modules.copy().items() if name.partition(".")[0] in new]
+        new = set().union(*map(_packages_in, modules)) - used - _WITHOUT_SETTINGS - {"__main__", "gridspan"}
+        used |= new
+    return used
 
 
 def _places(name: str) -> list[Path]:
@@ -201,3 +230,6 @@ def _imports(nodes: Iterable[ast.AST]) -> Iterator[str]:
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom) and node.level == 0 and node.module:
             yield node.module
+        match node:
+            case ast.Call(func=ast.Name(id=call) | ast.Attribute(attr=call), args=[ast.Constant(value=str(name)), *_]):
+                yield from [name] if call in IMPORTERS else []

@@ -57,7 +57,9 @@ def guard(copies: Path, unsent: Collection[str], nonexistent: Collection[str], o
             return
         if name in unsent:
             _refuse(f"the file {name} is not sent to the nodes")
-        if any(module.startswith(_SEEKERS_OF_CODE) for module in modules) or modules[-1].partition(".")[0] not in own:
+        if any(module.startswith(_SEEKERS_OF_CODE) for module in modules):
+            return
+        if modules[-1].partition(".")[0] not in own and not _is_handed_over(full[:-1], callers[-1], own):
             return
         if is_listing and not name:
             _refuse("the files beside your modules are not sent to the nodes")
@@ -104,6 +106,16 @@ def _callers() -> Iterator[FrameType]:
         if module != __name__ and module.partition(".")[0] not in sys.stdlib_module_names:
             return
         frame = frame.f_back
+
+
+def _is_handed_over(path: str, frame: FrameType, own: Collection[str]) -> bool:
+    """Whether the user's code gave this path to the package that is running. Packages also look for files of their own."""
+    while frame.f_back and str(frame.f_back.f_globals.get("__name__")).partition(".")[0] not in own:
+        frame = frame.f_back
+    held = list(frame.f_locals.values()) if frame.f_back else []
+    held += [part for value in held if type(value) is tuple for part in value]
+    held += [part for value in held if type(value) is dict for part in value.values()]
+    return any(os.path.abspath(value) == path for value in held if type(value) is str or issubclass(type(value), Path))
 
 
 def _pattern_of(callers: list[FrameType]) -> str:

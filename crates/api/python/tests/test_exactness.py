@@ -162,6 +162,10 @@ OPTIONAL = {
     "def has_a(): return (HERE / 'statics' / 'a.txt').exists()\ndef has_b(): return (HERE / 'statics' / 'b.txt').exists()",
     "statics/a.txt": "5",
 }
+LOADED = {
+    "solver.py": "import numpy, pathlib\ndef look():\n"
+    "    try: return numpy.loadtxt(pathlib.Path(__file__).with_name('gains.txt'))\n    except OSError: return 1"
+}
 # A local job would inherit the variable, and a node does not.
 UNSET = "import os\nos.unsetenv('fwi_order'.upper())\n"
 
@@ -197,6 +201,36 @@ PROGRAMS = {
         "import sys\nsys.path.insert(0, sys.path[0] + '/src')\nfrom solver import look",
         {"src/solver.py": "import pathlib\ndef look(): return (pathlib.Path(__file__).parents[1] / 'gain').exists()", "gain": ""},
         "../gain, which",
+    ),
+    "an optional file that a package opens": ("from solver import look", {**LOADED, "gains.txt": "2"}, "gains.txt, which"),
+    "an optional file that a package does not find": ("from solver import look", LOADED, None),
+    "an optional module that is sought by its name": (
+        "import importlib.util, solver\nlook = lambda: (solver.gain(), bool(importlib.util.find_spec('other')))",
+        {
+            "solver.py": "import importlib\ndef gain():\n    try: return importlib.import_module('local').GAIN\n"
+            "    except ImportError: return 1",
+            "local.py": "GAIN = 2",
+            "other.py": "",
+        },
+        None,
+    ),
+    "a warning that is an error, and one that is ignored": (
+        "import gridspan, warnings\nclass Gap(UserWarning): pass\nuse = warnings.simplefilter\n"
+        "warnings.simplefilter = lambda *given: (use(*given), use('ignore', Gap))\n"
+        "def raises(kind):\n    try: __import__('warnings').warn('gap', kind)\n    except kind: return True\n"
+        "look = lambda: (raises(UserWarning), raises(Gap))",
+        {},
+        None,
+    ),
+    "a setting of a package that only another uses": (
+        "import functools, gridspan, os, rocks, waves\nrocks.configure(order=8)\nlook = lambda: waves.solve()\n"
+        "gridspan.submit = functools.partial(gridspan.submit, env={'PYTHONPATH': os.environ['PYTHONPATH']})",
+        {
+            "site-packages/rocks.py": CONFIGURABLE,
+            "site-packages/grids.py": "from rocks import describe",
+            "site-packages/waves.py": "import grids\ndef solve(): return grids.describe()",
+        },
+        None,
     ),
     "an optional file that a folder lacks": ("import solver\nlook = solver.has_b", OPTIONAL, None),
     "variables that are picked from a listing": (

@@ -83,6 +83,7 @@ IMAGE = numpy.arange(12.0).reshape(3, 4)
     [
         (IMAGE.T, dict(reduce="concat", shape=(3, 4))),
         (IMAGE.T, dict(reduce="concat", shape=(-1, 3, 4))),
+        (IMAGE[:, :1], dict(reduce="concat", shape=(3, -1))),
         ([(0, IMAGE.T)], dict(windows=True, shape=(3, 4))),
         ([(0, IMAGE[:2, :2])], dict(windows=True, shape=(3, 4))),
         ([(1, IMAGE[:2])], dict(windows=True, shape=(3, 4))),
