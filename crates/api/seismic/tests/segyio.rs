@@ -43,6 +43,11 @@ fn chunk_sizes(layout: &Layout) -> Vec<u64> {
     layout.chunks.iter().flat_map(|run| vec![run.bytes; run.repeat as usize]).collect()
 }
 
+/// The keys whose values are multiplied by a scalar.
+const SCALED: &str = "gelev ReceiverGroupElevation selev SourceSurfaceElevation sdepth SourceDepth
+    gdel ReceiverDatumElevation sdel SourceDatumElevation swdep SourceWaterDepth gwdep GroupWaterDepth
+    sx SourceX sy SourceY gx GroupX gy GroupY cdpx CDP_X cdpy CDP_Y";
+
 #[test]
 fn every_key_splits_where_segyio_sees_it_change() {
     for (endian, format, sample_bytes, texts) in
@@ -62,9 +67,8 @@ fn every_key_splits_where_segyio_sees_it_change() {
             let (key, traces) = line.split_once(' ').unwrap();
             let bytes =
                 |traces: &str| traces.parse::<u64>().unwrap() * (240 + SAMPLES * sample_bytes);
-            let is_scalar =
-                ["scalel", "scalco", "ElevationScalar", "SourceGroupScalar"].contains(&key);
-            let file = Cursor::new(if is_scalar { &written } else { &unscaled });
+            let is_scaled = SCALED.split_whitespace().any(|name| name == key);
+            let file = Cursor::new(if is_scaled { &unscaled } else { &written });
             let layout = scan(file, Format::Detect, By::Key(key.parse().unwrap())).unwrap();
             assert_eq!(layout.header_bytes, 3600 + 3200 * texts);
             assert_eq!(
