@@ -17,20 +17,20 @@ fn a_kernel_can_write_to_its_copy_of_a_broadcast_file_or_a_box() {
 fn a_cache_keeps_only_what_attempts_that_counted_have_made_from_the_same_files() {
     let topology = gridspan_lab::testing::THREE_SITES.replace("nodes = 2", "nodes = 1");
     let workstation = Workstation::on(&topology);
-    let job = |options: &str| {
-        format!(
-            "gridspan run --tasks 1 --sites north --reduce concat -b model=model -o /dev/stdout {options} -- \
-             sh -c 'cd $GRIDSPAN_CACHE; mkdir -p cuda; cd cuda; [ -e table ] && echo kept || cat $0 >table; cat table' {{model}}"
-        )
-    };
-    let run = || {
-        workstation.lab.wait_until_nodes_have_no_job();
-        workstation.run(&job(""))
-    };
-    workstation.write("model", "old\n");
-    assert_eq!([run(), run()], ["old\n", "kept\nold\n"]);
-    workstation.write("model", "new\n");
-    assert_eq!(run(), "new\n");
+    for folder in [".", "cuda"] {
+        let run = || {
+            workstation.lab.wait_until_nodes_have_no_job();
+            workstation.run(&format!(
+                "gridspan run --tasks 1 --sites north --reduce concat -b model=model -o /dev/stdout -- \
+                 sh -c 'cd $GRIDSPAN_CACHE; mkdir -p {folder}; cd {folder}; \
+                 [ -e table ] && echo kept || cat $0 >table; cat table' {{model}}"
+            ))
+        };
+        workstation.write("model", "old\n");
+        assert_eq!([run(), run()], ["old\n", "kept\nold\n"]);
+        workstation.write("model", "new\n");
+        assert_eq!(run(), "new\n");
+    }
 
     // Only an attempt that finds what a failed one has left writes anything.
     let script = "cat $GRIDSPAN_CACHE/half 2>/dev/null; echo half >$GRIDSPAN_CACHE/half";
