@@ -17,7 +17,7 @@ fn a_kernel_can_write_to_its_copy_of_a_broadcast_file_or_a_box() {
 fn a_cache_keeps_only_what_attempts_that_counted_have_made_from_the_same_files() {
     let topology = gridspan_lab::testing::THREE_SITES.replace("nodes = 2", "nodes = 1");
     let workstation = Workstation::on(&topology);
-    for folder in [".", "cuda"] {
+    for folder in [".", "cuda", "$NUMBA_CACHE_DIR"] {
         let run = || {
             workstation.lab.wait_until_nodes_have_no_job();
             workstation.run(&format!(

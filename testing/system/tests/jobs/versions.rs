@@ -467,6 +467,11 @@ fn modes_and_dates_are_compared_for_a_kernel_that_asks_for_them_and_for_no_other
         ("mode", "apps/new", "[ $(stat -c %a new) = 444 ] && cat new || cat old"),
         ("shell", "apps/new/../old", "[ new -nt old ] && cat new || cat old"),
         ("python", "apps/new/../old", newest),
+        (
+            "find",
+            "apps/new/../old",
+            "cat $(find old new -printf '%T@ %p\\n' | sort -n | tail -1 | cut -d' ' -f2)",
+        ),
     ] {
         let job = submit(id, script);
         job.compute_at(&["north"]);
