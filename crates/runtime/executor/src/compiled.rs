@@ -57,12 +57,15 @@ type Contents = BTreeMap<PathBuf, Option<blake3::Hash>>;
 const VARIABLES: [(&str, &str); 7] = [
     ("GRIDSPAN_CACHE", ""),
     ("XDG_CACHE_HOME", ""),
-    ("NUMBA_CACHE_DIR", ".gridspan-numba"),
+    ("NUMBA_CACHE_DIR", NUMBA),
     ("CUDA_CACHE_PATH", ".gridspan-cuda"),
     ("CUPY_CACHE_DIR", ".gridspan-cupy"),
     ("TRITON_CACHE_DIR", ".gridspan-triton"),
     ("TORCHINDUCTOR_CACHE_DIR", ".gridspan-torch"),
 ];
+
+/// Numba knows only a function's own file, and not those of the constants and helpers that it uses.
+const NUMBA: &str = ".gridspan-numba";
 
 /// Devito has no such variable. It uses these in `$TMPDIR`, followed by the account's number.
 const IN_TEMPORARY: [&str; 2] = ["devito-jitcache-uid", "devito-codepy-uid"];
@@ -177,7 +180,8 @@ impl Lease {
     /// files.
     pub(crate) fn pass_to(&mut self, own_files: Option<blake3::Hash>) -> bool {
         let is_fit = self.makers.own_files == own_files
-            || self.beside_compilers_caches().is_ok_and(|all| all.is_empty());
+            || self.beside_compilers_caches().is_ok_and(|all| all.is_empty())
+                && self.keep_only_compilers_caches().is_ok();
         if is_fit {
             self.makers.own_files = own_files;
         }
@@ -194,11 +198,12 @@ impl Lease {
     }
 
     fn keep_only_compilers_caches(&mut self) -> io::Result<()> {
-        for path in self.beside_compilers_caches()? {
+        let numba = Some(self.path().join(NUMBA)).filter(|path| path.symlink_metadata().is_ok());
+        for path in self.beside_compilers_caches()?.into_iter().chain(numba) {
             remove_tree(&path)?;
-            self.opened_with
-                .iter_mut()
-                .for_each(|all| all.retain(|known, _| !known.starts_with(&path)));
+            for contents in self.opened_with.iter_mut().chain(&mut self.digest) {
+                contents.retain(|known, _| !known.starts_with(&path));
+            }
         }
         Ok(())
     }

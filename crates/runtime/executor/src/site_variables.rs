@@ -13,15 +13,23 @@ pub fn site_variables(file: &Path) -> io::Result<Vec<(String, String)>> {
     })
 }
 
-/// `env` also prints the bodies of a shell's functions, whose lines are indented.
+/// `env` also prints the bodies of a shell's functions.
 fn parse(text: &str) -> Result<Vec<(String, String)>, &str> {
-    let lines = text.lines().filter(|line| !line.starts_with([' ', '\t', '#']));
+    let mut is_in_function = false;
+    let lines = text.trim_start_matches('\u{feff}').lines().filter(|line| {
+        let is_body = is_in_function;
+        is_in_function = line.starts_with("BASH_FUNC_") || is_body && *line != "}";
+        !is_body && !line.trim_start().starts_with('#')
+    });
     let variables = lines.filter_map(|line| {
-        let (name, value) = line.split_once('=')?;
+        let Some((name, value)) = line.split_once('=') else {
+            return line.trim_start().starts_with("setenv ").then_some(Err(line));
+        };
         let extends_itself =
             value.contains(&format!("${name}")) || value.contains(&format!("${{{name}"));
-        let is_for_shell = name.starts_with("export ")
-            || name.ends_with(' ')
+        let is_quoted = |mark| value.len() > 1 && value.starts_with(mark) && value.ends_with(mark);
+        let is_for_shell = name.contains(char::is_whitespace)
+            || ['"', '\''].into_iter().any(is_quoted)
             || name.ends_with("PATH") && extends_itself;
         Some(if is_for_shell { Err(line) } else { Ok((name.into(), value.into())) })
     });
@@ -37,7 +45,16 @@ mod tests {
         let printed = "# GAIN=1\nGAIN=a=$b\nBASH_FUNC_ml%%=() {  local a;\n export b=2\n}\n";
         let names = Vec::from_iter(parse(printed).unwrap().into_iter().map(|(name, _)| name));
         assert_eq!(names, ["GAIN", "BASH_FUNC_ml%%"]);
-        for line in ["export GAIN=2", "GAIN = 2", "PATH=/opt/bin:$PATH"] {
+        assert_eq!(parse("\u{feff}GAIN=2\r\n"), parse("GAIN=2"));
+        for line in [
+            "export GAIN=2",
+            "GAIN = 2",
+            "PATH=/opt/bin:$PATH",
+            "declare -x GAIN=2",
+            "  GAIN=2",
+            "GAIN=\"2\"",
+            "setenv GAIN 2",
+        ] {
             assert_eq!(parse(line), Err(line));
         }
     }

@@ -5,7 +5,7 @@
 
 use super::wording::Wording;
 
-const OF_DATES: [&str; 9] = [
+const OF_DATES: &[&str] = &[
     "-nt",
     "-ot",
     "-newer",
@@ -16,6 +16,9 @@ const OF_DATES: [&str; 9] = [
     "getctime",
     "st_ctime",
 ];
+/// The beginnings of `find`'s tests and formats.
+const OF_DATES_IN_FIND: [&str; 9] =
+    ["-newer", "-cnewer", "-mtime", "-ctime", "-mmin", "-cmin", "-ls", "-fls", "-used"];
 const OF_MODES: [&str; 4] = ["-perm", "st_mode", "S_IMODE", "filemode"];
 
 /// What one process asks for.
@@ -28,12 +31,22 @@ pub(super) struct Interests {
 impl Interests {
     pub(super) fn of(process: &Wording) -> Self {
         let prints = |formats: &[&str]| process.name() == "stat" && process.mentions(formats);
+        let finds = |tests: &[&str], formats: &[&str]| {
+            let asks = |word: &String| {
+                tests.iter().any(|test| word.starts_with(test))
+                    || formats.iter().any(|format| word.contains(format))
+            };
+            process.name() == "find" && process.arguments.iter().any(asks)
+        };
         Self {
-            has_dates: process.mentions(&OF_DATES)
+            has_dates: process.mentions(OF_DATES)
+                || finds(&OF_DATES_IN_FIND, &["%T", "%t", "%C", "%c"])
                 || prints(&["%Y", "%y", "%Z", "%z"])
                 || process.name() == "date" && process.has_option('r')
                 || process.name() == "ls" && process.has_option('t'),
-            has_modes: process.mentions(&OF_MODES) || prints(&["%a", "%A", "%f"]),
+            has_modes: process.mentions(&OF_MODES)
+                || prints(&["%a", "%A", "%f"])
+                || finds(&[], &["%m", "%M"]),
         }
     }
 }
