@@ -470,7 +470,7 @@ fn modes_and_dates_are_compared_for_a_kernel_that_asks_for_them_and_for_no_other
         (
             "find",
             "apps/new/../old",
-            "cat $(find old new -printf '%T@ %p\\n' | sort -n | tail -1 | cut -d' ' -f2)",
+            "cd; cat $(find $apps/apps/old $apps/apps/new -printf '%T@ %p\\n' | sort -n | tail -1 | cut -d' ' -f2)",
         ),
     ] {
         let job = submit(id, script);
