@@ -20,10 +20,12 @@ fn several_pages_of_files_give_the_right_result_though_everything_restarts() {
     let workstation = Workstation::new();
     let expected = workstation.write_shots("survey", 2200);
     let job = "-i 'survey/*' --split file --reduce concat";
-    workstation.run(&format!("gridspan submit --id many {job} -- cat"));
+    let gated = workstation.gated().replace("= 7", "= 2199");
+    workstation.run(&format!("gridspan submit --id many {job} {gated}"));
     workstation.lab.event(r#"{ do = "kill", what = "all", for_s = 0.1 }"#);
     workstation.lab.wait_until_whole().unwrap();
     workstation.lab.event(r#"{ do = "kill", what = "replica", site = "north" }"#);
+    workstation.open_gate();
     workstation.run("gridspan wait many && gridspan fetch many -o out");
     assert!(workstation.read("out") == expected.as_bytes());
     workstation.run(&format!("gridspan run --local -o out {job} -- cat"));
