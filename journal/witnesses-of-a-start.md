@@ -37,6 +37,8 @@ No other choice of witnesses ends that wait. If either peer were enough by itsel
 
 A witness vouches for a reading of under 20 s. A start that has only half of its peers waits 22 s by its own clock before it votes. So whenever such a start has voted, every reading in its snapshot is stale, and a later start needs a majority, which meets the first one's half.
 
+A replica that was cut off got no readings, so they went stale although it ran, and an independent test stopped two of three so. It now moves them on by its own clock, less a thousandth.
+
 A trap: the mark is renewed by a process that is still inquiring. If that renewed the readings too, to restart a restored replica once more would make it fresh. Readings are noted only once the inquiry has passed.
 Nor can the named peer stay sufficient beside the timed way: a start through the other peer would be unknown to it.
 

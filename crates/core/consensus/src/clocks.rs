@@ -13,6 +13,9 @@ const TELL_EVERY: Duration = Duration::from_millis(250);
 /// A replica that has sent no reading for this long is out of touch.
 const TOUCH: Duration = Duration::from_secs(3);
 
+/// No machine's clock runs slower than this, against another's.
+const SLOWEST_PACE: f64 = 0.999;
+
 /// A reading is fresh for this long.
 const FRESH: Duration = Duration::from_secs(20);
 
@@ -26,7 +29,7 @@ pub struct Reading {
     pub since_boot: Duration,
 }
 
-/// The latest reading from each replica.
+/// What each replica's clock read, at least, when this one was last known to run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Readings(BTreeMap<Peer, Reading>);
 
@@ -45,12 +48,14 @@ pub struct Clocks {
     at_start: Option<Reading>,
     next_telling: Time,
     noted: Readings,
+    noted_at: Time,
     heard: BTreeMap<Peer, Time>,
 }
 
 impl Clocks {
     pub fn new(now: Time, ClocksAtStart { own, noted }: ClocksAtStart) -> Self {
-        Self { started: now, at_start: own, next_telling: now, noted, heard: BTreeMap::new() }
+        let heard = BTreeMap::new();
+        Self { started: now, at_start: own, next_telling: now, noted, noted_at: now, heard }
     }
 
     fn read(&self, now: Time) -> Option<Reading> {
@@ -72,7 +77,14 @@ impl Clocks {
         age.is_some_and(|age| age < FRESH)
     }
 
+    /// The clocks of those who are silent have gone on too.
+    pub fn advance(&mut self, now: Time) {
+        let passed = (now - std::mem::replace(&mut self.noted_at, now)).mul_f64(SLOWEST_PACE);
+        self.noted.0.values_mut().for_each(|reading| reading.since_boot += passed);
+    }
+
     pub fn note(&mut self, now: Time, peer: Peer, reading: Reading) {
+        self.advance(now);
         self.noted.0.insert(peer, reading);
         self.heard.insert(peer, now);
     }

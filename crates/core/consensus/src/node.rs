@@ -126,6 +126,9 @@ impl<M: Machine> Consensus<M> {
             Event::Tick(network) => {
                 self.context.network = network;
                 self.tell_the_time();
+                if self.is_latest_start() {
+                    self.context.clocks.advance(now);
+                }
                 if let Stage::Running(running) = &mut self.stage {
                     running.tick(&mut self.context);
                 }
@@ -253,6 +256,7 @@ impl<M: Machine> Consensus<M> {
         let (me, known) = (durable.identity, &durable.header.incarnations);
         let from_the_past = incarnations.of(from) < known.of(from);
         let to_the_past = incarnations.of(me) < known.of(me);
+        let is_latest_start = self.is_latest_start();
         match (body, &mut self.stage) {
             (Body::Stale, _) => {}
             (Body::Inquiry { nonce, reading }, _) => self.testify(peer, nonce, reading),
@@ -262,7 +266,8 @@ impl<M: Machine> Consensus<M> {
                 recovery.hear_testimony((peer, from), nonce, end, &voters, is_fresh)
             }
             (_, Stage::Recovering(recovery)) if recovery.is_inquiring() => {}
-            (Body::Clock(reading), _) => self.note(peer, reading),
+            (Body::Clock(_), _) if !is_latest_start => {}
+            (Body::Clock(reading), _) => self.context.clocks.note(self.context.now, peer, reading),
             (Body::Query { with_log }, _) => self.answer(from, peer, with_log),
             (Body::Join { applied }, Stage::Running(running)) => {
                 running.hear_join(&mut self.context, from, peer, applied);
@@ -316,13 +321,11 @@ impl<M: Machine> Consensus<M> {
         }
     }
 
-    /// A fresh reading in the mark says that no later start has run, so it may not join a mark that
-    /// is in doubt.
-    fn note(&mut self, peer: Peer, reading: Reading) {
-        let Context { now, clocks, outbox, last_suspect_write, .. } = &mut self.context;
-        if !self.stage.is_suspect() && outbox.is_synced(*last_suspect_write) {
-            clocks.note(*now, peer, reading);
-        }
+    /// A fresh reading in the mark says that no later start has run, so only this one may renew it.
+    fn is_latest_start(&self) -> bool {
+        let is_in_doubt = matches!(&self.stage, Stage::Recovering(recovery)
+            if recovery.is_suspect() || recovery.is_inquiring());
+        !is_in_doubt && self.context.outbox.is_synced(self.context.last_suspect_write)
     }
 
     fn testify(&mut self, peer: Peer, nonce: u64, reading: Option<Reading>) {

@@ -17,8 +17,8 @@ pub fn site_variables(file: &Path) -> io::Result<Vec<(String, String)>> {
 fn parse(text: &str) -> Result<Vec<(String, String)>, &str> {
     let mut is_in_function = false;
     let lines = text.trim_start_matches('\u{feff}').lines().filter(|line| {
-        let is_body = is_in_function;
-        is_in_function = line.starts_with("BASH_FUNC_") || is_body && *line != "}";
+        let is_body = is_in_function && line.starts_with([' ', '\t']);
+        is_in_function = is_body || line.starts_with("BASH_FUNC_");
         !is_body && !line.trim_start().starts_with('#')
     });
     let variables = lines.filter_map(|line| {
@@ -45,6 +45,8 @@ mod tests {
         let printed = "# GAIN=1\nGAIN=a=$b\nBASH_FUNC_ml%%=() {  local a;\n export b=2\n}\n";
         let names = Vec::from_iter(parse(printed).unwrap().into_iter().map(|(name, _)| name));
         assert_eq!(names, ["GAIN", "BASH_FUNC_ml%%"]);
+        let sorted = parse("BASH_FUNC_ml%%=() {  local a;\nGAIN=2\n}\n").unwrap();
+        assert_eq!(sorted[1], ("GAIN".into(), "2".into()));
         assert_eq!(parse("\u{feff}GAIN=2\r\n"), parse("GAIN=2"));
         for line in [
             "export GAIN=2",

@@ -49,6 +49,20 @@ fn two_of_three_go_on_whichever_is_lost_as_another_restarts() {
     }
 }
 
+#[test]
+fn a_replica_that_has_long_been_cut_off_restarts_and_goes_on_with_either_other() {
+    for gone in [1, 2] {
+        let mut world = settled(3, 0);
+        world.run(1000);
+        world.partition(&[0]);
+        world.kill(gone);
+        world.run(120_000);
+        world.restart_process(0);
+        world.cut.clear();
+        world.commit(2);
+    }
+}
+
 /// Each start has one other replica, and gets a commit if it can. It may also be started twice.
 #[test]
 fn a_snapshot_loses_nothing_at_whatever_instant_the_machine_goes_back() {
