@@ -4,7 +4,7 @@ use std::{fs::File, io, ops::Range, path::Path, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridspan_model::{Peer, Priority, Rate, job::Blob, stores::Place};
+use gridspan_model::{Digest, Peer, Priority, Rate, job::Blob, stores::Place};
 use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
@@ -14,15 +14,15 @@ use gridspan_scheduler::{
     copies::{are_at_two_sites, is_saved},
     replica::scrubber::UPLOAD_LEASE,
 };
-use gridspan_transport::{Fabric, wire};
-use tokio::io::AsyncRead;
+use gridspan_transport::{Fabric, Stream, wire};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio_util::io::StreamReader;
 
 use crate::{
     calls,
     get::{Answer, Refusal},
     tasks::in_place,
-    transfer::{INTER_SITE_STALL, send_range, within},
+    transfer::{INTER_SITE_STALL, receive_bytes, send_range, steps, within},
 };
 
 /// A replica that is silent for this long may be frozen, so another is tried. If all are silent the
@@ -51,7 +51,46 @@ pub async fn save_for(
     lease: Duration,
 ) -> io::Result<()> {
     let file = &in_place(|| File::open(path))?;
-    let start = |peer| async move { (peer, offer(fabric, peer, blob, file, lease).await) };
+    let send = |mut stream| async move {
+        send_range(&mut stream, file, 0..blob.bytes, INTER_SITE_STALL).await.map(|()| stream)
+    };
+    save_by(fabric, replicas, blob, lease, send).await
+}
+
+/// As [`save`], for bytes that lie in no file. They are read once for their digest, and once for each
+/// replica.
+pub async fn save_from<R: AsyncRead + Unpin>(
+    fabric: &Fabric,
+    replicas: &[Peer],
+    open: impl Fn() -> R,
+    bytes: u64,
+) -> io::Result<Blob> {
+    let mut hasher = blake3::Hasher::new();
+    receive_bytes(&mut open(), &mut hasher, bytes, INTER_SITE_STALL).await?;
+    let blob = Blob { digest: Digest(hasher.finalize().into()), bytes };
+    let open = &open;
+    let send = |mut stream: Stream| async move {
+        let (mut source, mut buffer) = (open(), Vec::new());
+        for step in steps(0..bytes) {
+            buffer.resize((step.end - step.start) as usize, 0);
+            within(INTER_SITE_STALL, source.read_exact(&mut buffer)).await?;
+            within(INTER_SITE_STALL, stream.write_all(&buffer)).await?;
+        }
+        within(INTER_SITE_STALL, stream.flush()).await.map(|()| stream)
+    };
+    save_by(fabric, replicas, blob, UPLOAD_LEASE, send).await.map(|()| blob)
+}
+
+/// `send` writes the bytes to one replica.
+async fn save_by<F: Future<Output = io::Result<Stream>>>(
+    fabric: &Fabric,
+    replicas: &[Peer],
+    blob: Blob,
+    lease: Duration,
+    send: impl Fn(Stream) -> F,
+) -> io::Result<()> {
+    let send = &send;
+    let start = |peer| async move { (peer, offer(fabric, peer, blob, send, lease).await) };
     let patience = FIRST_PATIENCE + Rate::from_mbit(EXPECTED_MBIT).time_for(blob.bytes);
     let mut untried = nearest_first(fabric, replicas).into_iter();
     let (mut offers, mut candidates, mut saved) = (FuturesUnordered::new(), Vec::new(), Vec::new());
@@ -87,11 +126,11 @@ fn is_enough(holders: &[Peer], replicas: &[Peer]) -> bool {
     }
 }
 
-async fn offer(
+async fn offer<F: Future<Output = io::Result<Stream>>>(
     fabric: &Fabric,
     to: Peer,
     blob: Blob,
-    file: &File,
+    send: impl Fn(Stream) -> F,
     lease: Duration,
 ) -> io::Result<()> {
     let mut stream =
@@ -99,7 +138,7 @@ async fn offer(
     if within(INTER_SITE_STALL, wire::read(&mut stream)).await? {
         return Ok(());
     }
-    send_range(&mut stream, file, 0..blob.bytes, INTER_SITE_STALL).await?;
+    let mut stream = send(stream).await?;
     let kept: bool = within(INTER_SITE_STALL, wire::read(&mut stream)).await?;
     kept.then_some(()).ok_or_else(|| io::Error::other("it could not keep the bytes"))
 }

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use gridspan_model::{
     Name, Peer, Role, Site,
@@ -139,8 +139,14 @@ impl InvitationTerms {
         };
         let mut revocations = known.revocations.iter();
         let is_void = revocations.any(|record| self.under < record.before && covers(record.whom))
-            || self.maker.is_some_and(|maker| known.member(maker.peer) != Some(maker));
+            || self.maker.is_some_and(|maker| known.revokes(maker));
         ensure!(!is_void, "a revocation has voided this invitation: ask for a new one");
+        if let Some(maker) = self.maker.filter(|&maker| known.member(maker.peer) != Some(maker)) {
+            bail!(
+                "{} has left or been replaced, which has voided this invitation: ask for a new one",
+                maker.peer
+            );
+        }
         let is_spent = known.joinings(peer).any(|joined| self.under < joined);
         ensure!(!is_spent, "this invitation has been used: ask for a new one");
         match self.invitee {

@@ -323,11 +323,32 @@ fn traces_are_summed_under_the_first_chunks_headers() {
         bytes
     };
     let output = Output::Traces { operator: Operator::Sum, format: TraceFormat::Su };
-    let (_folder, partials) = store(3, output);
+    let (folder, partials) = store(3, output);
     let ids = [0, 1, 2].map(|n| leaf(&partials, n, &trace(n as u8 + 1, &[1.0, n as f32])).unwrap());
     let pair = PartialId { level: 1, index: 0 };
     partials.combine(pair, &ids[..2]).unwrap();
     assert_eq!(result(&partials, &[pair, ids[2]]).unwrap(), trace(1, &[3.0, 3.0]));
+
+    /// Fails if the folder has a scratch file as the result is written.
+    struct Watcher<'a>(&'a TempDir, Vec<u8>);
+    impl Write for Watcher<'_> {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            let mut names = fs::read_dir(self.0)?.flatten().map(|entry| entry.file_name());
+            assert!(!names.any(|name| name.to_string_lossy().starts_with(".tmp")));
+            self.1.write(bytes)
+        }
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut preview = Watcher(&folder, Vec::new());
+    let whole = trace(1, &[3.0, 3.0]);
+    let previewing = partials.preview_twice(|blob, missing| {
+        assert!(missing.is_empty() && blake3::hash(&whole) == blob.digest.0 && blob.bytes == 248);
+        &mut preview
+    });
+    previewing.unwrap();
+    assert_eq!(preview.1, whole);
 
     leaf(&partials, 2, &trace(3, &[1.0; 3])).unwrap();
     let message = result(&partials, &[pair, ids[2]]).unwrap_err().to_string();

@@ -119,16 +119,41 @@ fn a_stages_only_copy_outlives_the_gateway_that_had_it() {
 }
 
 #[test]
+fn a_stages_only_copy_is_not_left_behind_by_a_new_host_or_a_new_cache_folder() {
+    let mut world = World::whole("");
+    let holder = "b/gateway/g0";
+    world.stage("--sites b --copies 1");
+    let said = world.run(AUTHORITY, "gridspan invite c/gateway/g0 2>&1");
+    assert!(!said.contains("named stage"), "{said}");
+    for folder in ["larger", "largest"] {
+        world.kill(holder);
+        let name = format!(
+            "sed -i '1i cache = [{{ folder = \"'$PWD/{folder}'\" }}]' $GRIDSPAN_HOME/gridspan.toml"
+        );
+        world.run(holder, &format!("sed -i '/^cache = /d' $GRIDSPAN_HOME/gridspan.toml; {name}"));
+        world.start(holder);
+        world.run(USER, &format!("{READ}; gridspan remove stage:s"));
+        world.wait_for_nodes(3);
+        world.stage("--sites b --copies 1");
+    }
+    world.fails(AUTHORITY, "gridspan invite b/gateway/g0", "last copy of a named stage");
+}
+
+#[test]
 fn a_site_is_not_dismissed_with_a_stages_last_sound_copy() {
     let mut world = World::whole("");
     world.add_sites(&["d"]);
     world.stage("--sites d --copies 1");
     world.fails(AUTHORITY, "gridspan dismiss d", "last copy of a named stage");
     world.run(USER, "gridspan remove stage:s");
+    world.run(USER, "echo \"sites = ['b', 'd']\" >export/gridspan-export.toml");
     world.stage("--sites b,d");
     let rot = "for object in $GRIDSPAN_HOME.data/cache/objects/*; do echo rot 1<>$object; done";
     world.run("b/gateway/g0", rot);
+    world.join("d/store/s0", &world.invite("d/store/s0"));
     world.run(AUTHORITY, "gridspan dismiss d");
+    let report = said(&world.shell(AUTHORITY, "gridspan doctor").output().unwrap());
+    assert!(!report.contains("d/store/s0"), "{report}");
     world.wipe("d/gateway/g0");
     world.run(USER, READ);
     assert_eq!(world.status("stage:s")["copies"], 1);
@@ -159,6 +184,22 @@ fn a_stage_is_whole_once_a_wait_ends_and_fails_its_readers_only_if_it_is_gone() 
     world.fails(USER, "gridspan wait stage:s", gone);
     world.fails(AUTHORITY, "gridspan doctor", gone);
     assert_eq!(world.status("stage:s")["state"], "lost");
+}
+
+#[test]
+fn a_stage_whose_list_of_chunks_is_lost_holds_up_no_recovery() {
+    let mut world = World::whole("");
+    world.stage("--sites b,c");
+    world.run(AUTHORITY, "gridspan upgrade wait");
+    let replicas = SITES.map(|site| format!("{site}/replica/r0"));
+    for replica in &replicas {
+        world.kill(replica);
+    }
+    for replica in &replicas {
+        world.run(replica, "rm $GRIDSPAN_HOME.data/blob_store/*");
+        world.start(replica);
+    }
+    world.run(AUTHORITY, "gridspan upgrade wait --timeout 90s");
 }
 
 #[test]

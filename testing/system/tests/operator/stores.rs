@@ -2,7 +2,7 @@
 
 use gridspan_lab::testing::wait_until;
 
-use crate::world::*;
+use crate::{setup::Hosts, world::*};
 
 #[test]
 fn a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it() {
@@ -86,4 +86,23 @@ fn a_store_host_has_its_sites_ports_and_no_room_without_inodes_and_leaves_with_i
         said(&wait).contains("All 4 replicas")
     });
     world.run(AUTHORITY, "gridspan dismiss b/replica/r0; gridspan upgrade wait --timeout 60s");
+}
+
+#[test]
+fn a_store_host_stays_one_under_a_secret_and_frees_old_scratch() {
+    let mut hosts = Hosts::whole("");
+    let folder = hosts.0.host("store");
+    let world = &hosts.0;
+    let join = format!(
+        "{} | gridspan join --home {folder}/store -",
+        hosts.order("b", "invite b/store/s0")
+    );
+    world.run("", &format!("{join}; {}; test ! -e {folder}/node", hosts.command("b", &folder)));
+    let scratch = format!("{folder}/store-data/partials/999/.tmpAb3dEf");
+    let restart = format!(
+        "gridspan down --folder {folder}; install -D /dev/null {scratch}; gridspan up --folder {folder}"
+    );
+    // Its replica would have the whole folder of a job that is not open removed.
+    world.run("", &format!("gridspan down --folder {}; {restart}", hosts.host("b")));
+    wait_until("the scratch file is freed", || !world.path(&scratch).exists());
 }

@@ -331,6 +331,8 @@ impl Diagnosis {
         overview: &Overview,
     ) {
         let stores = membership.into_iter().flat_map(Membership::store_hosts);
+        let stores =
+            stores.filter(|host| config.replicas().any(|replica| replica.site == host.site));
         let listed = config.gateways().map(|(peer, _)| peer).chain(config.replicas()).chain(stores);
         for peer in listed.filter(|peer| !overview.network.reachable.contains(peer)) {
             if membership.is_some_and(|membership| membership.member(peer).is_none()) {

@@ -69,7 +69,7 @@ pub struct Up {
     /// This host as the consortium's file names it [default: the one that has an address here]
     #[arg(long, value_name = "HOST")]
     host: Option<String>,
-    /// Run a compute node too, on a gateway's or a replica's host
+    /// Run a compute node too, on a gateway's, a replica's or a store host
     #[arg(long)]
     node: bool,
     /// Have this host's gateway trust the secret's root key, which has this fingerprint, in place of its present one
@@ -200,7 +200,10 @@ impl Up {
                 // Only a place that has been vacated since has an invitation of a later version.
                 invitation.filter(|new| held.is_none_or(|held| held.under < new.terms.under))
             }
-            None if daemon.role == Role::Node && (self.node || listed.is_empty()) => {
+            None if daemon.role == Role::Node
+                && (self.node
+                    || listed.is_empty() && (held.is_some() || !daemon.is_on_a_store_host())) =>
+            {
                 Some(secret.for_nodes()?)
                     .filter(|new| !is_valid || held.is_none_or(|held| held.under < new.terms.under))
             }
@@ -349,6 +352,10 @@ impl Daemon {
             println!("`gridspan up` starts it with its new key.");
         }
         Ok(())
+    }
+
+    fn is_on_a_store_host(&self) -> bool {
+        Credentials::is_in(&self.home.with_file_name(Role::Store.as_str()))
     }
 
     fn data(&self) -> PathBuf {

@@ -185,6 +185,11 @@ impl Invite {
                 "write SITE/gateway/NAME, SITE/replica/NAME, SITE/store/NAME, SITE/node or SITE/user/NAME"
             ),
         };
+        if let Some(gateway) = whom.peer().filter(|peer| peer.role == Role::Gateway) {
+            let home = self.at.load()?;
+            self.at.root(&home)?;
+            super::stages::check_replacement(&home, gateway).await?;
+        }
         let order = Amendment::Invite { site: whom.site, invitee, valid_for: self.expires };
         let invitation = self.at.order(order).await?;
         println!("{}", invitation.context("the gateway sent no invitation")?);
@@ -308,7 +313,8 @@ impl Dismiss {
         }
         if self.whom.role == Some(Role::Gateway) {
             println!(
-                "What it has issued stays valid while its holders renew. Destroy its key, or revoke it."
+                "Its members stay valid while they renew, but its invitations are void: replace any that \
+                 allocations use. Destroy its key, or revoke it."
             );
         }
         Ok(())

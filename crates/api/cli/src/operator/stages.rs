@@ -11,7 +11,7 @@ use gridspan_protocol::{
     stage_copies::{Scrutiny, StageCopies},
 };
 use gridspan_transport::{Home, heartbeat};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::members::Operator;
 use crate::jobs::mpirun::next_signal;
@@ -19,6 +19,7 @@ use crate::jobs::mpirun::next_signal;
 /// Each look has every holder list its part.
 const REST: Duration = Duration::from_secs(1);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
+const TIME_TO_COUNT: Duration = Duration::from_secs(30);
 
 /// The copies of the stages that this site holds, or that any does.
 async fn count(home: &Home, holder: Option<Site>, scrutiny: Scrutiny) -> Result<Vec<StageCopies>> {
@@ -42,6 +43,37 @@ async fn count(home: &Home, holder: Option<Site>, scrutiny: Scrutiny) -> Result<
 pub async fn short(home: &Home) -> Result<Vec<StageCopies>> {
     let stages = count(home, None, Scrutiny::Listed).await?;
     Ok(stages.into_iter().filter(|stage| !stage.is_whole()).collect())
+}
+
+/// A gateway's successor shuts it out as it joins, and has an empty disk. An invitation may be what brings
+/// the scheduler back, so it does not wait for one.
+pub async fn check_replacement(home: &Home, gateway: Peer) -> Result<()> {
+    if home.credentials.membership().is_none_or(|known| !known.has_joined(gateway)) {
+        return Ok(());
+    }
+    let site = MemberPattern { site: gateway.site, role: None, name: None };
+    let counting = timeout(TIME_TO_COUNT, needy(home, site, Scrutiny::Listed)).await;
+    let mut at_risk =
+        counting.unwrap_or_else(|_| Err(anyhow!("the named stages were not counted in time")));
+    if let Ok(stages) = &mut at_risk {
+        let own = |stage: &StageCopies| stage.holders.get(&gateway.site)?.holding().cloned();
+        stages.retain(|stage| !stage.is_lost && !stage.can_spare(gateway.into()));
+        if stages.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            !stages.iter().filter_map(own).any(|own| own.counted.contains(&gateway)),
+            "{gateway} may have the last copy of a named stage. Add its successor under a new name and \
+             `dismiss` it, or stop it first and bring its cache to the new host.\n  {}",
+            describe(at_risk)
+        );
+    }
+    eprintln!(
+        "warning: {gateway} may have the last copy of a named stage. If its disk is left, bring its \
+         cache to the new host.\n  {}",
+        describe(at_risk)
+    );
+    Ok(())
 }
 
 /// The gateways stop counting. This returns once every stage that they held reads back without them.

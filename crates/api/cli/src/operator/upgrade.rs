@@ -80,8 +80,8 @@ impl Upgrade {
                         for stage in &short {
                             ensure!(!stage.holds_up(home.credentials.peer().site), "{stage}");
                         }
-                        for stage in short.iter().filter(|stage| !stage.is_settled()) {
-                            eprintln!("warning: {stage}. Its holders must empty no gateway.");
+                        for stage in &short {
+                            eprintln!("warning: {stage}");
                         }
                         return Ok(count);
                     }

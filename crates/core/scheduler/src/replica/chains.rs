@@ -28,8 +28,13 @@ pub(super) fn advance(
             return found(catalog.named(user.peer(), id));
         }
         (ChainRequest::NextStage { holder, known }, Role::Gateway) => {
-            let mut stages = catalog.of_class(Class::Stage(*holder)).map(|(job, _)| job);
-            return found(stages.find(|job| !known.contains(job)));
+            let mut stages = catalog.of_class(Class::Stage(*holder));
+            // Without its receipts nobody can count or read it. It is reported as a lost file.
+            let next = stages.find(|(job, entry)| {
+                let receipts = entry.ending.as_ref().and_then(|ending| ending.outcome.result());
+                !known.contains(job) && !receipts.is_some_and(|blob| view.scrubber.is_lost(&blob))
+            });
+            return found(next.map(|(job, _)| job));
         }
         (ChainRequest::Take(ChainStep::Describe(job, described)), Role::Replica) => {
             let checked =

@@ -494,8 +494,13 @@ impl Pass<'_> {
             )));
         }
         let view = self.environment.view(self.log).expect("a leader has caught up");
+        // An export's rules, or a job that is resumed, may name a site that has left since.
+        let mut needs = needs.clone();
+        if needs.sites.iter().any(|&site| !view.is_dismissed(site)) {
+            needs.sites.retain(|&site| !view.is_dismissed(site));
+        }
         if let Some(Refusal { why, restarting }) =
-            self.known.scheduler.refusal(self.now, view, needs)
+            self.known.scheduler.refusal(self.now, view, &needs)
         {
             return match restarting {
                 _ if !self.has_had_time_to_fit(open) => Step::Enter(Stage::Unfit),

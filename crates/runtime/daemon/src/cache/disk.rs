@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 use super::log::{self, Log};
 use crate::{claims, health};
 
-const OBJECTS: &str = "objects";
+pub const OBJECTS: &str = "objects";
 pub const LOG: &str = "index";
 const KEPT_LOG: &str = ".gridspan-kept";
 const LOCK: &str = "lock";
@@ -65,6 +65,23 @@ pub struct Reader {
     hasher: blake3::Hasher,
 }
 
+fn replay(folder: &Path, index: &mut Index) -> io::Result<()> {
+    let mut apply = |change| {
+        index.apply(change);
+        index.take_changes();
+    };
+    Log::read(&folder.join(LOG), &mut apply)?;
+    Log::read_kept(&folder.join(KEPT_LOG), &mut apply)
+}
+
+/// Whether the folder is a cache with stages or kept outputs, or may be. It changes nothing.
+pub fn keeps_outputs(folder: &Path) -> bool {
+    let mut index = Index::new(u64::MAX, usize::MAX);
+    folder.join(OBJECTS).is_dir()
+        && (replay(folder, &mut index).is_err()
+            || index.usage().iter().any(|usage| usage.dataset.kind == Kind::Kept))
+}
+
 impl Disk {
     /// Fails with `WouldBlock` if another process has the folder.
     pub fn open(folder: &Path, quota_bytes: Option<u64>, most_entries: usize) -> io::Result<Self> {
@@ -76,12 +93,7 @@ impl Disk {
         lock.try_lock()?;
         crate::private::keep_from_jobs(folder);
         let mut index = Index::new(u64::MAX, most_entries);
-        let mut replay = |change| {
-            index.apply(change);
-            index.take_changes();
-        };
-        Log::read(&folder.join(LOG), &mut replay)?;
-        Log::read_kept(&folder.join(KEPT_LOG), &mut replay)?;
+        replay(folder, &mut index)?;
         let found = remove_strays(&folder.join(OBJECTS), &index)?;
         index.lose(|digest| !found.contains(&digest));
         let room = health::free_bytes(folder).unwrap_or(0).saturating_add(index.used_bytes());

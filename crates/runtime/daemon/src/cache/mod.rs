@@ -3,6 +3,7 @@
 //! [`gridspan_protocol::cache`] says how the cache works.
 
 mod disk;
+mod former;
 mod log;
 
 use std::{
@@ -27,7 +28,7 @@ use tokio::{
 };
 
 use self::disk::Disk;
-pub use self::disk::Writer;
+pub use self::{disk::Writer, former::former_folders};
 use crate::{
     claims,
     get::{self, Refusal},
@@ -93,7 +94,13 @@ impl Cache {
         budget.reserve(budget.total_bytes() / PARTS_OF_BUDGET)
     }
 
-    pub fn start(disks: &[CacheDisk], data: &Path, memory_bytes: u64) -> Self {
+    /// The `former` folders take nothing new.
+    pub fn start(
+        disks: &[CacheDisk],
+        former: Vec<PathBuf>,
+        data: &Path,
+        memory_bytes: u64,
+    ) -> Self {
         let folders: Vec<_> = disks.iter().map(|disk| folder_of(disk, data)).collect();
         let wanted =
             folders.iter().cloned().zip(disks.iter().map(CacheDisk::quota_bytes)).collect();
@@ -103,6 +110,7 @@ impl Cache {
         let trouble = Arc::<Mutex<_>>::default();
         tokio::spawn(maintain(
             wanted,
+            former,
             most_entries,
             sender,
             trouble.clone(),
@@ -300,6 +308,7 @@ fn folder_of(disk: &CacheDisk, data: &Path) -> PathBuf {
 /// to the first that locks it.
 async fn maintain(
     wanted: Vec<(PathBuf, Option<u64>)>,
+    former: Vec<PathBuf>,
     most_entries: usize,
     sender: watch::Sender<Option<Vec<Arc<Disk>>>>,
     trouble: Arc<Mutex<Option<String>>>,
@@ -307,14 +316,17 @@ async fn maintain(
 ) {
     loop {
         let (wanted, before) = (wanted.clone(), sender.borrow().clone());
-        let is_off = wanted.is_empty();
+        let is_off = wanted.is_empty() && former.is_empty();
+        let former = former.clone();
         let trouble = trouble.clone();
         let round = move || {
             let mut disks = before.unwrap_or_default();
             let mut failure = None;
             disks.retain(|disk| disk.is_in_place());
             disks.iter().for_each(|disk| disk.maintain());
-            for (folder, quota) in wanted {
+            let former = former.into_iter().filter(|folder| folder.join(disk::OBJECTS).is_dir());
+            for (folder, quota) in wanted.into_iter().chain(former.map(|folder| (folder, Some(0))))
+            {
                 if disks.iter().all(|disk| disk.folder() != folder) {
                     match Disk::open(&folder, quota, most_entries) {
                         Ok(disk) => disks.push(Arc::new(disk)),

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_model::{
-    ChunkSet, Digest, JobId, Peer, Priority, Site,
+    ChunkSet, JobId, Peer, Priority, Site,
     job::{Blob, Divisible, Division, Keeping, Made, Origin, Selection, Subset, Survey},
 };
 use gridspan_protocol::{
@@ -17,7 +17,6 @@ use gridspan_protocol::{
 };
 use gridspan_storage::input::Asked;
 use gridspan_transport::wire;
-use tempfile::NamedTempFile;
 use tokio::{
     io::AsyncRead,
     time::{Instant, sleep},
@@ -27,8 +26,6 @@ use super::Context;
 use crate::{
     blob_store, calls,
     held::{self, LOST_AFTER, Trouble},
-    tasks::{BackgroundDrop, blocking, in_place},
-    transfer::{self, INTER_SITE_STALL},
 };
 
 /// How soon a replica asks again if it does not lead, or if a job's input is out of reach.
@@ -128,7 +125,7 @@ async fn saved(
 ) -> Result<Survey, ApiError> {
     let (survey, manifest) = summary.map_err(ApiError::Invalid)?;
     if let Some(blob) = survey.manifest.stored() {
-        save(context, &manifest[..], blob.bytes).await?;
+        save(context, || &manifest[..], blob.bytes).await?;
     }
     Ok(survey)
 }
@@ -167,28 +164,23 @@ async fn describe(
         // One of several results has no digest of its own, by which sites could check and cache it.
         file.origin = Origin::Uploaded(match bytes == blob.bytes {
             true => blob,
-            false => save(context, held::load(&context.fabric, blob, range), bytes).await?,
+            false => {
+                save(context, || held::load(&context.fabric, blob, range.clone()), bytes).await?
+            }
         });
     }
     work.chain.is_waiting = false;
     Ok(work)
 }
 
-/// Saves so many bytes on the replicas, as a client's upload would be.
-async fn save(
+/// Saves so many bytes on the replicas, as a client's upload would be. The log's disk may have no room
+/// for them.
+async fn save<R: AsyncRead + Unpin>(
     context: &Context,
-    mut source: impl AsyncRead + Unpin,
+    open: impl Fn() -> R,
     bytes: u64,
 ) -> Result<Blob, ApiError> {
-    let saving = async {
-        let spool = BackgroundDrop::new(in_place(|| NamedTempFile::new_in(&context.data))?);
-        transfer::receive_bytes(&mut source, &mut spool.as_file(), bytes, INTER_SITE_STALL).await?;
-        let file = in_place(|| spool.reopen())?;
-        let hash =
-            move || blake3::Hasher::new().update_reader(file).map(|hasher| hasher.finalize());
-        let blob = Blob { digest: Digest(blocking(hash).await?.into()), bytes };
-        let replicas = Vec::from_iter(context.fabric.config().replicas());
-        blob_store::save(&context.fabric, &replicas, blob, spool.path()).await.map(|()| blob)
-    };
+    let replicas = Vec::from_iter(context.fabric.config().replicas());
+    let saving = blob_store::save_from(&context.fabric, &replicas, open, bytes);
     saving.await.map_err(|error| ApiError::Unavailable(error.to_string()))
 }

@@ -195,6 +195,7 @@ fn prepare_folder(data: &ClaimedFolder, private: [&str; 2]) -> anyhow::Result<()
         crate::private::keep_from_accounts(&data.entry(name));
     }
     tiles::remove_old_slices(data);
+    gridspan_storage::partial::remove_scratch(&data.entry("partials"));
     Ok(())
 }
 

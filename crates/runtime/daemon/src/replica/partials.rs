@@ -60,7 +60,7 @@ pub async fn take(
     let mut offered_bytes = 0;
     let admit = |bytes| {
         offered_bytes = bytes;
-        Ok(partials.working_bytes())
+        Ok(spare_bytes(context, &partials, bytes))
     };
     let received = receive(context, &partials, partial, stream, admit).await;
     report_shortage(context, job, &partials, offered_bytes, &received).await;
@@ -109,7 +109,7 @@ pub async fn pull(
         let mut offered_bytes = 0;
         let admit = |bytes| {
             offered_bytes = bytes;
-            Ok(partials.working_bytes())
+            Ok(spare_bytes(&context, &partials, bytes))
         };
         let fetched = fetch(&context, &partials, job, partial, from, priority, admit).await;
         report_shortage(&context, job, &partials, offered_bytes, &fetched).await;
@@ -133,11 +133,22 @@ async fn report_shortage(
         && error.kind() == io::ErrorKind::StorageFull
     {
         let room = context.blob_store.room().clone();
-        let needed_bytes = offered_bytes.saturating_add(partials.working_bytes());
+        let needed_bytes =
+            offered_bytes.saturating_add(spare_bytes(context, partials, offered_bytes));
         let most_held_bytes =
             blocking(move || room.whole_bytes()).await.saturating_sub(needed_bytes);
         context.tell_reducer(Event::Refused { job, why: error.to_string(), most_held_bytes }).await;
     }
+}
+
+/// What must stay free beside a partial of so many bytes. A store host that could never have both leaves
+/// the combining to the others.
+fn spare_bytes(context: &Context, partials: &Partials, bytes: u64) -> u64 {
+    let spare_bytes = partials.working_bytes();
+    let is_too_small = context.stores.served().is_some()
+        && crate::tasks::in_place(|| context.blob_store.room().whole_bytes())
+            < bytes.saturating_add(spare_bytes);
+    if is_too_small { 0 } else { spare_bytes }
 }
 
 /// Copies a partial from another replica, and tells it whether that was sound. Its length is first

@@ -12,13 +12,17 @@ use gridspan_scheduler::replica::Event;
 use gridspan_storage::partial::{self, Partials};
 use gridspan_transport::{Stream, heartbeat, wire};
 use tempfile::TempDir;
-use tokio::io::AsyncReadExt;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::unix::pipe,
+    sync::oneshot,
+};
 
 use super::{Context, Input, blobs, partials::folder_of, stores::roster::Roster};
 use crate::{
     blob_store::load_range,
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, send_range},
+    transfer::{INTER_SITE_STALL, STEP_BYTES, send_range, within},
 };
 
 pub async fn inventory(
@@ -48,23 +52,73 @@ pub async fn preview(
     stream: &mut Stream,
 ) -> io::Result<()> {
     let shared = context.clone();
-    let making = blocking(move || {
-        let file = tempfile::tempfile_in(shared.data.top())?;
-        let (partials, _stand_in) = open(&shared, job.clone())?;
-        let listed = partials.inventory()?;
-        let missing = partials.preview(&file)?;
-        if listed.iter().any(|&(id, _)| missing.covers(&Tree::new(job.chunks).span(id))) {
-            let _ = shared.inputs.blocking_send(Input::Event(Event::PreviewDamaged(job.job)));
+    let (sender, made) = oneshot::channel();
+    tokio::task::spawn_blocking(move || {
+        let mut sender = Some(sender);
+        let mut tell = |made| sender.take().map(|sender| sender.send(made));
+        if let Err(error) =
+            make_preview(&shared, job, |preview, bytes| drop(tell(Ok((preview, bytes)))))
+        {
+            tell(Err(error));
         }
-        Ok::<_, partial::Error>((Preview { result: describe(&file)?, missing }, file))
     });
-    let made = heartbeat::during(stream, making).await?.map_err(|error| match error {
+    let made = heartbeat::during(stream, made).await?.map_err(io::Error::other)?;
+    let made = made.map_err(|error| match error {
         partial::Error::Mismatch(why) => ApiError::Invalid(why),
         other => ApiError::Unavailable(format!("{}: {other}", context.fabric.peer())),
     });
     wire::write(stream, &Some(made.as_ref().map(|(preview, _)| preview))).await?;
-    let Ok((preview, file)) = made else { return Ok(()) };
-    send_range(stream, &file, 0..preview.result.bytes, INTER_SITE_STALL).await
+    match made {
+        Ok((preview, PreviewBytes::Whole(file))) => {
+            send_range(stream, &file, 0..preview.result.bytes, INTER_SITE_STALL).await
+        }
+        Ok((_, PreviewBytes::Coming(pipe))) => {
+            let mut pipe = pipe::Receiver::from_owned_fd(pipe.into())?;
+            let mut step = vec![0; STEP_BYTES as usize];
+            while let bytes @ 1.. = pipe.read(&mut step).await? {
+                within(INTER_SITE_STALL, stream.write_all(&step[..bytes])).await?;
+            }
+            Ok(())
+        }
+        Err(_) => Ok(()),
+    }
+}
+
+enum PreviewBytes {
+    Whole(File),
+    /// The log host has no room for what its store hosts hold.
+    Coming(io::PipeReader),
+}
+
+fn make_preview(
+    context: &Context,
+    job: UnfinishedJob,
+    tell: impl FnOnce(Preview, PreviewBytes),
+) -> Result<(), partial::Error> {
+    let (partials, _stand_in) = open(context, job.clone())?;
+    let listed = partials.inventory()?;
+    let tell = |preview: Preview, bytes| {
+        if listed.iter().any(|&(id, _)| preview.missing.covers(&Tree::new(job.chunks).span(id))) {
+            let _ = context.inputs.blocking_send(Input::Event(Event::PreviewDamaged(job.job)));
+        }
+        tell(preview, bytes)
+    };
+    let file = tempfile::tempfile_in(context.data.top())?;
+    match partials.preview(&file) {
+        Ok(missing) => {
+            tell(Preview { result: describe(&file)?, missing }, PreviewBytes::Whole(file))
+        }
+        Err(partial::Error::Disk(error)) if error.kind() == io::ErrorKind::StorageFull => {
+            drop(file);
+            let (reader, writer) = io::pipe()?;
+            partials.preview_twice(|result, missing| {
+                tell(Preview { result, missing }, PreviewBytes::Coming(reader));
+                writer
+            })?
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(())
 }
 
 pub async fn thumbnail(

@@ -1,7 +1,7 @@
 //! Turns the partials that make the root into the job's result.
 
 use std::{
-    io::{Seek, Write},
+    io::{self, Write},
     ops::Range,
     sync::mpsc::sync_channel,
     thread,
@@ -37,16 +37,7 @@ pub fn write_result(
         Output::Traces { operator, .. } => {
             let count = parts[0].contents().cells.end.min(parts[0].data().end / Cell::F32.bytes());
             let sections = Sections::one(operator, Cell::F32, count);
-            let (mut samples, _claim) = partials.scratch_for(sections.bytes())?;
-            write_dense(parts, steps, &sections, &mut samples)?;
-            let headers = trace_headers::of_sum(parts)?;
-            samples.rewind()?;
-            let (mut traces, _claim) =
-                partials.scratch_for(sections.bytes() + headers.len() as u64)?;
-            gridspan_seismic::join(&headers, samples, &mut traces)
-                .map_err(|error| seismic_error(error, Error::Mismatch))?;
-            traces.rewind()?;
-            Ok(std::io::copy(&mut traces, &mut result)?)
+            write_traces(parts, steps, &sections, result)
         }
         Output::SortedTraces(..) => {
             let Some(leading) = leading_part(parts)? else { return Ok(0) };
@@ -69,6 +60,42 @@ pub fn write_result(
             }
             Ok(written)
         }
+    }
+}
+
+/// The samples pass through a pipe, since this host may have no room for them.
+fn write_traces(
+    parts: &[Partial],
+    steps: &Steps,
+    sections: &Sections,
+    result: impl Write,
+) -> Result<u64, Error> {
+    let headers = trace_headers::of_sum(parts)?;
+    let (samples, into_pipe) = io::pipe()?;
+    let mut result = Counted { writer: result, bytes: 0 };
+    thread::scope(|scope| {
+        let summing = scope.spawn(move || write_dense(parts, steps, sections, into_pipe));
+        let joined = gridspan_seismic::join(&headers, &samples, &mut result);
+        // A write to a closed pipe would raise a signal in a program that has not set that aside.
+        io::copy(&mut &samples, &mut io::sink())?;
+        summing.join().expect("it does not panic")?;
+        joined.map_err(|error| seismic_error(error, Error::Mismatch))
+    })?;
+    Ok(result.bytes)
+}
+
+struct Counted<W> {
+    writer: W,
+    bytes: u64,
+}
+
+impl<W: Write> Write for Counted<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.writer.write(bytes).inspect(|&taken| self.bytes += taken as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
     }
 }
 

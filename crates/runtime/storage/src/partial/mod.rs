@@ -317,6 +317,17 @@ impl Partials {
     }
 }
 
+/// Frees the scratch files that an earlier process has left in the folders of these jobs.
+pub fn remove_scratch(jobs: &std::path::Path) {
+    let entries = |folder| fs::read_dir(folder).into_iter().flatten().flatten();
+    for entry in entries(jobs.to_owned()).flat_map(|job| entries(job.path())) {
+        if entry.file_name().to_str().is_some_and(|name| name.starts_with(".tmp")) {
+            // What cannot be removed now goes with the folder.
+            _ = fs::remove_file(entry.path());
+        }
+    }
+}
+
 /// The names of the partials in a job's folder.
 pub fn list_folder(folder: &std::path::Path) -> io::Result<Vec<PartialId>> {
     let parse = |entry: fs::DirEntry| {

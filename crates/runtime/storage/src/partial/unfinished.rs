@@ -7,9 +7,9 @@ use std::{
     path::Path,
 };
 
-use gridspan_model::{ChunkSet, InputDigest, JobId, PartialId};
+use gridspan_model::{ChunkSet, Digest, InputDigest, JobId, PartialId, job::Blob};
 
-use super::{Error, Partials, finish, format::Partial, source::Source};
+use super::{Error, Partials, Steps, finish, format::Partial, source::Source};
 
 impl Partials {
     /// The partials whose indexes are sound, and what each was computed from.
@@ -67,17 +67,43 @@ impl Partials {
         &self,
         mut begin: impl FnMut() -> io::Result<W>,
     ) -> Result<(ChunkSet, W), Error> {
+        self.with_sound_parts(|parts, steps, missing| {
+            let mut result = begin()?;
+            finish::write_result(self, parts, steps, &mut result)?;
+            Ok((missing, result))
+        })
+    }
+
+    /// For a disk that has no room for it, the preview is made twice from the same open parts: first to
+    /// `announce` its digest and the chunks that it lacks, and then into the writer that this gives.
+    pub fn preview_twice<W: Write>(
+        &self,
+        announce: impl FnOnce(Blob, ChunkSet) -> W,
+    ) -> Result<(), Error> {
+        let mut announce = Some(announce);
+        self.with_sound_parts(|parts, steps, missing| {
+            let mut hasher = blake3::Hasher::new();
+            let bytes = finish::write_result(self, parts, steps, &mut hasher)?;
+            let blob = Blob { digest: Digest(hasher.finalize().into()), bytes };
+            let result = announce.take().expect("nothing is tried again after it")(blob, missing);
+            Ok(finish::write_result(self, parts, steps, result).map(drop))
+        })?
+    }
+
+    /// Tries `make` again without each part that proves damaged.
+    fn with_sound_parts<T>(
+        &self,
+        mut make: impl FnMut(&[Partial], &Steps, ChunkSet) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let mut damaged = BTreeSet::new();
         loop {
             let parts = self.largest_parts(&damaged)?;
             let held: ChunkSet = parts.iter().map(|&(id, _)| self.tree.span(id)).collect();
             let missing = ChunkSet::from(0..self.tree.chunks()).without(&held);
-            let mut result = begin()?;
-            let written = (self.open_parts(self.tree.root(), parts, &missing))
-                .and_then(|(parts, steps)| finish::write_result(self, &parts, &steps, &mut result));
-            match written {
+            let opened = self.open_parts(self.tree.root(), parts, &missing);
+            match opened.and_then(|(parts, steps)| make(&parts, &steps, missing)) {
                 Err(Error::Unreadable(id)) if damaged.insert(id) => {}
-                other => return other.map(|_| (missing, result)),
+                other => return other,
             }
         }
     }

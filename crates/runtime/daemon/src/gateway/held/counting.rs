@@ -88,7 +88,12 @@ pub async fn count_stages(
         if !holder.map_or(stage.is_made(), is_held_at) {
             continue;
         }
-        let copies = count(context, &stage, scrutiny).await?;
+        let copies = count(context, &stage, scrutiny).await.map_err(|error| match error {
+            ApiError::Unavailable(why) if !matches!(caller.role, Role::User | Role::Node) => {
+                ApiError::Unavailable(format!("{} of {}: {why}", stage.keeping.job, stage.user))
+            }
+            other => other,
+        })?;
         match caller.role {
             Role::User if caller.user() == stage.user => counts.push(copies),
             Role::User | Role::Node if copies.is_settled() => {}
