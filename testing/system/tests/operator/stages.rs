@@ -189,7 +189,15 @@ fn a_stage_is_whole_once_a_wait_ends_and_fails_its_readers_only_if_it_is_gone() 
 #[test]
 fn a_stage_whose_list_of_chunks_is_lost_holds_up_no_recovery() {
     let mut world = World::whole("");
-    world.stage("--sites b,c");
+    // With such a path the receipts are too long to be carried in the log.
+    let survey = format!("export/{}survey", format!("{}/", "x".repeat(250)).repeat(10));
+    world.run(
+        USER,
+        &format!(
+            "head -c 20000 /dev/urandom | install -D /dev/stdin {survey}
+         gridspan stage --name s -i {survey} --split bytes:1000 --sites b,c"
+        ),
+    );
     world.run(AUTHORITY, "gridspan upgrade wait");
     let replicas = SITES.map(|site| format!("{site}/replica/r0"));
     for replica in &replicas {
