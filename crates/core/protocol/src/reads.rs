@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use closing::{Comparison, Differences, Expected, Finding, MOST_REPORT_BYTES};
 pub use listings::{Listing, Listings, Modules};
-pub use ruling::Ruling;
+pub use ruling::{Ruling, is_exclusion};
 
 /// Bounds a job's part of the log. Python with its scientific packages uses about 3,000 paths.
 /// A job that goes beyond it fails, unless the further paths may differ between sites anyway.

@@ -117,6 +117,8 @@ pub enum Request {
     Compared(JobId, u64, crate::reads::Finding),
     /// As `Reads`, for these paths alone. A colleague may ask this.
     ReadsAmong(String, BTreeSet<std::path::PathBuf>),
+    /// A `Wait` by a rank of this MPI job, which then lends its nodes to the job that is awaited.
+    WaitAmongRanks(String, JobId),
 }
 
 /// What an operator asks about all users' jobs.

@@ -711,8 +711,12 @@ impl Catalog {
     /// The job's parent, if that has ranks running.
     pub(crate) fn running_parent(&self, spec: &JobSpec) -> Option<(JobId, &IncarnationRecord)> {
         let parent = spec.parent?;
-        let entry = self.job(parent).filter(|entry| entry.ending.is_none())?;
-        Some((parent, entry.gang.live()?.1))
+        Some((parent, self.running_ranks(parent)?))
+    }
+
+    pub(crate) fn running_ranks(&self, job: JobId) -> Option<&IncarnationRecord> {
+        let entry = self.job(job).filter(|entry| entry.ending.is_none())?;
+        Some(entry.gang.live()?.1)
     }
 
     /// The open job to which a rank's submission attaches, if no running ranks lend it their nodes.

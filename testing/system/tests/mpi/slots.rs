@@ -92,6 +92,35 @@ fn ranks_lend_their_nodes_to_the_job_of_earlier_ranks_to_which_they_attach() {
 }
 
 #[test]
+fn ranks_lend_their_nodes_to_the_jobs_that_they_only_wait_for_or_read() {
+    let user = User::at("north");
+    let shared = user.lab.shared().display().to_string();
+    let script = format!(
+        "echo up
+         until [ -e {shared}/gate ]; do sleep .05; done
+         if [ $GRIDSPAN_RANK = 0 ]; then
+             timeout 100 gridspan wait awaited >&2 || exit
+             timeout 100 gridspan run -i job:read --split file --reduce concat -o $TMPDIR/out -- cat >&2 || exit
+             touch {shared}/done
+         fi
+         until [ -e {shared}/done ]; do sleep .05; done"
+    );
+    std::fs::write(user.path("rank"), script).unwrap();
+    let mut ranks = user.start("ranks", "-n 6 sh rank");
+    ranks.wait_for_lines(6);
+    user.run(&format!(
+        "for id in one two three; do
+             gridspan submit --id $id --tasks 20 --reduce concat --allow-empty -- test -e {shared}/done
+         done
+         for id in awaited read; do gridspan submit --id $id --tasks 20 --reduce concat -- echo shot; done"
+    ));
+    user.open_gate();
+    ranks.expect_exit(0);
+    // These fail if they are given the ranks' nodes.
+    user.run("for id in one two three; do timeout 100 gridspan wait $id || exit; done");
+}
+
+#[test]
 fn a_drained_site_computes_the_job_for_which_its_ranks_wait() {
     let user = User::on(&THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 3"), "north");
     let arguments = ranks_that_run_a_job(&user);

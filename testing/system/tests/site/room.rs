@@ -92,6 +92,44 @@ fn a_chunk_that_fits_no_gateway_runs_at_its_own_site_or_fails_with_the_sizes() {
     assert_eq!(world.result("small"), b"4\n");
 }
 
+#[test]
+fn an_intermediate_output_that_fits_no_gateway_fails_its_job_with_the_sizes() {
+    let world = World::with(ONE_BUSY_SITE, |options| {
+        (options.disk_mib, options.memory_mib) = (Some(128), Some(16));
+    });
+    let job = "--tasks 1 --reduce concat --intermediate";
+    world.submit("large", job, "head -c 90000000 /dev/zero");
+    let why = world.failure("large");
+    assert!(why.contains("90000000 bytes of an output would pass through a gateway"), "{why}");
+    world.submit("small", job, "echo shot");
+    world.submit("reader", "-i job:small --split file --reduce concat", "cat");
+    assert_eq!(world.result("reader"), b"shot\n");
+}
+
+#[test]
+fn a_reader_gives_its_models_room_to_the_repair_for_which_it_waits() {
+    let world = World::with(THREE_SITES, |options| {
+        options.disk_mib = Some(128);
+        options.topology.gateways.count = 1;
+    });
+    for name in ["filter", "velocity"] {
+        fs::write(world.exported(name), noise(MODEL_BYTES)).unwrap();
+    }
+    world.submit(
+        "clean",
+        "--tasks 6 -b model=filter --reduce concat --intermediate",
+        "touch $OUTSIDE/$GRIDSPAN_SITE; until [ -e $OUTSIDE/west ]; do sleep .05; done; echo $GRIDSPAN_CHUNK",
+    );
+    world.lab.run("north", "timeout 120 gridspan wait clean");
+    world.lab.event(r#"{ do = "kill", what = "site", site = "west" }"#);
+    wait_until("there is a scheduler", || {
+        world.lab.attempt("north", "gridspan status clean").status.success()
+    });
+    world.submit("image", "-i job:clean --split file -b model=velocity --reduce concat", "cat");
+    world.lab.run("north", "timeout 300 gridspan wait image");
+    assert_eq!(world.result("image"), b"0\n1\n2\n3\n4\n5\n");
+}
+
 /// Each replica has room for two partials beside the result. Whether that will do depends on how the
 /// chunks happen to be shared, and mostly it will not.
 #[test]

@@ -42,7 +42,7 @@ pub fn job(status: &JobStatus) -> String {
 /// The hosts that have another version of a file than the job.
 pub fn left_out(status: &JobStatus) -> String {
     let again = (status.began_as != status.job).then(|| {
-        "the job has started again, since work had used the wrong version of a file".into()
+        "the job has started again by itself: outputs were lost, or sites differed in a file".into()
     });
     let lines = status.exclusions.iter().map(ToString::to_string).chain(again);
     lines.map(|line: String| line + "\n").collect()

@@ -130,8 +130,17 @@ pub struct GivenUp {
     pub nodes: u64,
     /// Whether the site has ruled out that only those nodes are at fault.
     pub is_conclusive: bool,
-    /// It fits no gateway there, which says nothing of how it would fare elsewhere.
-    pub is_too_large: bool,
+    pub cause: FailureCause,
     /// Where and why. Only a report's first few chunks have it.
     pub last: Option<String>,
+}
+
+/// Why a site has given a chunk up. Only a kernel's failure says how it might fare elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FailureCause {
+    Kernel,
+    /// It fits no gateway there.
+    TooLarge,
+    /// It reads a file that the site lacks, or has another version of.
+    OtherFiles,
 }

@@ -10,6 +10,11 @@ use super::{MOST_USES_A_SITE, Reads, Report, Rule, Source, State, Use, listings:
 const REMEDY: &str = "Make it the same everywhere, or send it with --broadcast or --software. If \
                       the sites' own builds of a program are equivalent, give --site-builds";
 
+/// Whether an attempt has failed because its node's files are not the job's.
+pub fn is_exclusion(why: &str) -> bool {
+    why.contains(REMEDY)
+}
+
 const REMEDY_FOR_RANKS: &str = "Make it the same everywhere, give the ranks yours with --share or \
                                 --software, or choose --sites. If the sites' own builds of a \
                                 program are equivalent, give --site-builds";

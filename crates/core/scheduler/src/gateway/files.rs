@@ -5,6 +5,9 @@ use gridspan_model::{FileId, Site, job::Divisible};
 /// A file of up to this size may lie in memory.
 const SMALL_BYTES: u64 = 1 << 20;
 
+/// Follows a gateway's name, and comes before a file's, while the file does not fit there.
+pub const NO_ROOM: &str = "has no room for `";
+
 pub fn origin(work: &Divisible, file: FileId) -> Site {
     work.origin_of(work.file(file))
 }

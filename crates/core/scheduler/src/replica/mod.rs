@@ -188,6 +188,17 @@ impl Replica {
                     {
                         lead.scheduler.handle_finding(job, user.site, number, finding);
                     }
+                    let request = match request {
+                        Request::WaitAmongRanks(name, ranks) => {
+                            let running =
+                                self.log.state().and_then(|(catalog, _)| catalog.job(ranks));
+                            if running.is_some_and(|entry| entry.belongs_to(user)) {
+                                lead.scheduler.note_wait(ranks, name.clone());
+                            }
+                            Request::Wait(name)
+                        }
+                        other => other,
+                    };
                     lead.requests.add(ticket, user, request)
                 }
                 None => self.refuse(ticket),

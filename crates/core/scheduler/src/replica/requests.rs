@@ -367,6 +367,7 @@ impl Pass<'_> {
             Request::JobRecord(name) => (name, true),
             Request::Status(name)
             | Request::Wait(name)
+            | Request::WaitAmongRanks(name, _)
             | Request::Cancel(name)
             | Request::CancelJob(name, _)
             | Request::RemoveJob(name, _)

@@ -15,10 +15,10 @@ use std::{
 use gridspan_model::{Capacity, JobId, Needs, Site, User};
 use gridspan_protocol::message::Entitlement;
 
-use super::{fairness::OpenJob, gateway_room::GatewayRoom};
+use super::{fairness::OpenJob, gateway_room::GatewayRoom, loans::Lenders};
 use crate::{
     View,
-    catalog::Command,
+    catalog::{Command, Entry},
     replica::room::{self, Reservations},
     shares::Demand,
     tuning::{NEXT_IN_LINE, ROUNDS_IN_HAND},
@@ -89,27 +89,35 @@ impl Admission {
         view: View<'a>,
         consortium: Consortium,
         started: impl Iterator<Item = OpenJob<'a>>,
+        lenders: &Lenders,
     ) -> (Vec<(OpenJob<'a>, Demand)>, Option<Command>) {
         let candidate = |job: OpenJob<'a>, line| ((Reverse(job.priority), job.job), (job, line));
-        let first_of = |mut line: btree_set::Iter<'a, JobId>| {
-            Some(candidate(queued_job(view, consortium, *line.next()?), Some(line)))
+        let queued = |job: JobId, line| {
+            let open = queued_job(view, consortium, job);
+            let parent = open.parent.or(lenders.get(&job).copied());
+            candidate(OpenJob { parent, ..open }, Some(line))
         };
+        let first_of = |mut line: btree_set::Iter<'a, JobId>| Some(queued(*line.next()?, line));
+        // The jobs ahead of these in their lines may be waiting for the ranks' slots.
+        let is_in_line = |entry: &Entry| entry.is_queued && entry.waiting().is_none();
+        let lent = lenders.keys().filter(|&&job| view.catalog.job(job).is_some_and(is_in_line));
+        let lent = lent.map(|&job| queued(job, btree_set::Iter::default()));
         let firsts = view.catalog.lines().filter_map(|line| first_of(line.iter()));
         let mut candidates =
-            BTreeMap::from_iter(started.map(|job| candidate(job, None)).chain(firsts));
+            BTreeMap::from_iter(started.map(|job| candidate(job, None)).chain(lent).chain(firsts));
         let waiting = candidates.values().map(|(job, _)| job).filter(|job| !job.admitted);
         let contenders = BTreeSet::from_iter(waiting.map(|job| job.user)).len();
         let limits = Limits::new(consortium, contenders);
         let spec_of = |job: &OpenJob| view.catalog.job(job.job).map(|entry| &*entry.spec);
-        let running = candidates
-            .values()
-            .filter(|(job, _)| job.admitted && !job.is_stalled && !job.needs_room_again);
+        let admitted = candidates.values().map(|(job, _)| job).filter(|job| job.admitted);
         let room_bytes = room::of_majority(view.voters, view.rooms);
-        let running = running.filter_map(|(job, _)| spec_of(job));
-        let mut replicas = Reservations::new(room_bytes, running.clone());
+        let running = admitted.clone().filter(|job| !job.is_stalled && !job.needs_room_again);
+        let mut replicas = Reservations::new(room_bytes, running.filter_map(spec_of));
+        // One that only lacks slots keeps its files at the gateways.
+        let with_files = admitted.filter(|job| !job.is_blocked).filter_map(spec_of);
         let mut gateways = GatewayRoom::new(
             consortium,
-            running.filter_map(|spec| spec.work.divisible().map(|work| &**work)),
+            with_files.filter_map(|spec| spec.work.divisible().map(|work| &**work)),
         );
         self.short_of_room.clear();
 
@@ -121,8 +129,12 @@ impl Admission {
             let queue = queues.entry((job.user, job.parent)).or_default();
             let reserve = || {
                 let shortage = spec_of(&job).and_then(|spec| {
-                    let for_files =
-                        || spec.work.divisible().map_or(Ok(()), |work| gateways.reserve(work));
+                    let for_files = || {
+                        spec.work
+                            .divisible()
+                            .filter(|_| !job.admitted)
+                            .map_or(Ok(()), |work| gateways.reserve(work))
+                    };
                     replicas.reserve(view.catalog, spec, for_files).err()
                 });
                 shortage.map(|why| self.short_of_room.insert(job.job, why)).is_none()
@@ -221,6 +233,7 @@ fn queued_job<'a>(view: View<'a>, consortium: Consortium, job: JobId) -> OpenJob
         has_work_left: true,
         is_stalled: false,
         needs_room_again: false,
+        is_blocked: false,
         // If the site has been dismissed, the job starts so that it fails.
         lacks_a_site: work.survey.is_exported()
             && sources

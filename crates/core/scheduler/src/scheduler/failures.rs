@@ -10,6 +10,7 @@ use std::{
 };
 
 use gridspan_model::{Chunk, ChunkSet, Site, Time, planted::Bug};
+use gridspan_protocol::message::FailureCause;
 
 use super::{
     blame::{ChunkVerdict, Reach, Record, Testimony, Trial, judge_chunk},
@@ -89,7 +90,7 @@ impl ScheduledJob {
         }
         let is_lent = |site: Site| {
             // Ranks may be waiting for their own job.
-            self.spec.parent.is_none()
+            self.running_parent(view).is_none()
                 && sites.has_ranks(site)
                 && self.shares.get(&site).is_some_and(|share| share.present && !share.can_try())
         };
@@ -213,8 +214,13 @@ impl ScheduledJob {
             (false, true) => Reach::Away,
             (false, false) => Reach::Never,
         };
-        let is_too_large = share.report.given_up.get(&chunk).is_some_and(|it| it.is_too_large);
-        let record = if is_too_large { Record::Unproven } else { share.record() };
+        // That the site computes other chunks then says nothing against this one.
+        let is_sites_own =
+            share.report.given_up.get(&chunk).is_some_and(|it| it.cause != FailureCause::Kernel);
+        let record = match share.record() {
+            Record::Proven if is_sites_own => Record::Unproven,
+            record => record,
+        };
         Testimony { trial, record, reach }
     }
 
@@ -341,7 +347,7 @@ impl ScheduledJob {
             .iter()
             .filter_map(|(site, it)| Some((site, it.report.given_up.get(&chunk)?)));
         let last = reports.clone().filter_map(|(_, it)| it.last.clone()).next_back()?;
-        let fits_nowhere = reports.clone().all(|(_, it)| it.is_too_large);
+        let fits_nowhere = reports.clone().all(|(_, it)| it.cause == FailureCause::TooLarge);
         let nodes: u64 = reports.clone().map(|(_, it)| it.nodes).sum();
         let sites = Vec::from_iter(reports.map(|(site, _)| site.to_string())).join(", ");
         let plural = if nodes == 1 { "" } else { "s" };
@@ -376,5 +382,35 @@ impl ScheduledJob {
             }
         }
         sites.iter().for_each(|&site| self.ledger.add(chunk, site));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::JobId;
+    use gridspan_protocol::message::{GivenUp, JobReport};
+
+    use super::*;
+    use crate::replica::tests::spec;
+
+    #[test]
+    fn sites_that_lack_a_chunks_file_do_not_condemn_it_before_a_third_has_tried() {
+        let condemned = |cause| {
+            let spec = spec("job", |_| {});
+            let work = spec.work.divisible().unwrap();
+            let now = Time::default();
+            let mut job = ScheduledJob::new(now, JobId(1), &spec, work, None, false);
+            for (site, has_failed) in [("a", false), ("b", true), ("c", true)] {
+                let last = Some("it has failed".into());
+                let failure = (0, GivenUp { nodes: 2, is_conclusive: true, cause, last });
+                let given_up = has_failed.then_some(failure).into_iter().collect();
+                let report = JobReport { slots: 2, given_up, ..JobReport::default() };
+                let share =
+                    Share { report, present: true, computed: (1..2).into(), ..Share::default() };
+                job.shares.insert(site.parse().unwrap(), share);
+            }
+            job.judge_failures(now).len()
+        };
+        assert_eq!([FailureCause::Kernel, FailureCause::OtherFiles].map(condemned), [1, 0]);
     }
 }

@@ -30,6 +30,8 @@ pub struct OpenJob<'a> {
     pub admitted: bool,
     pub has_work_left: bool,
     pub is_stalled: bool,
+    /// It is stalled for want of its input or its files, and not of slots.
+    pub is_blocked: bool,
     /// It can go on after a stall, during which others may have taken its room.
     pub needs_room_again: bool,
     /// Some of its input is at a site that is out of reach, so it need not begin yet.
@@ -167,6 +169,7 @@ mod tests {
             has_work_left: true,
             is_stalled: false,
             needs_room_again: false,
+            is_blocked: false,
             lacks_a_site: false,
         };
         let ranks = [Demand { user: users[0], entitlement: Entitlement::default(), cores: held }];

@@ -78,6 +78,8 @@ pub struct ScheduledJob {
     pub(super) closing: Closing,
     preempted: Preempted,
 
+    /// The MPI job whose ranks depend on it, although they may not have submitted it.
+    pub(super) lender: Option<JobId>,
     pub(super) stall: Stall,
     pub(super) skips: Skips,
     pub(super) inherited: Inherited,
@@ -155,6 +157,7 @@ impl ScheduledJob {
             closing: Closing::default(),
             preempted: Preempted::default(),
 
+            lender: None,
             stall: Stall::default(),
             skips: Skips::default(),
             inherited: Inherited::default(),
@@ -231,17 +234,19 @@ impl ScheduledJob {
             admitted: self.is_admitted() || !self.shares.is_empty() || self.spec.is_lease,
             has_work_left: self.has_work_left() && !self.stall.is_parked(),
             is_stalled: self.stall.is_parked(),
+            is_blocked: self.stall.is_lasting,
             needs_room_again: self.stall.has_left_room && !self.stall.is_parked(),
             lacks_a_site: self.stall.lost_source.is_some(),
         }
     }
 
-    /// The running MPI job that lends it nodes. It is read from the log, where it may change.
+    /// The running MPI job that lends it nodes. Its parent is read from the log, where it may change.
     pub(super) fn running_parent<'a>(
         &self,
         view: View<'a>,
     ) -> Option<(JobId, &'a IncarnationRecord)> {
-        view.catalog.running_parent(&view.catalog.job(self.job)?.spec)
+        let lender = || Some((self.lender?, view.catalog.running_ranks(self.lender?)?));
+        view.catalog.running_parent(&view.catalog.job(self.job)?.spec).or_else(lender)
     }
 
     pub(super) fn present(&self) -> impl Iterator<Item = (Site, &Share)> {

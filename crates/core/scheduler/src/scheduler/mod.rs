@@ -23,6 +23,7 @@ mod job;
 mod job_history;
 mod lease;
 mod ledger;
+mod loans;
 mod paces;
 mod planning;
 mod policies;
@@ -58,6 +59,7 @@ use crate::tuning::{REPORT_TIMEOUT, ROUND, SLOW_ROUND};
 use crate::{View, catalog::Command, gang::GangScheduler, message::Message, reducer::Reducer};
 use gridspan_protocol::{
     carried::Carried,
+    chain::ChainStep,
     message::{Directive, Report, Serial},
     reads::Finding,
 };
@@ -94,6 +96,7 @@ pub(crate) struct Scheduler {
     /// The catalog's ended jobs whose trials have waited in vain, in case they are resumed.
     waited_in_vain: BTreeSet<JobId>,
     admission: admission::Admission,
+    waits: loans::Waits,
     fairness: fairness::Fairness,
     salvages: salvage::Salvages,
     gangs: GangScheduler,
@@ -115,6 +118,7 @@ impl Scheduler {
             jobs: BTreeMap::new(),
             waited_in_vain: BTreeSet::new(),
             admission: admission::Admission::default(),
+            waits: loans::Waits::default(),
             fairness: fairness::Fairness::new(now),
             salvages: salvage::Salvages::default(),
             gangs: GangScheduler::default(),
@@ -192,6 +196,11 @@ impl Scheduler {
                 self.next_round = self.next_round.min(self.last_round + TICK);
             }
         }
+    }
+
+    /// Some of these ranks wait for their owner's job of this name.
+    pub fn note_wait(&mut self, ranks: JobId, name: String) {
+        self.waits.note(ranks, name);
     }
 
     pub fn closing_check_lacks_a_node(&self, job: JobId) -> bool {
@@ -293,9 +302,14 @@ impl Scheduler {
 
     fn revise(&mut self, now: Time, view: View, reducer: &Reducer) {
         let site_cores = self.sites.site_cores(now, view);
-        for run in self.jobs.values_mut() {
+        let lenders = self.waits.lenders(view.catalog);
+        for (job, run) in &mut self.jobs {
+            run.lender = lenders.get(job).copied();
             run.note_stall(now, &site_cores);
             run.note_lack_of_slots(now, view, &self.sites);
+        }
+        for reader in stalls::readers_in_the_way(now, view, &self.jobs) {
+            self.effects.push_back(Effect::Propose(Command::Chain(ChainStep::StartAgain(reader))));
         }
         let cores: u64 = site_cores.values().sum();
         let nodes: u64 = site_cores.keys().map(|&site| self.sites.nodes(site)).sum();
@@ -304,7 +318,7 @@ impl Scheduler {
         let ranks = fairness::ranks(view.catalog, mean_node);
         let disks = &self.sites.disks();
         let consortium = admission::Consortium { site_cores: &site_cores, disks, mean_node };
-        let (admitted, start) = self.admission.admit(view, consortium, open_jobs);
+        let (admitted, start) = self.admission.admit(view, consortium, open_jobs, &lenders);
         self.effects.extend(start.map(Effect::Propose));
         let fair_shares = self.fairness.apportion(now, admitted, &ranks, cores);
         self.choose_reducers(now, view, reducer, &site_cores);

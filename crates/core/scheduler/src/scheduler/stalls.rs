@@ -1,11 +1,15 @@
 //! Jobs that cannot progress, and so must not keep others waiting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use gridspan_model::{Site, Time};
+use gridspan_model::{JobId, Site, Time, job::Earlier};
 
 use super::{job::ScheduledJob, share::Share, sites::Sites};
-use crate::{View, tuning::ABSENCE};
+use crate::{
+    View,
+    gateway::files::{NO_ROOM, WholeFiles},
+    tuning::{ABSENCE, LONG_WAIT},
+};
 
 /// Whether a job is unable to progress, and since when.
 #[derive(Default)]
@@ -26,6 +30,40 @@ impl Stall {
     pub fn is_parked(&self) -> bool {
         self.is_lasting || self.has_lasting_lack_of_slots
     }
+}
+
+/// The stalled readers that are to wait for their inputs anew, and so drop their files at the gateways. A
+/// repair for which they wait may otherwise wait for that room for ever.
+pub fn readers_in_the_way(
+    now: Time,
+    view: View,
+    jobs: &BTreeMap<JobId, ScheduledJob>,
+) -> Vec<JobId> {
+    let stuck =
+        || jobs.values().filter(|run| run.stall.since.is_some_and(|since| now - since > LONG_WAIT));
+    let lacks_room = |run: &&ScheduledJob| {
+        let mut obstacles =
+            run.present().filter_map(|(_, share)| share.report.waiting_for.as_ref());
+        obstacles.any(|why| why.contains(NO_ROOM))
+    };
+    let is_repair = |run: &&ScheduledJob| {
+        run.work.chain.keeping.as_ref().is_some_and(|keeping| keeping.repair.is_some())
+    };
+    let owners =
+        BTreeSet::from_iter(stuck().filter(is_repair).filter(lacks_room).map(|run| run.spec.owner));
+    let is_in_the_way = |run: &&ScheduledJob| {
+        let is_open = |earlier: &Earlier| {
+            let entry = view
+                .catalog
+                .named(run.spec.owner, &earlier.job)
+                .and_then(|job| view.catalog.job(job));
+            entry.is_some_and(|entry| entry.ending.is_none())
+        };
+        owners.contains(&run.spec.owner)
+            && WholeFiles::are_large(&run.work)
+            && run.work.earlier().any(is_open)
+    };
+    stuck().filter(is_in_the_way).map(ScheduledJob::job).collect()
 }
 
 impl ScheduledJob {

@@ -110,7 +110,7 @@ impl ScheduledJob {
                     .is_some_and(|kinds| kinds.iter().any(|kind| kind.slots(needs) > 0))
             };
             // Ranks may be waiting for their own job.
-            let is_lent = sites.has_ranks(site) && self.spec.parent.is_none() && fits();
+            let is_lent = sites.has_ranks(site) && self.running_parent(view).is_none() && fits();
             share.report.site_fault.is_none()
                 && share.report.slots == 0
                 && needs.allows_site(site)

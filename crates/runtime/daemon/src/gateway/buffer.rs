@@ -1,6 +1,6 @@
 //! The chunks that wait in this gateway's store for the site's nodes.
 
-use std::sync::Arc;
+use std::{fmt::Display, sync::Arc};
 
 use gridspan_blob::{Blob, Medium};
 use gridspan_model::{blocks::Blocks, job::SiteFile};
@@ -10,10 +10,14 @@ use gridspan_scheduler::gateway::SourceFault;
 use super::{Context, client_api::room};
 use crate::{get::Answer, reading::out_of_reach, transfer::STEP_BYTES};
 
-/// Fails if no gateway of this site could hold the chunk, even if it held nothing else.
-pub async fn require_room_somewhere(context: &Context, read: &Read) -> Result<(), SourceFault> {
+/// Fails if no gateway of this site could hold so many bytes of `what`, even if it held nothing else.
+pub async fn require_room_somewhere(
+    context: &Context,
+    bytes: u64,
+    what: impl Display,
+) -> Result<(), SourceFault> {
     let memory_bytes = context.store.memory.total_bytes();
-    let on_disk = read.bytes().saturating_sub(memory_bytes);
+    let on_disk = bytes.saturating_sub(memory_bytes);
     if on_disk <= context.store.disk.total_bytes() {
         return Ok(());
     }
@@ -22,10 +26,8 @@ pub async fn require_room_somewhere(context: &Context, read: &Read) -> Result<()
         return Ok(());
     }
     Err(SourceFault::TooLarge(format!(
-        "{} bytes of {} would pass through a gateway of {}, where none has room for more than {}. Use \
+        "{bytes} bytes of {what} would pass through a gateway of {}, where none has room for more than {}. Use \
          smaller chunks, or have its operator give the gateways a larger disk or `disk_mib`",
-        read.bytes(),
-        read.file.path.display(),
         context.fabric.peer().site,
         memory_bytes + disk_bytes
     )))

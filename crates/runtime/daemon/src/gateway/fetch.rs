@@ -105,7 +105,7 @@ pub fn fetch(
             } else if from.site != read.file.site {
                 return Err(out_of_reach(&read.file, "its site is out of reach"));
             } else {
-                buffer::require_room_somewhere(context, &read).await?;
+                buffer::require_room_somewhere(context, read.bytes(), path.display()).await?;
                 let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
                 let room = job.cache.reserve(chunk, &read, host);
                 let placement = room.as_ref().map(|room| room.placement.clone());

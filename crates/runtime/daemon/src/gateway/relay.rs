@@ -65,6 +65,9 @@ pub async fn serve(
         }
     }
     let repeats = matches!(request, Request::Wait(_));
+    if let (Request::Wait(name), Some(ranks)) = (&request, parent) {
+        request = Request::WaitAmongRanks(name.clone(), ranks);
+    }
     let (mut response, mut exchange) =
         heartbeat::during(client, begin(context, user, request)).await?;
     if matches!(response, Response::Rejected(_) | Response::Unavailable { .. }) {

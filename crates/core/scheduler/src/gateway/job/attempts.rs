@@ -18,6 +18,7 @@ use super::health::Health;
 use crate::gateway::slices::{Budget, Slice, Walk};
 use crate::tuning::{DEFAULT_WAIT, MAX_FAILURES};
 use gridspan_protocol::message::{GivenUp, Hello, Preempted};
+use gridspan_protocol::{message::FailureCause, reads::is_exclusion};
 
 /// Bounds a report.
 const MOST_GIVEN_UP: usize = 256;
@@ -384,7 +385,12 @@ impl Attempts {
                 _ => None,
             });
             let is_conclusive = self.is_conclusive(chunk, health);
-            (chunk, GivenUp { nodes: nodes.len() as u64, is_conclusive, is_too_large: false, last })
+            let is_excluded = |attempt: &Attempt| matches!(&attempt.state, State::Failed { why, .. } if is_exclusion(why));
+            let cause = match self.failures(chunk).any(is_excluded) {
+                true => FailureCause::OtherFiles,
+                false => FailureCause::Kernel,
+            };
+            (chunk, GivenUp { nodes: nodes.len() as u64, is_conclusive, cause, last })
         };
         chunks.take(MOST_GIVEN_UP).enumerate().map(describe).collect()
     }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use gridspan_model::{Chunk, ChunkSet};
-use gridspan_protocol::message::GivenUp;
+use gridspan_protocol::message::{FailureCause, GivenUp};
 
 /// Each has its reason in the report. The rest follow as these are settled.
 const MOST_REPORTED: usize = 32;
@@ -30,7 +30,7 @@ impl Oversized {
     pub fn given_up(&self) -> impl Iterator<Item = (Chunk, GivenUp)> {
         self.0.iter().take(MOST_REPORTED).map(|(&chunk, why)| {
             let last = Some(why.clone());
-            (chunk, GivenUp { nodes: 1, is_conclusive: true, is_too_large: true, last })
+            (chunk, GivenUp { nodes: 1, is_conclusive: true, cause: FailureCause::TooLarge, last })
         })
     }
 }

@@ -16,6 +16,7 @@ use gridspan_fetch::Holder;
 use gridspan_model::{FileId, Route, Site, blocks::Blocks, job::Divisible};
 use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN};
 use gridspan_scheduler::gateway::SourceFault;
+use gridspan_scheduler::gateway::files::NO_ROOM;
 pub use gridspan_scheduler::gateway::files::origin;
 use tokio::time::sleep;
 
@@ -173,7 +174,7 @@ async fn create(context: &Context, allotment: Allotment, blocks: Blocks) -> io::
 
 async fn wait_for_room(context: &Context, job: &GatewayJob, file: FileId, error: io::Error) {
     let (me, name) = (context.fabric.peer(), &job.work.file(file).name);
-    report_obstacle(context, job, format!("{me} has no room for `{name}`: {error}"));
+    report_obstacle(context, job, format!("{me} {NO_ROOM}{name}`: {error}"));
     sleep(RETRY).await;
 }
 

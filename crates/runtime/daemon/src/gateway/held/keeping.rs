@@ -17,9 +17,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::{
     calls,
-    gateway::{Context, cache::kept, job::GatewayJob, peers::gateway_of},
+    gateway::{Context, buffer, cache::kept, job::GatewayJob, peers::gateway_of},
     get::PATIENCE,
-    transfer::{STEP_BYTES, within},
+    transfer::{STEP_BYTES, steps, within},
 };
 
 /// An output that waits in this gateway's store until it is kept.
@@ -37,6 +37,7 @@ pub async fn keep(
     let buffered = receive(context, output, &mut stream).await?;
     let site = context.fabric.peer().site;
     let keep_everywhere = async {
+        let buffered = buffered?;
         let (holders, path) = match &keeping.stage {
             None => ([site].into(), keeping.job.clone()),
             Some(stage) => {
@@ -67,12 +68,29 @@ pub async fn keep_copy(
     mut stream: Stream,
 ) -> io::Result<()> {
     let buffered = receive(context, output, &mut stream).await?;
-    calls::reply_after(stream, kept::put(context, user, keeping, output, &buffered)).await
+    let put = async {
+        let buffered = buffered?;
+        kept::put(context, user, keeping, output, &buffered).await
+    };
+    calls::reply_after(stream, put).await
 }
 
-async fn receive(context: &Context, output: Blob, stream: &mut Stream) -> io::Result<Buffered> {
+async fn receive(
+    context: &Context,
+    output: Blob,
+    stream: &mut Stream,
+) -> io::Result<Result<Buffered, SourceFault>> {
     if output.bytes > MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    if let Err(fault) = buffer::require_room_somewhere(context, output.bytes, "an output").await {
+        // The sender listens only once it has sent all.
+        let mut step = vec![0; STEP_BYTES as usize];
+        for range in steps(0..output.bytes) {
+            within(PATIENCE, stream.read_exact(&mut step[..(range.end - range.start) as usize]))
+                .await?;
+        }
+        return Ok(Err(fault));
     }
     let blocks = Blocks::new(output.bytes, STEP_BYTES);
     let buffered = context.store.create(blocks, Medium::Any).await?;
@@ -85,7 +103,7 @@ async fn receive(context: &Context, output: Blob, stream: &mut Stream) -> io::Re
         buffered.write(block, bytes.freeze()).await?;
     }
     (hasher.finalize() == output.digest.0)
-        .then_some(buffered)
+        .then_some(Ok(buffered))
         .ok_or(io::ErrorKind::InvalidData.into())
 }
 
