@@ -244,9 +244,12 @@ fn a_stage_is_made_by_day_at_a_holder_that_opens_at_night() {
 #[test]
 fn a_stage_passes_over_a_site_whose_policy_bars_its_user() {
     let world = world();
+    let job = "--tasks 1 --reduce concat -- sleep 600";
+    world.run(USER, &format!("gridspan submit --id barred --sites b {job}"));
     write_policy(&world, "allow = []\n");
-    world.run(USER, "gridspan submit --id barred --sites b --tasks 1 --reduce concat -- sleep 600");
     wait_for_reason(&world, "barred", "does not let");
+    world.fails(USER, &format!("gridspan submit --sites b {job}"), "ask the operator of b");
+    world.run(USER, "timeout 100 gridspan run --sites b,c --tasks 1 --reduce concat -o out -- id");
     let stage =
         "echo shot >export/shots; timeout 100 gridspan stage --name s -i a:shots --split file";
     assert!(world.run(USER, &format!("{stage} --copies 3 2>&1 || test $? = 2")).contains("(a, c)"));

@@ -500,8 +500,9 @@ impl Pass<'_> {
         if needs.sites.iter().any(|&site| !view.is_dismissed(site)) {
             needs.sites.retain(|&site| !view.is_dismissed(site));
         }
+        let bar = || self.known.scheduler.standing_bar(view, open.user.user(), &needs);
         if let Some(Refusal { why, restarting }) =
-            self.known.scheduler.refusal(self.now, view, &needs)
+            self.known.scheduler.refusal(self.now, view, &needs).or_else(bar)
         {
             return match restarting {
                 _ if !self.has_had_time_to_fit(open) => Step::Enter(Stage::Unfit),

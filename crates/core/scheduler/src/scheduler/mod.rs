@@ -49,7 +49,8 @@ use std::{
 
 pub(crate) use admission::BEHIND_OTHERS;
 use gridspan_model::{
-    Capacity, JobId, Needs, Peer, Resources, Role, Site, Time, planted::Bug, status::JobRecord,
+    Capacity, JobId, Needs, Peer, Resources, Role, Site, Time, User, planted::Bug,
+    status::JobRecord,
 };
 use job::ScheduledJob;
 pub use planning::{Answers, Questions};
@@ -169,6 +170,22 @@ impl Scheduler {
         let mut allowed = kinds.into_keys().filter(|&site| needs.allows_site(site));
         let restarting = allowed.find(|&site| self.sites.may_fit_soon(now, view, site, needs));
         Some(fit::Refusal { why, restarting })
+    }
+
+    /// Why the user's job could never run, if every site that it allows bars her at all hours.
+    pub fn standing_bar(&self, view: View, user: User, needs: &Needs) -> Option<fit::Refusal> {
+        let bars = |site: Site| {
+            let leader = view.catalog.leadership(site)?.gateway;
+            let terms = self.terms(leader).filter(|_| view.network.reachable.contains(&leader))?;
+            let is_known = terms.edition.is_some() && !terms.are_outdated;
+            (is_known && !terms.ever_admits(user)).then(|| site.to_string())
+        };
+        let barring = sites::allowed_sites(view, needs).map(bars).collect::<Option<Vec<_>>>()?;
+        let why = format!(
+            "no site's policy lets {user} run this job at any hour: ask the operator of {}, or change --sites",
+            barring.join(" or ")
+        );
+        (!barring.is_empty()).then_some(fit::Refusal { why, restarting: None })
     }
 
     /// What this leader's policy comes to, if that has been heard.

@@ -321,7 +321,7 @@ impl Sites {
     }
 }
 
-fn allowed_sites(view: View, needs: &Needs) -> impl Iterator<Item = Site> {
+pub(super) fn allowed_sites(view: View, needs: &Needs) -> impl Iterator<Item = Site> {
     // A site has no leader until its first election.
     let led = view.catalog.leaderships().map(|leadership| leadership.gateway.site);
     let members = view.members.iter().filter(|_| !Bug::LeaderlessSitesUncounted.is_planted());
