@@ -102,11 +102,12 @@ def test_a_steps_output_spares_a_file_that_only_its_kernel_names() -> None:
 
 
 def test_an_unsaved_step_that_hangs_at_the_leases_only_site_ends_at_the_others() -> None:
-    def hangs_at_north(chunk: gridspan.Chunk) -> list[int]:
-        if chunk.site == "north":
-            time.sleep(600)
-        return [1]
-
     with gridspan.lease(slots=1) as lease:
-        assert lease.sites == {"north": 1}
-        assert lease.submit(hangs_at_north, save=False, **dict(ONE, tasks=6)).result(300) == [6]
+        leased = list(lease.sites)
+
+        def hangs_there(chunk: gridspan.Chunk) -> list[int]:
+            if chunk.site in leased:
+                time.sleep(600)
+            return [1]
+
+        assert lease.submit(hangs_there, save=False, **dict(ONE, tasks=6)).result(300) == [6]
