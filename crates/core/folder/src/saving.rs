@@ -7,7 +7,7 @@ use std::{
 };
 
 use gridspan_model::{
-    folder::{Browsed, Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath},
+    folder::{Browsed, Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath, Rest},
     job::Blob,
 };
 use rangemap::RangeMap;
@@ -198,7 +198,8 @@ impl Tree {
                     None => {
                         if let Some(content) = inode.patch() {
                             let now = Some(Entry { mode, modified, content });
-                            changes.push(Change::new(path.clone(), was, now));
+                            let rest = self.rest(&absolute, id);
+                            changes.push(Change { rest, ..Change::new(path.clone(), was, now) });
                         }
                         left_out.push(path);
                         only_copies.extend(self.found.get(&id).map(|it| it.path.to_path_buf()));
@@ -263,6 +264,16 @@ impl Tree {
             ChangeSet { changes, inputs, missed: missed.collect(), browsed, seen, consulted },
             left_out,
         )
+    }
+
+    /// `None` unless all that no pack holds of the file is the user's, and still in its place.
+    fn rest(&self, path: &RawPath, id: InodeId) -> Option<Rest> {
+        let (found, file) = (self.found.get(&id).filter(|it| it.path == *path)?, &self.inodes[&id]);
+        let unpacked = file.extents.iter().filter(|(_, it)| !matches!(it.store, Store::Pack(_)));
+        let own = Source::new(Store::Original(id), 0, 0);
+        let kept = unpacked.map(|(range, source)| (*source == own).then(|| range.clone()));
+        let kept = kept.collect::<Option<_>>()?;
+        Some(Rest { original: found.original.clone(), bytes: file.bytes, kept })
     }
 
     /// Where the same job would find a folder. The next run does not make one that this has left.
@@ -355,6 +366,11 @@ impl Tree {
     pub fn has_replaced_an_original(&self) -> bool {
         let paths = BTreeSet::from_iter(self.paths().into_iter().map(|(path, _)| path));
         self.gone_originals().any(|file| paths.contains(&file.path))
+    }
+
+    /// Whether any file of the user's is gone, and not just written to.
+    pub fn has_lost_an_original(&self) -> bool {
+        self.gone_originals().next().is_some()
     }
 
     fn gone_originals(&self) -> impl Iterator<Item = &Found> {

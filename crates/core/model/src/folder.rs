@@ -166,6 +166,19 @@ pub struct Change {
     /// The mode is from a `chmod`, and not just what the `umask` has left.
     #[serde(default)]
     pub is_mode_chosen: bool,
+    /// For a [`Content::Patch`] of a file that has stayed at its path.
+    #[serde(default)]
+    pub rest: Option<Rest>,
+}
+
+/// What makes a whole file of a patch, where the user's original is at hand.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rest {
+    pub original: Original,
+    /// The length of the whole.
+    pub bytes: u64,
+    /// Where it has the original's bytes. What neither these nor the patch cover is a hole.
+    pub kept: Vec<std::ops::Range<u64>>,
 }
 
 /// What an [`Entry`] began as. It has a group and other names, which the job does not see.
@@ -237,7 +250,7 @@ impl SavedChanges {
 
 impl Change {
     pub fn new(path: RawPath, was: Option<Original>, now: Option<Entry>) -> Self {
-        Self { path, was, now, origin: None, digest: None, is_mode_chosen: false }
+        Self { path, was, now, origin: None, digest: None, is_mode_chosen: false, rest: None }
     }
 }
 

@@ -206,3 +206,19 @@ fn a_full_disk_costs_a_restart(user: &User) {
     user.mpirun(&format!("-n 1 --sites east sh -c '{script}'"));
     assert!(user.read("image") == "\0".repeat(2_000_000) + "1\n");
 }
+
+#[test]
+fn a_last_checkpoints_update_is_made_in_the_file() {
+    let user = User::at("north");
+    user.run("head -c 3M /dev/urandom | tee image >before; cp image wanted");
+    let update = "printf update | dd of=$0 bs=1 seek=5000 conv=notrunc; truncate -s 2M $0; truncate -s +9 $0";
+    fs::write(user.path("update"), update.replace("$0", "$1")).unwrap();
+    user.run("sh update wanted 2>&1");
+    let script = format!("sh update image; {}; exec sleep 600", user.lab.checkpoint());
+    let mut job =
+        user.start("job", &format!("-n 1 --sites east --max-restarts 0 sh -c '{script}'"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    job.kill_rank(0);
+    job.expect_exit(1);
+    user.run("cmp image wanted && cmp image.before-job before");
+}

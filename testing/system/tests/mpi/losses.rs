@@ -252,6 +252,28 @@ fn so_is_one_whose_unfinished_successor_is_as_long_in_the_last_checkpoint() {
 }
 
 #[test]
+fn a_restart_file_that_comes_back_keeps_an_updated_file_only_if_the_job_fails() {
+    let user = User::at("north");
+    for (id, code) in [("sound", 0), ("failed", 3)] {
+        user.run("printf 9 >counter");
+        let first = format!(
+            "cp counter $GRIDSPAN_CHECKPOINT; printf 10 >counter; {}",
+            user.lab.checkpoint()
+        );
+        let script = format!("{}; exit {code}", at_first(&format!("{first}; exec sleep 600")));
+        let mut job = user.start(id, &format!("-n 1 sh -c '{script}'"));
+        wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+        job.kill_rank(0);
+        job.expect_exit(code);
+        let kept = if code == 0 { "" } else { "9" };
+        assert_eq!(
+            [user.read("counter"), user.read(&format!("counter.before-{id}"))],
+            ["10", kept]
+        );
+    }
+}
+
+#[test]
 fn a_restart_file_is_not_taken_for_the_one_before_it_that_was_moved_to_scratch() {
     let user = User::at("north");
     user.run("echo 1 >restart.1");

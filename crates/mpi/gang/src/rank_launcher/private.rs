@@ -136,9 +136,13 @@ impl PrivateFolders {
     }
 
     /// The sizes of the files that go with the job, and those that they may have had as the user's.
-    /// It blocks.
-    fn sizes(&self) -> BTreeSet<u64> {
-        let sizes = self.scratch.iter().flat_map(|it| self.sizes_in(it).take(MAX_SIZED).flatten());
+    /// The `saved` folders are left out. It blocks.
+    fn sizes(&self, saved: &[PathBuf]) -> BTreeSet<u64> {
+        let sizes = self
+            .scratch
+            .iter()
+            .filter(|it| !saved.contains(it))
+            .flat_map(|it| self.sizes_in(it).take(MAX_SIZED).flatten());
         let mut sizes = BTreeSet::from_iter(sizes);
         sizes.extend(&*lock(&self.moved));
         sizes
@@ -149,7 +153,7 @@ impl PrivateFolders {
         let may_hold_one =
             |(place, size): (usize, Option<u64>)| place == MAX_SIZED || size.is_some();
         let is_used = |folder: &PathBuf| self.sizes_in(folder).enumerate().any(may_hold_one);
-        if self.scratch.iter().any(is_used) { self.sizes() } else { BTreeSet::new() }
+        if self.scratch.iter().any(is_used) { self.sizes(&[]) } else { BTreeSet::new() }
     }
 
     /// For each name in a folder, its size if it is a file in which ranks have put bytes.
@@ -227,9 +231,15 @@ fn in_temporary(view: &View, directory: &Path) -> Option<(PathBuf, PathBuf)> {
 }
 
 /// A call that finds the sizes by which a file of the user's that goes with the job is known.
-pub fn sizer(launcher: &RankLauncher) -> impl FnOnce() -> BTreeSet<u64> + use<> {
+/// A checkpoint lists the ranks' `$GRIDSPAN_CHECKPOINT` itself.
+pub fn sizer(
+    launcher: &RankLauncher,
+    is_checkpoint: bool,
+) -> impl FnOnce() -> BTreeSet<u64> + use<> {
     let private = launcher.private.get().cloned();
-    move || private.map(|it| it.sizes()).unwrap_or_default()
+    let ranks = launcher.spec.ranks.keys().filter(|_| is_checkpoint);
+    let saved = Vec::from_iter(ranks.map(|&rank| launcher.scratch.checkpoint(rank)));
+    move || private.map(|it| it.sizes(&saved)).unwrap_or_default()
 }
 
 /// The ranks' files here that no checkpoint or result holds.

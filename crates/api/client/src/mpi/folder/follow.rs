@@ -235,7 +235,9 @@ pub(super) fn write(
             return Ok(false);
         }
         let at = start + old.len() as u64;
-        file.write_all_at(new, at).and_then(|()| file.set_len(at + new.len() as u64)).map(|()| true)
+        file.write_all_at(new, at).and_then(|()| file.set_len(at + new.len() as u64))?;
+        // After a power cut, only its bytes may show that it is no edit of the user's.
+        file.sync_data().map(|()| true)
     };
     step();
     let outcome = write();

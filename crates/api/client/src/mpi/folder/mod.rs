@@ -6,6 +6,8 @@ mod download;
 mod files;
 mod follow;
 mod inherit;
+mod patches;
+mod restamp;
 mod serve;
 mod shelf;
 mod target;
@@ -177,6 +179,10 @@ impl Client {
         let _tops = is_own.then(|| Tops::open(&target, changes.as_mut()));
         target.find_room_for_state();
         if let (Work::Mpi(work), Some(changes)) = (&job.spec.work, &mut changes) {
+            if is_own {
+                restamp::restamp(&target, changes);
+                patches::widen(&target, changes);
+            }
             inherit::note_folders(&mut target, changes);
             inherit::adapt_modes(&target, changes, work.umask.unwrap_or(USUAL_UMASK) & 0o077);
         }
@@ -220,6 +226,8 @@ impl Client {
                     answered.blocking_recv().map_err(interrupted)?
                 });
                 let changes = changes.as_deref();
+                let filled = changes.map_or(Ok(()), |changes| patches::fill(&target, changes));
+                filled.inspect_err(|_| target.remove_drafts())?;
                 commit::commit(&target, (changes, download), &id, is_own, marker.as_deref())
             }
         });

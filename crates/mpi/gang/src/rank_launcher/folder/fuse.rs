@@ -5,7 +5,10 @@ use std::{
     io,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::Ordering::{Relaxed, SeqCst},
+    },
     time::SystemTime,
 };
 
@@ -496,6 +499,7 @@ impl Filesystem for Mount {
         self.run(async move {
             if let Some(file) = file {
                 file.publish(&folder, None).await;
+                file.boundaries.fetch_add(1, SeqCst);
             }
             reply.error(Errno::EOPNOTSUPP)
         })

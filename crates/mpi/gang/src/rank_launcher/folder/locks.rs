@@ -68,7 +68,7 @@ impl Folder {
             if self.compares_pages_of(file.id) {
                 file.drop_pages().await;
             }
-            file.publish(self, None).await;
+            self.publish_ended_writes(&file).await;
         }))
         .await;
     }

@@ -6,7 +6,7 @@ use std::{
     io,
     ops::Range,
     slice,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
     time::SystemTime,
 };
 
@@ -55,6 +55,8 @@ pub struct OpenFile {
     held: watch::Sender<usize>,
     /// Held while the regular publishing waits for the end of an append.
     pub awaiting_append: Mutex<()>,
+    /// How often it has been published between two writes.
+    pub boundaries: AtomicU64,
 }
 
 #[derive(Default)]
@@ -96,7 +98,16 @@ struct Draft {
 impl OpenFile {
     pub fn new(id: InodeId) -> Self {
         let (state, reading, kernel, recalling, held) = Default::default();
-        Self { id, state, reading, kernel, recalling, held, awaiting_append: Mutex::default() }
+        Self {
+            id,
+            state,
+            reading,
+            kernel,
+            recalling,
+            held,
+            awaiting_append: Mutex::default(),
+            boundaries: AtomicU64::new(0),
+        }
     }
 
     /// Takes in what other nodes have published.

@@ -141,9 +141,10 @@ pub async fn list(
     file_set: FileSet,
     contents: &mut Contents,
 ) -> io::Result<SavedChanges> {
-    let mut scratch_sizes = std::mem::take(&mut *contents.scratch_sizes);
+    let lost_sizes = std::mem::take(&mut *contents.scratch_sizes);
     let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
     let mut tree = tree_of(proxy, folder, file_set).await;
+    let mut scratch_sizes = &lost_sizes | &restart_sizes(contents);
     scratch_sizes.extend(tree.own_sizes());
     if !matches!(file_set, FileSet::Checkpoint(_)) {
         tree.drop_own_folders();
@@ -157,9 +158,15 @@ pub async fn list(
     let lacking = own.iter().flat_map(|span| packed.lacking(span)).collect();
     pack(proxy, lacking, &mut packed).await?;
     let is_copied = proxy.launch.work.folder.as_ref().is_some_and(|it| it.is_copied());
-    *contents.has_strays = proxy.launch.checkpoint.contents.tells_of_strays()
-        || may_be_in_scratch(&tree, file_set, &scratch_sizes, is_copied);
-    let has_strays = contents.tells_of_strays();
+    let start = &proxy.launch.checkpoint.contents;
+    let may_be_in = |sizes| may_be_in_scratch(&tree, file_set, sizes, is_copied);
+    let restored = restart_sizes(start);
+    let has_failed_on_a_copy = file_set == FileSet::Printed && tree.may_have_moved_away(&restored);
+    let is_doubtful = may_be_in(&scratch_sizes) || has_failed_on_a_copy;
+    // Restart files come back, so a restart can finish an update that it is making from one of them.
+    let is_lasting = may_be_in(&lost_sizes) || is_doubtful && tree.has_lost_an_original();
+    *contents.has_strays = start.tells_of_strays() || is_lasting;
+    let has_strays = contents.tells_of_strays() || is_doubtful;
     let part = |packed, is_last| Submission::Packed { file_set, packed, is_last, has_strays };
     for page in own.chunks(PAGE) {
         folder.submit(0, part(packed.of(page), false));
@@ -206,6 +213,13 @@ pub async fn list(
     }
     let proxy = proxy.clone();
     spawn_blocking(move || write_manifests(&proxy, file_set, &tree, changes, left_out)).await?
+}
+
+/// Of the files in the ranks' `$GRIDSPAN_CHECKPOINT`, if that is not in the shared folder.
+fn restart_sizes(contents: &Contents) -> BTreeSet<u64> {
+    let files = contents.folders.values().flatten();
+    let files = files.filter(|(name, _)| !name.as_os_str().is_empty());
+    files.map(|(_, file)| file.blob.bytes).filter(|&bytes| bytes > 0).collect()
 }
 
 /// Whether the only copy of a file of the user's may be in a folder that goes with the job, where

@@ -1,5 +1,5 @@
-//! Gives the job's files their names, and takes away those that it removed. Nothing is destroyed
-//! here: what is displaced goes to a shelf.
+//! Gives the job's files their names, and takes away those that it removed. What is displaced goes to a
+//! shelf. Only another account's file is written over, once it has been verified.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -15,6 +15,10 @@ use std::{
 
 use gridspan_model::folder::{Change, Content, Entry, Kind};
 use gridspan_storage::exports;
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    io::Errno,
+};
 
 use super::{
     super::{
@@ -212,7 +216,9 @@ impl Commit<'_> {
         let admission = is_misplaced.then(|| Admission::of(&draft)).flatten();
         if identity_at(&draft) == identity_at(&place.path) {
             return fs::remove_file(draft);
-        } else if self.complete(number, change, entry, &look)? {
+        } else if self.complete(number, change, entry, &look)?
+            || self.rewrite(number, change, entry, &look)?
+        {
             admission.inspect(|it| it.impose_on(&place.path));
             return Ok(());
         }
@@ -319,6 +325,43 @@ impl Commit<'_> {
             file.set_attributes(entry).or_else(unless_another_owns_it)?;
         }
         synced.sync_all().map(|()| true)
+    }
+
+    /// Writes the draft over another account's file that the job has written to. That account may
+    /// have it open unseen, and its later rows would be in no file if this one were replaced.
+    fn rewrite(
+        &self,
+        number: usize,
+        change: &Change,
+        entry: &Entry,
+        look: &Look,
+    ) -> io::Result<bool> {
+        let (path, draft) = (&*change.path, self.shelf(&change.path).draft(number));
+        let place = self.target.place(path)?;
+        let (Content::File { bytes, .. }, Some(there), Ok(mut file)) =
+            (&entry.content, &look.there, Pinned::open(&place.path))
+        else {
+            return Ok(false);
+        };
+        let is_due = look.found == Found::Expected
+            && change.origin.as_ref().is_some_and(|it| it.path == change.path && !it.is_intact)
+            && file.found.nlink() == 1
+            && self.writers.may_have(&place.path)
+            && !self.writers.have(&place.path);
+        let open = || File::options().write(true).open(&file.path).ok();
+        let Some(mut over) = is_due.then(open).flatten() else { return Ok(false) };
+        if exports::stamp(&over.metadata()?) != there.stamp {
+            return Ok(false);
+        }
+        // A full disk must not leave it half new.
+        match fallocate(&over, FallocateFlags::KEEP_SIZE, 0, *bytes) {
+            Err(error @ (Errno::NOSPC | Errno::DQUOT)) => return Err(error.into()),
+            _ => _ = io::copy(&mut File::open(draft)?, &mut over)?,
+        }
+        over.set_len(*bytes)?;
+        file.found = over.metadata()?;
+        file.set_attributes(entry).or_else(unless_another_owns_it)?;
+        over.sync_all().map(|()| true)
     }
 
     /// Sets the mode and the time of one of the user's own files, which may have moved.

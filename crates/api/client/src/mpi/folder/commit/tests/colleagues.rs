@@ -67,6 +67,20 @@ fn rows_are_added_to_a_colleagues_very_file_since_she_may_have_it_open() {
 }
 
 #[test]
+fn so_is_it_rewritten() {
+    for text in ["ne", "newer"] {
+        let mut scene = Scene::new(&["table"]);
+        if give_away(&scene, &[("table", 0o666)]) {
+            let hers = fs::File::open(scene.at("table")).unwrap();
+            scene.write("table", text);
+            scene.began_as("table", false);
+            assert_eq!(as_ordinary(|| scene.commit()), [""; 0]);
+            assert_eq!(io::read_to_string(hers).unwrap(), text);
+        }
+    }
+}
+
+#[test]
 fn pythons_cache_is_left_out_of_a_colleagues_folder() {
     let mut scene = Scene::new(&["tools/grid.py"]);
     for folder in ["__pycache__", "tools/__pycache__"] {
