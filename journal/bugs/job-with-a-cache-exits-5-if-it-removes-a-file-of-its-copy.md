@@ -6,7 +6,7 @@
 
 **Cause.** No node saw a file leave a copy, so any file in scratch could be that one, moved and changed.
 
-**Fix.** A node asks inotify which comes first for each of the user's files in a copy: that it is opened, or that its last name goes. One that every rank has destroyed unopened was not moved. One that was read and then removed still may have been, and is kept.
+**Fix.** A node asks inotify which comes first for each of the user's files in a copy: that it is opened, or that its last name goes. One that every rank has destroyed unopened was not moved. At first the word of the ranks that removed it was enough, and a file that another rank had packed into scratch was lost. One that was read and then removed still may have been, and is kept.
 
 **Test.** `losses::a_cache_is_not_taken_for_a_file_that_a_rank_has_removed_from_its_copy_unread`.
 

@@ -7,7 +7,7 @@
 **Cause** A checkpoint has only the bytes that the job wrote to the user's file, and those are delivered beside it.
 
 **Fix** With such an update, the delivery keeps every file of the user's that it would replace or remove.
-**Still open:** the update is still not applied to the file.
+The update itself has [a page of its own](last-checkpoints-update-is-not-applied.md).
 
 **Test** Only the review's script, by hand.
 

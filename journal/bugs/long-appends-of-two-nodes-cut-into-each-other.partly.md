@@ -10,7 +10,7 @@
 
 Linux does not mark the last part. So a record can still be cut if its write stalls for longer, or if another process on its node syncs the file or uses a lock meanwhile. A lock around the append is exact.
 
-**A later fix.** The regular publishing now [waits for the write to end](short-row-that-is-appended-with-writev-is-torn.md), however long it stalls. What is left is another process on the node that uses a lock, or closes the file for the same rank, meanwhile.
+**A later fix.** The regular publishing now [waits for the write to end](short-row-that-is-appended-with-writev-is-torn.md), however long it stalls. So does a lock on that node, which may thus wait for another process's long append. What is left is a checkpoint, or another process of the same rank that closes the file, meanwhile.
 
 **Test.** `another_nodes_appends_do_not_cut_into_a_long_one` in `testing/system/tests/folder`.
 

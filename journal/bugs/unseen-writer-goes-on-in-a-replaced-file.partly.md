@@ -8,7 +8,9 @@
 
 **Fix.** Such a file is taken to be open: what the job added is appended to that very file, and no copy of a log replaces it meanwhile.
 
-If the job did more than append, the file is still replaced. So is the user's own file if its writer is on another machine.
+If the job did more than append, the durable draft is written over that file, once it has been verified and room has been reserved (`so_is_it_rewritten`). A delivery that is killed meanwhile leaves it half new, and the next one keeps that beside the job's file.
+
+The user's own file is still replaced if its writer is on another machine. Nothing on this one shows such a writer, and to write over every file would give up that each appears whole or not at all.
 
 **Test.** `rows_are_added_to_a_colleagues_very_file_since_she_may_have_it_open` in `crates/api/client/src/mpi/folder/commit/tests/colleagues.rs`.
 

@@ -114,10 +114,10 @@ pub enum Change {
     /// A rank has found one of the user's files, folders or links by its name.
     Seen(InodeId),
     Consulted(Consulted),
-    /// A rank's copy no longer has one of the user's files. One that `is_unread` was surely not moved.
+    /// A rank has destroyed one of the user's files unopened, in its own of so many `copies`.
     Dropped {
         inode: InodeId,
-        is_unread: bool,
+        copies: Rank,
     },
 }
 

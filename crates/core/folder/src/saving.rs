@@ -375,7 +375,7 @@ impl Tree {
 
     fn gone_originals(&self) -> impl Iterator<Item = &Found> {
         let gone = self.found.iter().filter(|(id, _)| !self.inodes.contains_key(id));
-        let gone = gone.filter(|(id, _)| self.dropped.get(id) != Some(&true));
+        let gone = gone.filter(|(id, _)| self.dropped.get(id) != Some(&0));
         let gone = gone.map(|(_, file)| &**file);
         gone.filter(|file| file.original.kind == Kind::File && file.original.bytes > 0)
     }

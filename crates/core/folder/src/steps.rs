@@ -26,7 +26,7 @@ pub(crate) struct StepName {
 
 impl StepName {
     /// For a pattern with a [`STEP_MARK`]. `fits` is shown the path with a [`BLANK`] for each text
-    /// that begins and ends with a whole number, and has no word.
+    /// that begins and ends with a whole number, and has no ending.
     pub(crate) fn marked(path: String, fits: impl Fn(&str) -> bool) -> Self {
         let numbers = numbers_in(&path);
         let mut readings = BTreeSet::new();
@@ -74,14 +74,10 @@ impl StepName {
     }
 }
 
-/// A number such as `2.5e-3` and a date such as `01-31T18:00` have one letter, just after a digit.
-/// In `7.u.h5` the letters are a part's name and the file's kind.
+/// A step may have letters, as `2.5e-3` and `2020m01d02` do. But those after a dot begin an ending,
+/// as in `7.u.h5`.
 fn may_be_step(text: &str) -> bool {
-    let mut pairs = text.chars().zip(text.chars().skip(1));
-    pairs.all(|(before, letter)| {
-        letter != '/' && !letter.is_alphabetic()
-            || before.is_ascii_digit() && "eET".contains(letter)
-    })
+    !text.contains('/') && !text.split('.').any(|part| part.starts_with(char::is_alphabetic))
 }
 
 fn numbers_in(text: &str) -> Vec<Range<usize>> {

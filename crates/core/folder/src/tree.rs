@@ -57,9 +57,9 @@ pub struct Tree {
     pub(crate) passed_ends: BTreeMap<InodeId, (u64, Rank)>,
     #[serde(default)]
     pub(crate) consulted: BTreeSet<Consulted>,
-    /// For the user's files that have gone from ranks' copies: whether all of those were unread.
+    /// For the user's files that a rank has destroyed unopened: how many ranks have not done so.
     #[serde(default)]
-    pub(crate) dropped: BTreeMap<InodeId, bool>,
+    pub(crate) dropped: BTreeMap<InodeId, Rank>,
 }
 
 /// One of the user's files, and its absolute path.
@@ -294,9 +294,10 @@ impl Tree {
                 self.consulted.insert(found.clone());
             }
             Change::Consulted(_) => self.seen = None,
-            Change::Dropped { inode, is_unread } => {
+            Change::Dropped { inode, copies } => {
                 if self.found.contains_key(inode) {
-                    *self.dropped.entry(*inode).or_insert(true) &= is_unread;
+                    let others = self.dropped.entry(*inode).or_insert(*copies);
+                    *others = others.saturating_sub(1);
                 }
             }
             &Change::Browsed(folder) => _ = self.browsed.insert(folder),

@@ -123,6 +123,10 @@ fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folde
         let look = format!("cat run/left-by-job-*/{kept} 2>/dev/null; true");
         wait_until(script, || user.run(&look) == "shots\n");
     }
+    let sparse = "mkdir -m 700 /tmp/own; echo 1 >/tmp/own/grid; truncate -s 99M /tmp/own/grid";
+    let look = "cd left*/tmp; stat -c %a own; stat -c %s own/grid; du -m own/grid | cut -f 1";
+    let found = user.run(&format!("mkdir sparse; cd sparse; {job} '{sparse}'; {look}"));
+    assert_eq!(found, format!("700\n{}\n1\n", 99 << 20));
     let sound = "echo 1 | tee $TMPDIR/scratch ~/.lesshst >result; : >/tmp/lock";
     assert_eq!(user.run(&format!("mkdir sound; cd sound; {job} '{sound}' && ls")), "result\n");
 }
@@ -141,6 +145,8 @@ fn a_cache_is_not_taken_for_a_file_that_a_rank_has_removed_from_its_copy_unread(
         user.fails(&format!("{job} '{script}'"), 5, "old.log");
         assert_eq!(user.read("old.log").lines().count(), 99, "{away}");
     }
+    let apart = "if [ $GRIDSPAN_RANK = 0 ]; then rm old.log; else gzip <old.log >$TMPDIR/log; fi";
+    user.fails(&format!("{job} '{apart}'"), 5, "old.log");
 }
 
 #[test]

@@ -268,7 +268,7 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
         (on, "*{step}", "u100 v100 | v200 u200 | u300", false),
         (on, "r.{step}", "r.1 r.1 r.1 | r.2 r.2 | r.1 r.1", false),
         (on, "r.{step}", "r.0.5 | r.0.75 | r.1", false),
-        (on, "r.{step}", "r.1e-05 | r.2.5E+01 | r.01-31T18", false),
+        (on, "r.{step}", "r.1e-05 | r.2.5E+01 | r.01-31T18 | r.2020m01d02", false),
         (on, "r.{step}", "r.1.u.h5 r.1.v.h5 r.2.u.h5 r.2.v.h5", true),
         (on, "r.{step}.*", "r.0.5.1 r.0.5.2 r.0.7.1 r.0.7.2 | r.1.1 r.1.2", false),
         (on, "d0?_{step}", "d01_01-31_18:00 d02_01-31_18:00 | d01_02-01_00:00", false),

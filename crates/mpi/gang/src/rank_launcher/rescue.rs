@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io,
+    io::{self, Read},
     os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::{Component, Path, PathBuf},
     sync::{Arc, Mutex},
@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use gridspan_executor::sandbox::View;
-use rustix::fs::{Mode, OFlags, fsync, mkdirat, openat};
+use rustix::fs::{Mode, OFlags, SeekFrom, fsync, mkdirat, openat, seek};
 
 use super::{RankLauncher, private::PrivateFolders, snapshots::print_note};
 use crate::{lock, tasks::blocking};
@@ -65,20 +65,26 @@ impl Rescue {
     fn keep(&self, strays: Vec<Stray>) -> Result<()> {
         let keep = |(name, path, opened): Stray| {
             let from = opened.unwrap_or_else(|| self.view.open(&path));
-            from.and_then(|from| self.copy(from, &name)).with_context(|| name.display().to_string())
+            from.and_then(|from| self.copy(from, &path, &name))
+                .with_context(|| name.display().to_string())
         };
         strays.into_iter().map(keep).fold(Ok(()), Result::and)
     }
 
     /// Follows no link and replaces nothing, since the node may have rights that the user lacks.
-    fn copy(&self, mut from: File, to: &Path) -> io::Result<()> {
+    fn copy(&self, from: File, path: &Path, to: &Path) -> io::Result<()> {
         let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let enter = |folder: &OwnedFd, name: &Path| {
             openat(folder, name, flags | OFlags::DIRECTORY, Mode::empty())
         };
         let mut folder = enter(&self.directory.try_clone()?.into(), ".".as_ref())?;
-        for name in to.parent().into_iter().flatten() {
-            if mkdirat(&folder, name, Mode::from_raw_mode(0o777)).is_ok() {
+        let depth = to.iter().count() - 1;
+        for (level, name) in to.iter().take(depth).enumerate() {
+            // The first two levels are no folders that ranks have made.
+            let own = path.ancestors().nth(depth - level).filter(|_| level >= 2);
+            let mode =
+                own.map_or(0o777, |it| it.metadata().map_or(0, |it| it.mode() & 0o077) | 0o700);
+            if mkdirat(&folder, name, Mode::from_raw_mode(mode)).is_ok() {
                 fsync(&folder)?;
             }
             folder = enter(&folder, name.as_ref())?;
@@ -88,7 +94,8 @@ impl Rescue {
         let mode = Mode::from_raw_mode(about.mode() & 0o777);
         let mut copy =
             File::from(openat(&folder, to.file_name().unwrap_or_default(), flags, mode)?);
-        io::copy(&mut from, &mut copy)?;
+        copy_data(&from, &mut copy)?;
+        copy.set_len(about.len())?;
         copy.set_modified(about.modified()?)?;
         copy.sync_all()?;
         Ok(fsync(&folder)?)
@@ -101,6 +108,21 @@ impl Drop for LastRescue {
         if !strays.is_empty() {
             std::thread::spawn(move || rescue.keep(strays));
         }
+    }
+}
+
+/// Leaves the holes out.
+fn copy_data(from: &File, to: &mut File) -> io::Result<()> {
+    let mut end = 0;
+    loop {
+        let start = match seek(from, SeekFrom::Data(end)) {
+            Err(rustix::io::Errno::NXIO) => return Ok(()),
+            start => start?,
+        };
+        end = seek(from, SeekFrom::Hole(start))?;
+        seek(from, SeekFrom::Start(start))?;
+        seek(&*to, SeekFrom::Start(start))?;
+        io::copy(&mut from.take(end - start), to)?;
     }
 }
 

@@ -440,8 +440,11 @@ impl Folder {
         let Some(((inode, was), at)) = known.zip(copy.place(name)) else { return };
         if was.is_none_or(|was| was.kind != Kind::Directory) {
             if !lock(&copy.of_others).contains(&inode) {
-                let is_unread = lock(&self.unread).was_destroyed(rank, inode);
-                self.record(rank, Change::Dropped { inode, is_unread });
+                if lock(&self.unread).was_destroyed(rank, inode)
+                    && let Some(launcher) = self.launcher.upgrade()
+                {
+                    self.record(rank, Change::Dropped { inode, copies: launcher.spec.work.ranks });
+                }
                 self.record(rank, Change::Remove { inode, at });
             }
         } else if now.is_some_and(|now| now.kind == Kind::Directory) {
