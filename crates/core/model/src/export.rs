@@ -1,23 +1,18 @@
 //! What the owner of an exported folder allows.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::listed_folder::ListedFolder;
 use crate::{
     Needs, Route, Site, User, UserName,
     job::{Divisible, Held},
+    listed_folder,
 };
 
 /// The rules lie in the export itself, so that all the hosts that share it obey the same ones.
 pub const FILE_NAME: &str = "gridspan-export.toml";
-
-/// Beyond so many folders of a site, the deepest give way to those above them.
-const MOST_FOLDERS: usize = 1024;
 
 /// The rules of one export, or of several together. The default allows everything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,30 +33,6 @@ pub struct Rules {
     pub verify: bool,
     /// Set by a listing: the real folders of its files at each site, by which the rules can be looked up again.
     pub listed_in: BTreeMap<Site, BTreeSet<ListedFolder>>,
-}
-
-/// A folder that a listing has found files in.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ListedFolder {
-    pub path: PathBuf,
-    /// These tell it from another disk's folder of that path, and from a bare mount point.
-    pub inode: Option<u64>,
-    pub born: Option<Duration>,
-}
-
-impl ListedFolder {
-    /// As far as both are known.
-    pub fn is_same_as(&self, other: &Self) -> bool {
-        self.path == other.path
-            && self.inode.is_none_or(|inode| other.inode == Some(inode))
-            && self.born.zip(other.born).is_none_or(|(own, others)| own == others)
-    }
-}
-
-impl From<PathBuf> for ListedFolder {
-    fn from(path: PathBuf) -> Self {
-        Self { path, inode: None, born: None }
-    }
 }
 
 /// On whose behalf an export is read, and the limits to which that reader keeps.
@@ -147,24 +118,8 @@ impl Rules {
 
     /// Notes that files in these folders are among those that the rules are for.
     pub fn add_folders(&mut self, site: Site, more: impl IntoIterator<Item = ListedFolder>) {
-        let mut folders = self.listed_in.remove(&site).unwrap_or_default();
-        folders.extend(more);
-        while folders.len() > MOST_FOLDERS {
-            let depth =
-                folders.iter().map(|folder| folder.path.iter().count()).max().unwrap_or(1) - 1;
-            let shorten = |folder: ListedFolder| match folder.path.iter().count() > depth {
-                true => PathBuf::from_iter(folder.path.iter().take(depth)).into(),
-                false => folder,
-            };
-            let (known, named): (BTreeSet<_>, _) =
-                folders.into_iter().map(shorten).partition(|folder| folder.inode.is_some());
-            let paths = BTreeSet::from_iter(known.iter().map(|folder| folder.path.clone()));
-            folders = named
-                .into_iter()
-                .filter(|folder| !paths.contains(&folder.path))
-                .chain(known)
-                .collect();
-        }
+        let known = self.listed_in.remove(&site).unwrap_or_default();
+        let folders = listed_folder::bounded(known.into_iter().chain(more));
         self.listed_in.extend((!folders.is_empty()).then_some((site, folders)));
     }
 

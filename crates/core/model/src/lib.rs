@@ -18,6 +18,7 @@ pub mod graph;
 mod ids;
 mod input_digest;
 pub mod job;
+mod listed_folder;
 pub mod membership;
 pub mod memory;
 pub mod mpi;

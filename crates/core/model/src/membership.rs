@@ -190,6 +190,11 @@ impl Version {
 }
 
 impl Revocation {
+    /// It spares those who join later under the member's name.
+    pub fn of(member: Member) -> Self {
+        Self { whom: member.peer.into(), before: Version(member.joined.0 + 1) }
+    }
+
     pub fn voids(&self, member: Member) -> bool {
         member.joined < self.before && self.whom.covers(member.peer)
     }
@@ -279,16 +284,24 @@ impl Membership {
         let unfounded =
             records_with_a_say.flat_map(|&(gateway, record)| self.unfounded(gateway, record));
         let unfounded = BTreeSet::from_iter(unfounded);
-        self.revocations.extend(unfounded.into_iter().map(|member| Revocation {
-            whom: member.peer.into(),
-            before: Version(member.joined.0 + 1),
-        }));
+        self.revocations.extend(unfounded.into_iter().map(Revocation::of));
         for site in Vec::from_iter(self.sites.iter().map(|site| site.name)) {
-            if self.latest_order(records, site, |record| &record.draining) == Some(&true) {
+            if self.has_drained_itself(records, site) {
                 self.draining.insert(site);
             }
         }
         self
+    }
+
+    /// A drain that a gateway ordered before its revocation stands until another gateway undoes it.
+    fn has_drained_itself(&self, records: &[(Member, &SiteRecord)], site: Site) -> bool {
+        let of_site = records.iter().filter(|(gateway, _)| gateway.peer.site == site);
+        let orders = of_site.filter_map(|(gateway, record)| {
+            let order = record.draining.as_ref().filter(|order| order.version <= record.version)?;
+            let mut revocations = self.revocations.iter().filter(|it| it.voids(*gateway));
+            revocations.all(|it| order.value && order.version < it.before).then_some(order)
+        });
+        orders.max_by_key(|order| order.version).is_some_and(|order| order.value)
     }
 
     /// Those whom a gateway has certified on a word that no longer holds: that of a revoked invitation

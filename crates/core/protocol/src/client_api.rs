@@ -194,6 +194,8 @@ pub enum HostQuery {
     Find(PathBuf, Searched),
     /// Answered in bulk with the `Rules` of this export, or `None` if the host has no such export.
     Rules(PathBuf),
+    /// Answered in bulk with an optional [`HostRules`](crate::exports::HostRules) for each.
+    ListedRules(Vec<gridspan_model::export::ListedFolder>),
     /// Answered in bulk with whether the host sees all of them.
     Sees(Marks),
     /// Answered in bulk with a [`Divided`].

@@ -29,8 +29,19 @@ pub enum FolderRules {
     OfNamesake(Rules),
     /// No host exports it any more.
     Withdrawn,
-    /// Its hosts are down, or its rules cannot be read.
+    /// Its hosts are down, or its disk fails.
     Unknown,
+    /// A file of rules is there, and cannot be read. This says why.
+    Mistaken(String),
+}
+
+/// What one host says of a listed folder whose path it exports.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostRules {
+    /// It has that very folder, and not only one of its path.
+    pub is_same: bool,
+    /// The folder's own come first, and then those of the listed folders below it that matter.
+    pub each: Vec<FolderRules>,
 }
 
 /// Changes to one site's exports.

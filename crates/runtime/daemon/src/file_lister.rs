@@ -6,12 +6,12 @@ use futures::TryFutureExt;
 use gridspan_model::{
     Digest,
     base::{Query, Refusal, Reply},
-    export::Rules,
+    export::{ListedFolder, Rules},
     job::{Segment, SiteFile, Split, Tiling},
 };
 use gridspan_protocol::{
     client_api::{ApiError, Divided, HostListing, HostQuery, Searched},
-    exports::{Exports, HostFolder},
+    exports::{Exports, HostFolder, HostRules},
     gang::BaseReader,
 };
 use gridspan_storage::passing::is_passing;
@@ -25,7 +25,7 @@ use gridspan_transport::{Fabric, Home, heartbeat};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{
-    health,
+    health, listed_rules,
     tasks::{blocking, in_background},
 };
 
@@ -89,6 +89,10 @@ impl FileLister {
                 heartbeat::answer_in_bulk(stream, looking).await
             }
             HostQuery::Rules(folder) => heartbeat::answer_in_bulk(stream, self.rules(folder)).await,
+            HostQuery::ListedRules(folders) => {
+                let answering = async { Ok::<_, ApiError>(self.listed_rules(folders).await) };
+                heartbeat::answer_in_bulk(stream, answering).await
+            }
             HostQuery::Divide(file, split) => {
                 heartbeat::answer_in_bulk(stream, self.divide(file, split)).await
             }
@@ -186,6 +190,13 @@ impl FileLister {
             })
         });
         rules.await.map_err(|error| ApiError::Unavailable(error.to_string()))
+    }
+
+    /// `None` for each folder that this host does not export.
+    pub async fn listed_rules(&self, folders: Vec<ListedFolder>) -> Vec<Option<HostRules>> {
+        let exports = self.file_source.exports.clone();
+        blocking(move || folders.iter().map(|folder| listed_rules::of(&exports, folder)).collect())
+            .await
     }
 
     pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {

@@ -12,6 +12,7 @@ pub mod gateway;
 mod get;
 pub mod health;
 mod held;
+mod listed_rules;
 mod metrics;
 pub mod node;
 mod packing;

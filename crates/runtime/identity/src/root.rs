@@ -12,7 +12,8 @@ use gridspan_model::{
     Peer, Role, Site,
     config::{GatewayConfig, SiteConfig},
     membership::{
-        Member, MemberPattern, Membership, Revocation, Succession, Version, majority_site,
+        Member, MemberPattern, Membership, Revocation, RootAdmission, Succession, Version,
+        majority_site,
     },
 };
 use gridspan_transport::{Authority, Credentials, Key, PublicKey, SignedMembership};
@@ -113,7 +114,13 @@ impl Root {
             );
             keys.pop_first().with_context(|| format!("{user} is no user on the old root's word"))
         };
-        let kept = kept.iter().map(key_of).collect::<Result<_>>()?;
+        let kept: BTreeSet<_> = kept.iter().map(key_of).collect::<Result<_>>()?;
+        // The records of a dismissed site have no say, so only the charter can shut out its users.
+        for RootAdmission { member, fingerprint, .. } in known.users_on_roots_word() {
+            if known.has_dismissed(member.peer.site) && !kept.contains(fingerprint) {
+                charter.revocations.push(Revocation::of(*member));
+            }
+        }
         charter.succession = Some(Succession { root: String::new(), kept });
         Self::create(folder, charter, known.text())
     }

@@ -117,7 +117,7 @@ pub fn listed_folder(path: PathBuf) -> export::ListedFolder {
     let about = path.metadata().ok();
     let born =
         about.as_ref().and_then(|about| about.created().ok()?.duration_since(UNIX_EPOCH).ok());
-    export::ListedFolder { path, inode: about.map(|about| about.ino()), born }
+    export::ListedFolder { inode: about.map(|about| about.ino()), born, ..path.into() }
 }
 
 /// The folder in which this open file really lies. Any folder on its way may get rules later, so a cached

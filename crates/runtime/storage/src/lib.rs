@@ -8,7 +8,7 @@ pub mod input;
 pub mod partial;
 pub mod passing;
 pub mod room;
-mod rules_file;
+pub mod rules_file;
 pub mod volumes;
 
 use std::{fs::File, io, path::Path};

@@ -19,6 +19,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// For each file that this process has come upon, whether it was sound the last time.
 static WAS_SOUND: Mutex<BTreeMap<PathBuf, bool>> = Mutex::new(BTreeMap::new());
 
+/// Why a file of rules that is there cannot be read. Other errors are those of its folder or its disk.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Mistake(String);
+
 /// Rules that cannot be read are an error, and so allow nothing. A file that has just broken or gone
 /// is waited for, since an ordinary save would otherwise fail sound jobs, or let others in.
 pub fn rules_in(folder: &Path) -> io::Result<Option<Rules>> {
@@ -39,9 +44,13 @@ pub fn rules_in(folder: &Path) -> io::Result<Option<Rules>> {
                 None => WAS_SOUND.lock().unwrap().remove(&path),
             };
         }
-        let refusal =
-            |why| io::Error::new(ErrorKind::PermissionDenied, format!("{}: {why}", path.display()));
-        return rules.transpose().map_err(refusal);
+        return rules.transpose().map_err(|why| {
+            let why = format!("{}: {why}", path.display());
+            match path.symlink_metadata() {
+                Ok(_) => io::Error::new(ErrorKind::PermissionDenied, Mistake(why)),
+                Err(_) => io::Error::new(ErrorKind::PermissionDenied, why),
+            }
+        });
     }
 }
 

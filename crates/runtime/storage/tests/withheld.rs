@@ -65,7 +65,7 @@ fn a_daemons_files_under_an_export_reach_no_job() {
         assert!(Secrets::default().covers(&export, &at(name), None), "{name}");
         assert!(is_served(&FileSource::unrestricted(source.site), &at(name)), "{name}");
     }
-    assert!(Search::default().run(&export, &[], 0).secrets.contains(&at("data")));
+    assert!(Search::default().run(&export, &[]).secrets.contains(&at("data")));
     assert!(is_served(&source, &at("node.log")) && is_served(&source, &at("data/surveys/shot")));
 }
 
@@ -104,5 +104,5 @@ fn a_key_is_found_behind_any_number_of_files_and_a_crowd_of_keys_hides_only_its_
     fs::create_dir(&crowd).unwrap();
     (0..10_001)
         .for_each(|copy| fs::write(crowd.join(format!(".root-key.pem.{copy}")), "").unwrap());
-    assert_eq!(Search::default().run(&top, &[], 0).secrets, [key, crowd].into());
+    assert_eq!(Search::default().run(&top, &[]).secrets, [key, crowd].into());
 }

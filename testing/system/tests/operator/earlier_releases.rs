@@ -163,6 +163,12 @@ fn upgrade_from(release: &str) {
         let stage = "gridspan stage --name raw -i a:survey --split bytes:999";
         as_before(USER, &format!("cp export/input export/survey; {stage}; rm export/survey"));
         as_before(USER, &format!("gridspan run --id kept --intermediate {JOB} -- cat"));
+        as_before(
+            USER,
+            "set -e; mkdir export/inner; cp export/input export/inner; ln -s inner/input export/link
+             gridspan stage --name linked -i a:link --split file
+             gridspan run --id copied --intermediate -i stage:linked --reduce concat -- cat",
+        );
     }
     as_before(USER, LEAVE_A_CHECKPOINT);
     as_before(BOB, &format!("gridspan submit --id unfinished {JOB} -- sleep 600"));
@@ -185,6 +191,12 @@ fn upgrade_from(release: &str) {
     for input in ["stage:raw", "job:kept --split bytes:999"].into_iter().filter(|_| has_stages) {
         let copy = format!("gridspan run -i {input} --reduce concat -o copy -- cat");
         world.run(USER, &format!("{copy}; cmp copy export/input; rm copy"));
+    }
+    for input in ["job:copied", "stage:linked"].into_iter().filter(|_| has_stages) {
+        let copy = format!("gridspan run -i {input} --split file --reduce concat -o copy -- cat");
+        let rules = "export/inner/gridspan-export.toml";
+        world.fails(USER, &format!("echo 'users = []' >{rules}; {copy}"), "does not let");
+        world.run(USER, &format!("echo 'keep = true' >{rules}; {copy}; cmp copy export/input"));
     }
     let rerun = "gridspan run --id image --tasks 1 --reduce concat -o out -- echo bob";
     match release {

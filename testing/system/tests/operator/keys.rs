@@ -442,3 +442,28 @@ fn a_new_sites_gateways_that_meet_each_other_first_still_believe_the_old_sites()
     world.run("", &format!("{later} gridspan up --folder {}", hosts.host("a")));
     wait_until("d has met a", || knows(AUTHORITY));
 }
+
+#[test]
+fn a_revoked_gateways_drain_stands_and_a_new_root_shuts_out_a_dismissed_sites_user() {
+    let hosts = Hosts::whole("");
+    let world = &hosts.0;
+    let by_root = |order: &str| hosts.order("a", &format!("{order} --root offline/root"));
+    let (kept, abandoned) = ("c/user/kept", "c/user/abandoned");
+    for user in [kept, abandoned] {
+        world.run(user, &format!("{} | gridspan join -", by_root(&format!("invite {user}"))));
+    }
+    for site in ["b", "c"] {
+        world.run("", &hosts.order(site, &format!("drain {site} --no-wait")));
+    }
+    let known = || hosts.gateway("a").membership().unwrap();
+    wait_until("a has heard of the drains", || known().draining.len() == 2);
+    for order in ["dismiss c/replica/r0", "dismiss c", "revoke b/gateway/g0"] {
+        world.run("", &by_root(order));
+    }
+    assert!(known().draining.contains(&peer(BOB).site));
+
+    let (fingerprint, _) = hosts.make_new_root(&format!("--keep-users {kept} --abandon-members"));
+    hosts.change_root("a", &fingerprint);
+    let is_welcome = |user| hosts.gateway("a").check_holder(&world.credentials(user).holder());
+    assert_eq!([kept, abandoned].map(|user| is_welcome(user).is_ok()), [true, false]);
+}

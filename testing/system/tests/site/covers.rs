@@ -24,15 +24,18 @@ fn a_kernel_finds_no_deep_key_and_no_closed_folder_and_supplies_no_missing_expor
         write(&at("surveys/line1").join(folder).join("shot"), &format!("{folder}\n"));
         write(&at("surveys/line1").join(folder).join(RULES), rules);
     }
+    write(&at("surveys/line2/late/shot"), "late\n");
     fs::create_dir_all(at("common/models")).unwrap();
     let world = World::with(THREE_SITES, |options| {
         options.exports = vec![at("surveys"), at("common/models")];
         options.node_configs.entry(site("north")).or_default().writable.push(at("common"));
     });
     fs::remove_dir(at("common/models")).unwrap();
+    write(&at("surveys/line2/late").join(RULES), CLOSED);
     let kernel = format!(
         "cd {}; mkdir -p common/models; touch common/models/velocity common/mine; cd surveys; \
-         cat line2099/shot line0/ada/.ssh/id line1/closed/shot line1/open/shot; true",
+         cat line2099/shot line0/ada/.ssh/id line1/closed/shot line1/open/shot \
+         line2/late/shot; true",
         top.path().display()
     );
     world.submit("look", "--tasks 1 --sites north --reduce concat", &kernel);

@@ -85,6 +85,7 @@ pub struct Keeping {
     /// Set once outputs have been lost.
     pub repair: Option<Repair>,
     /// What the exports at each site allowed when they were last asked, if that has changed since.
+    /// It also has those of the job's folders that release 0.5 did not note.
     #[serde(default)]
     pub heard: BTreeMap<Site, Rules>,
     /// How the job's own input was divided.

@@ -28,7 +28,8 @@ impl Keeping {
         let Rules { sites, listed_in, .. } = self.rules.clone();
         let first =
             Rules { sites: sites.filter(|_| listed_in.is_empty()), listed_in, ..Rules::default() };
-        let each = self.rules.listed_in.keys().map(|&exporter| self.rules_from(exporter));
+        let exporters = self.rules.listed_in.keys().chain(self.heard.keys());
+        let each = exporters.map(|&exporter| self.rules_from(exporter));
         Rules { users: None, ..each.fold(first, Rules::and) }
     }
 

@@ -1,32 +1,31 @@
 //! Finds out the present rules of folders, at the site that exports them.
 
 use futures::{StreamExt, stream};
-use gridspan_model::{
-    Priority, Site,
-    export::{ListedFolder, Rules},
+use gridspan_model::{Priority, Site, export::ListedFolder};
+use gridspan_protocol::{
+    call::Call,
+    client_api::HostQuery,
+    exports::{FolderRules, HostRules},
 };
-use gridspan_protocol::{call::Call, client_api::HostQuery, exports::FolderRules};
 use gridspan_transport::heartbeat;
-use tokio::sync::OnceCell;
 
 use super::{Context, hosts, peers};
 use crate::calls;
 
-/// Together they bound the connections that one question holds.
-const FOLDERS_AT_ONCE: usize = 8;
+/// Bounds the connections that one question holds.
 const HOSTS_AT_ONCE: usize = 8;
 
 /// Keeps a question far below the limit of a message.
 pub const FOLDERS_A_CALL: usize = 1024;
 
-/// One answer for each folder, or `None` if their site does not answer.
+/// For each folder its own rules and then those of the listed ones below it, or `None` if their site does not answer.
 pub async fn ask(
     context: &Context,
     site: Site,
     folders: &[ListedFolder],
-) -> Option<Vec<FolderRules>> {
+) -> Option<Vec<Vec<FolderRules>>> {
     if context.fabric.config().site(site).is_none() {
-        return Some(vec![FolderRules::Withdrawn; folders.len()]);
+        return Some(vec![vec![FolderRules::Withdrawn]; folders.len()]);
     }
     let gateway = peers::gateway_of(context, site)?;
     let mut answers = Vec::new();
@@ -40,43 +39,42 @@ pub async fn ask(
 }
 
 /// Answers [`Call::Rules`]. An export whose hosts are merely down has not been withdrawn.
-pub async fn here(context: &Context, folders: Vec<ListedFolder>) -> Vec<FolderRules> {
-    let registered = &OnceCell::new();
-    let look_up = |folder: ListedFolder| async move {
-        if let Some(answer) = of_hosts(context, &folder).await {
-            return answer;
-        }
-        match registered.get_or_init(|| hosts::registered(context)).await {
-            Ok(exports)
-                if !exports.keys().any(|export| folder.path.starts_with(&export.folder)) =>
-            {
-                FolderRules::Withdrawn
-            }
-            _ => FolderRules::Unknown,
-        }
+pub async fn here(context: &Context, folders: Vec<ListedFolder>) -> Vec<Vec<FolderRules>> {
+    let answers = of_hosts(context, &folders).await;
+    let registered = match answers.iter().any(Option::is_none) {
+        true => hosts::registered(context).await.ok(),
+        false => None,
     };
-    stream::iter(folders).map(look_up).buffered(FOLDERS_AT_ONCE).collect().await
+    let unanswered = |folder: &ListedFolder| match &registered {
+        Some(exports) if !exports.keys().any(|export| folder.path.starts_with(&export.folder)) => {
+            FolderRules::Withdrawn
+        }
+        _ => FolderRules::Unknown,
+    };
+    let each = answers.into_iter().zip(&folders);
+    each.map(|(answer, folder)| answer.map_or_else(|| vec![unanswered(folder)], |host| host.each))
+        .collect()
 }
 
-/// `None` if no host in reach exports that path. Several may, each on a disk of its own.
-async fn of_hosts(context: &Context, folder: &ListedFolder) -> Option<FolderRules> {
-    let Ok(mut answer) = context.file_lister.rules(folder.path.clone()).await else {
-        return Some(FolderRules::Unknown);
-    };
+/// `None` for a path that no host in reach exports. Several may, each on a disk of its own.
+async fn of_hosts(context: &Context, folders: &[ListedFolder]) -> Vec<Option<HostRules>> {
+    let mut best = context.file_lister.listed_rules(folders.into()).await;
+    let is_settled = |answer: &Option<HostRules>| answer.as_ref().is_some_and(|host| host.is_same);
+    let open = Vec::from_iter((0..folders.len()).filter(|&index| !is_settled(&best[index])));
     let ask = |host| {
-        peers::ask_host::<Option<Rules>>(context, host, HostQuery::Rules(folder.path.clone()))
+        let question = HostQuery::ListedRules(open.iter().map(|&at| folders[at].clone()).collect());
+        peers::ask_host::<Vec<Option<HostRules>>>(context, host, question)
     };
-    let questions = Vec::from_iter(context.other_machines().into_iter().map(ask));
-    let mut answers = stream::iter(questions).buffer_unordered(HOSTS_AT_ONCE);
-    let mut namesake = None;
-    loop {
-        if let Some(rules) = answer {
-            if rules.listed_in.values().flatten().any(|found| folder.is_same_as(found)) {
-                return Some(FolderRules::Known(rules));
+    let mut answers =
+        stream::iter(context.other_machines()).map(ask).buffer_unordered(HOSTS_AT_ONCE).boxed();
+    while !best.iter().all(is_settled)
+        && let Some(of_host) = answers.next().await
+    {
+        for (&index, answer) in open.iter().zip(of_host.unwrap_or_default()) {
+            if best[index].is_none() || !is_settled(&best[index]) && is_settled(&answer) {
+                best[index] = answer;
             }
-            namesake.get_or_insert(FolderRules::OfNamesake(rules));
         }
-        let Some(next) = answers.next().await else { return namesake };
-        answer = next.unwrap_or_default();
     }
+    best
 }

@@ -14,9 +14,6 @@ use tokio::time::{sleep, timeout};
 use super::Context;
 use crate::tasks::blocking;
 
-/// A job's start waits for a look at so many folders of each that is listed.
-const RECHECKED_FOR_A_SANDBOX: usize = 2_000;
-
 /// All of a site's nodes may search one shared disk, so each pauses this many times as long as it searched.
 const PAUSE_FACTOR: u32 = 100;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -40,25 +37,25 @@ impl Searches {
 }
 
 impl Context {
-    /// It blocks.
+    /// Rules and keys may have come to any folder since the last search. It blocks.
     pub fn search_for_a_sandbox(&self) -> Finds {
         let asked = Instant::now();
         let mut last_began = self.searches.last_began.lock().unwrap();
         if *last_began <= Some(asked) {
             *last_began = Some(Instant::now());
-            self.search(RECHECKED_FOR_A_SANDBOX);
+            self.search();
         }
         self.searches.finds()
     }
 
-    fn search(&self, rechecked: usize) {
+    fn search(&self) {
         let config = &self.home.config;
         let skipped = self.secrets().into_iter().chain(config.node.unsearched.clone());
         let skipped = Vec::from_iter(skipped.flat_map(fs::canonicalize));
         let before = self.searches.finds();
         let mut found = Finds::default();
         for top in config.exports.iter().chain(&config.node.readable) {
-            let Finds { secrets, ruled } = self.searches.search.run(top, &skipped, rechecked);
+            let Finds { secrets, ruled } = self.searches.search.run(top, &skipped);
             found.secrets.extend(secrets);
             found.ruled.extend(ruled);
         }
@@ -72,7 +69,7 @@ impl Context {
             nearest(&read_only) > nearest(&writable)
         });
         for top in &config.node.writable {
-            found.secrets.extend(self.searches.search.run(top, &skipped, rechecked).secrets);
+            found.secrets.extend(self.searches.search.run(top, &skipped).secrets);
         }
         // What another search has found meanwhile may have come after this one had passed.
         let update = |now: &mut BTreeSet<PathBuf>, before, found| *now = &(&*now - before) | found;
@@ -107,7 +104,7 @@ pub async fn begin(context: &Arc<Context>) {
 async fn search_all(context: Arc<Context>) -> Duration {
     blocking(move || {
         let began = Instant::now();
-        context.search(usize::MAX);
+        context.search();
         began.elapsed()
     })
     .await

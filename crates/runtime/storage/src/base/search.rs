@@ -54,21 +54,19 @@ struct Listing {
 
 /// A secret that this folder holds or lies in.
 pub fn find_secret(folder: &Path) -> Option<PathBuf> {
-    Search::default().run(folder, &[], usize::MAX).secrets.pop_first()
+    Search::default().run(folder, &[]).secrets.pop_first()
 }
 
 impl Search {
-    /// Searches all of `top` but the real paths in `skipped`. It looks whether the uppermost
-    /// `rechecked` folders have changed, and takes those below them as they were last listed.
-    pub fn run(&self, top: &Path, skipped: &[PathBuf], rechecked: usize) -> Finds {
+    /// Searches all of `top` but the real paths in `skipped`.
+    pub fn run(&self, top: &Path, skipped: &[PathBuf]) -> Finds {
         let mut finds = Finds::default();
         let mut pending = VecDeque::from_iter(top.canonicalize());
-        let mut rechecks = 0..rechecked;
         while let Some(folder) = pending.pop_front() {
             if skipped.contains(&folder) {
                 continue;
             }
-            let listing = self.listing(&folder, rechecks.next().is_some());
+            let listing = self.listing(&folder);
             finds.secrets.extend(listing.suspects.iter().filter(|path| is_secret(path)).cloned());
             finds.secrets.extend(listing.is_secret.then(|| folder.clone()));
             finds.ruled.extend(listing.has_rules.then_some(folder));
@@ -80,10 +78,10 @@ impl Search {
         finds
     }
 
-    fn listing(&self, folder: &Path, rechecks: bool) -> Arc<Listing> {
+    fn listing(&self, folder: &Path) -> Arc<Listing> {
         let earlier = self.0.lock().unwrap().get(folder).cloned().unwrap_or_default();
         let is_unchanged = |then| folder.symlink_metadata().is_ok_and(|now| stamp(&now) == then);
-        if earlier.stamp.is_some_and(|then| !rechecks || is_unchanged(then)) {
+        if earlier.stamp.is_some_and(is_unchanged) {
             return earlier;
         }
         let listing =

@@ -127,3 +127,42 @@ fn another_folder_at_a_surveys_path_neither_opens_nor_destroys_its_stage() {
     workstation.run("echo 'keep = true' >away/gridspan-export.toml; mv disk other; mv away disk");
     workstation.expect(&job, b"ABCDEFGH");
 }
+
+#[test]
+fn unreadable_rules_close_a_stage_until_they_are_mended_and_a_copys_rules_bind_its_readers() {
+    let workstation = Workstation::new();
+    workstation
+        .run("mkdir disk; mv eight disk; gridspan stage -i disk/eight --split file --name s");
+    let job = format!("-i stage:s {UPPER}");
+    for (change, words) in [
+        ("echo 'verify = True' >disk/gridspan-export.toml", "gridspan-export.toml"),
+        ("mv disk old; mkdir disk; echo 'keep = false' >disk/gridspan-export.toml", "be kept"),
+    ] {
+        workstation.fails(&format!("{change}; gridspan run {job}"), 3, &[words]);
+        workstation.write("disk/gridspan-export.toml", "verify = true");
+        workstation.expect(&job, b"ABCDEFGH");
+    }
+}
+
+#[test]
+fn a_stage_of_very_many_folders_obeys_each_of_them_and_none_of_their_neighbours() {
+    let workstation = Workstation::new();
+    workstation.run(
+        "set -e; mkdir private $(seq -f shot%g 1100); for shot in shot*; do : >$shot/traces; done
+         mv eight shot7/traces; gridspan stage -i 'shot*/traces' --split bytes:8 --name s",
+    );
+    let job = format!("-i stage:s {UPPER}");
+    workstation.write("private/gridspan-export.toml", "users = []\nkeep = false");
+    workstation.expect(&job, b"ABCDEFGH");
+    for change in ["echo 'users = []' >shot7/gridspan-export.toml", "mv shot7 away"] {
+        workstation.fails(&format!("{change}; gridspan run {job}"), 3, &["does not let"]);
+    }
+    workstation.run("echo 'keep = true' >away/gridspan-export.toml; mv away shot7");
+    workstation.expect(&job, b"ABCDEFGH");
+    workstation.write("shot9/gridspan-export.toml", "keep = false");
+    wait_until("the stage is withdrawn", || {
+        let reading = workstation.lab.attempt("north", &format!("gridspan run {job}"));
+        assert!(!reading.status.success());
+        String::from_utf8_lossy(&reading.stderr).contains("has withdrawn it")
+    });
+}

@@ -26,15 +26,16 @@ pub async fn follow_withdrawals(context: Arc<Context>) {
         for exports in all.chunk_by(|one, other| one.site == other.site).collect::<Vec<_>>() {
             let folders = Vec::from_iter(exports.iter().map(|export| export.folder.clone().into()));
             let answers = export_rules::ask(&context, exports[0].site, &folders).await;
-            let is_withdrawn = |(_, answer): &(_, FolderRules)| match answer {
-                FolderRules::Unknown => false,
+            let is_withdrawn = |answer: &FolderRules| match answer {
+                FolderRules::Unknown | FolderRules::Mistaken(_) => false,
                 FolderRules::Known(rules) | FolderRules::OfNamesake(rules) => {
                     !rules.lets_keep_at(me.site)
                 }
                 FolderRules::Withdrawn => true,
             };
             let answers = exports.iter().cloned().zip(answers.unwrap_or_default());
-            let withdrawn = Vec::from_iter(answers.filter(is_withdrawn).map(|(export, _)| export));
+            let withdrawn = answers.filter(|(_, each)| each.iter().any(is_withdrawn));
+            let withdrawn = Vec::from_iter(withdrawn.map(|(export, _)| export));
             for some in withdrawn.chunks(export_rules::FOLDERS_A_CALL) {
                 tracing::info!(export = ?some[0], "clearing the cache of an export that may not be kept");
                 usage::here(&context, Some(Filter::Folders(some.iter().cloned().collect()))).await;

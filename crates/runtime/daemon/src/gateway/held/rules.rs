@@ -1,18 +1,21 @@
 //! The rules that bind kept outputs now. Their exports are asked, and the log remembers the answer, so
 //! that it holds at every site while those exports are out of reach.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use gridspan_model::{
     Site, User,
-    export::{Access, Rules},
-    job::{Earlier, Keeping, Survey},
+    export::{Access, ListedFolder, Rules},
+    job::{Divisible, Earlier, Keeping, Origin},
 };
 use gridspan_protocol::{
     chain::{ChainRequest, ChainStep},
     client_api::ApiError,
     exports::FolderRules,
-    request::{Request, Response},
+    request::{JobStatus, Request, Response},
 };
 use tokio::time::timeout;
 
@@ -23,6 +26,20 @@ use crate::{
 
 /// A stage is to outlast its export, whose disk may hang.
 const EXPORT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What the exports at one site say of a kept job's folders.
+struct Hearing {
+    /// For the log. They may have the outputs cleared.
+    rules: Rules,
+    doubts: Doubts,
+}
+
+/// What binds readers for as long as it stands, but is too unsure to have anything cleared.
+#[derive(Default)]
+struct Doubts {
+    limits: Rules,
+    mistake: Option<String>,
+}
 
 /// The one check before kept bytes go to a job or to a user's machine.
 pub async fn require_released(
@@ -42,45 +59,70 @@ pub async fn present_keeping(
     earlier: &Earlier,
 ) -> Result<Option<Keeping>, ApiError> {
     let Some(named) = earlier.keeping() else { return Ok(None) };
-    match keeping_of(context, user, &earlier.job).await? {
-        Some(keeping) if keeping.dataset == named.dataset => Ok(Some(keeping)),
-        _ => Err(ApiError::Invalid(earlier.removed())),
+    let (mut keeping, doubts) = (refresh(context, user, &earlier.job).await?)
+        .filter(|(keeping, _)| keeping.dataset == named.dataset)
+        .ok_or_else(|| ApiError::Invalid(earlier.removed()))?;
+    for (exporter, Doubts { limits, mistake }) in doubts {
+        if let Some(why) = mistake {
+            return Err(ApiError::Forbidden(format!("{earlier}: {exporter}:{why}")));
+        }
+        if limits != Rules::default() {
+            keeping.heard.insert(exporter, keeping.rules_from(exporter).and(limits));
+        }
     }
+    Ok(Some(keeping))
 }
 
-/// `None` if the user has no kept job of this id.
+/// By the rules that are certain. `None` if the user has no kept job of this id.
 pub async fn keeping_of(
     context: &Context,
     user: User,
     id: &str,
 ) -> Result<Option<Keeping>, ApiError> {
-    let ask = |request| relay::ask(context, context.fabric.peer(), Request::Chain(request));
-    let status = match ask(ChainRequest::Find(user, id.into())).await {
-        Response::Job(status) => status,
-        Response::NoSuchJob => return Ok(None),
-        other => return Err(unanswered(other)),
-    };
+    Ok(refresh(context, user, id).await?.map(|(keeping, _)| keeping))
+}
+
+async fn refresh(
+    context: &Context,
+    user: User,
+    id: &str,
+) -> Result<Option<(Keeping, BTreeMap<Site, Doubts>)>, ApiError> {
+    let Some(status) = find(context, user, id).await? else { return Ok(None) };
     let Some(work) = status.spec.work.divisible() else { return Ok(None) };
     let Some(mut keeping) = work.chain.keeping.clone() else { return Ok(None) };
-    if keeping.rules.listed_in.is_empty() && work.survey.is_exported() {
-        let _ =
-            timeout(EXPORT_PATIENCE, add_folders(context, work.whole_survey(), &mut keeping.rules))
-                .await;
-    }
-    for exporter in Vec::from_iter(keeping.rules.listed_in.keys().copied()) {
-        if let Ok(Some(rules)) = timeout(EXPORT_PATIENCE, hear(context, &keeping, exporter)).await
-            && rules != keeping.rules_from(exporter)
-        {
+    let mut unnoted = Rules::default();
+    let _ = timeout(EXPORT_PATIENCE, add_unnoted_folders(context, user, work, &mut unnoted)).await;
+    let mut doubts = BTreeMap::new();
+    for (exporter, folders) in keeping.present_rules().and(unnoted).listed_in {
+        let hearing = timeout(EXPORT_PATIENCE, hear(context, &keeping, exporter, &folders)).await;
+        let Ok(Some(Hearing { mut rules, doubts: own_doubts })) = hearing else { continue };
+        doubts.insert(exporter, own_doubts);
+        // The jobs that they were found through may be removed, and later jobs inherit them.
+        if keeping.rules.listed_in.get(&exporter) != Some(&folders) {
+            rules.listed_in.insert(exporter, folders);
+        }
+        if rules != keeping.rules_from(exporter) {
             keeping.heard.insert(exporter, rules.clone());
-            match ask(ChainRequest::Take(ChainStep::Hear { job: status.job, exporter, rules }))
-                .await
-            {
+            let step = ChainStep::Hear { job: status.job, exporter, rules };
+            match ask(context, ChainRequest::Take(step)).await {
                 Response::Confirmed => {}
                 other => return Err(unanswered(other)),
             }
         }
     }
-    Ok(Some(keeping))
+    Ok(Some((keeping, doubts)))
+}
+
+async fn ask(context: &Context, request: ChainRequest) -> Response {
+    relay::ask(context, context.fabric.peer(), Request::Chain(request)).await
+}
+
+async fn find(context: &Context, user: User, id: &str) -> Result<Option<Box<JobStatus>>, ApiError> {
+    match ask(context, ChainRequest::Find(user, id.into())).await {
+        Response::Job(status) => Ok(Some(status)),
+        Response::NoSuchJob => Ok(None),
+        other => Err(unanswered(other)),
+    }
 }
 
 fn unanswered(response: Response) -> ApiError {
@@ -91,33 +133,87 @@ fn unanswered(response: Response) -> ApiError {
 }
 
 /// A folder that gives no rules loosens none. Nor does it end a stage, which may be the survey's last copy.
-async fn hear(context: &Context, keeping: &Keeping, exporter: Site) -> Option<Rules> {
-    let folders = Vec::from_iter(keeping.rules.listed_in[&exporter].iter().cloned());
+async fn hear(
+    context: &Context,
+    keeping: &Keeping,
+    exporter: Site,
+    folders: &BTreeSet<ListedFolder>,
+) -> Option<Hearing> {
+    let folders = Vec::from_iter(folders.iter().cloned());
     let answers = export_rules::ask(context, exporter, &folders).await?;
-    let each = answers.into_iter().zip(&folders).map(|(answer, folder)| match answer {
-        // It may be a namesake, but nothing else could ever lift a bar.
-        FolderRules::Known(Rules { users, .. }) if folder.inode.is_none() => {
-            Rules { users, ..keeping.rules_from(exporter) }
+    let last = keeping.binding_part(&keeping.rules_from(exporter));
+    let (mut all, mut doubts) = (Rules::default(), Doubts::default());
+    for (each, folder) in answers.into_iter().zip(&folders) {
+        for answer in each {
+            let (users, unsure) = match answer {
+                FolderRules::Known(rules) if folder.inode.is_some() => {
+                    all = all.and(keeping.binding_part(&rules));
+                    continue;
+                }
+                // It may be a namesake, but nothing else could ever lift a bar.
+                FolderRules::Known(rules) => (rules.users.clone(), rules),
+                // Unlike the other rules, that on users destroys nothing.
+                FolderRules::OfNamesake(rules) => (last.clone().and(rules.clone()).users, rules),
+                FolderRules::Mistaken(why) => {
+                    doubts.mistake = Some(why);
+                    (last.users.clone(), Rules::default())
+                }
+                FolderRules::Withdrawn | FolderRules::Unknown => {
+                    (last.users.clone(), Rules::default())
+                }
+            };
+            all = all.and(Rules { users, ..last.clone() });
+            doubts.limits = doubts.limits.and(keeping.binding_part(&unsure));
         }
-        FolderRules::Known(rules) => keeping.binding_part(&rules),
-        // Unlike the other rules, this one destroys nothing.
-        FolderRules::OfNamesake(Rules { users, .. }) => {
-            keeping.rules_from(exporter).and(Rules { users, ..Rules::default() })
-        }
-        FolderRules::Withdrawn | FolderRules::Unknown => keeping.rules_from(exporter),
-    });
-    each.reduce(Rules::and)
+    }
+    Some(Hearing { rules: all, doubts })
 }
 
-/// Release 0.5 noted no folders, but its list of inputs has their names.
-async fn add_folders(
+/// Release 0.5 noted no folders. But a job has the names of its files, and of the jobs that it has read.
+async fn add_unnoted_folders(
     context: &Context,
-    survey: &Survey,
+    user: User,
+    work: &Divisible,
     rules: &mut Rules,
 ) -> Result<(), ApiError> {
-    let (listing, _) = held::load_manifest(&context.fabric, &survey.manifest).await?;
-    for file in listing.segments().flatten().map(|segment| segment.input.file) {
-        rules.add_folders(file.site, file.path.parent().map(|folder| folder.to_owned().into()));
+    let mut pending = vec![work.clone()];
+    let mut seen = BTreeSet::new();
+    while let Some(work) = pending.pop() {
+        let Some(keeping) = &work.chain.keeping else { continue };
+        if keeping.rules.listed_in.is_empty() {
+            add_files(context, &work, rules).await?;
+        }
+        for earlier in work.earlier() {
+            // Since 0.6 a job notes its split, and inherits the folders.
+            let Some(named) = earlier.keeping().filter(|named| named.split.is_none()) else {
+                continue;
+            };
+            if seen.insert(named.dataset)
+                && let Some(status) = find(context, user, &earlier.job).await?
+                && let Some(source) = status.spec.work.divisible()
+                && source.chain.keeping.as_ref().is_some_and(|now| now.dataset == named.dataset)
+            {
+                pending.push(Divisible::clone(source));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn add_files(context: &Context, work: &Divisible, rules: &mut Rules) -> Result<(), ApiError> {
+    let mut files = Vec::new();
+    if work.survey.is_exported() {
+        let manifest = &work.whole_survey().manifest;
+        let (listing, _) = held::load_manifest(&context.fabric, manifest).await?;
+        files.extend(listing.segments().flatten().map(|segment| segment.input.file));
+    }
+    files.extend(work.files.iter().filter_map(|file| match &file.origin {
+        Origin::Exported(file) => Some(file.clone()),
+        Origin::Uploaded(_) => None,
+    }));
+    files.sort_by_key(|file| file.site);
+    for of_site in files.chunk_by(|one, other| one.site == other.site) {
+        rules.add_folders(of_site[0].site, of_site.iter().map(|file| file.path.clone().into()));
     }
     Ok(())
 }
