@@ -77,6 +77,7 @@ unsafe extern "C" fn on_load(_count: c_int, arguments: *const *const c_char) {
     }
     // SAFETY: the loader passes `main`'s arguments, before any thread has started.
     unsafe { abi::start_again_if_mistaken(arguments) };
+    gridspan_rank::buffers::print_by_lines();
     checkpoint::initialize();
     locks::initialize();
     pmi::initialize();

@@ -57,3 +57,8 @@ pub(crate) unsafe fn initializing(provided: *mut c_int, call: impl FnOnce() -> c
     // SAFETY: the signature is the C function's, and the place is promised by the caller.
     if provided.is_null() { 0 } else { unsafe { next!("PMPI_Query_thread", Query)(provided) } }
 }
+
+/// Whether MPI is initialized only for a session's sake. The program must then still call `MPI_Init`.
+pub fn is_implicit() -> bool {
+    IS_IMPLICIT.load(SeqCst)
+}

@@ -107,7 +107,10 @@ impl Launcher {
         mut command: Command,
     ) -> Result<Process> {
         let pmi = self.admit(rank, sandbox, &mut command)?;
-        Process::start(rank, sandbox, &command, pmi).await
+        // MPICH's own launcher gives a pipe. Behind a script, programs would then hold their rows back.
+        let linkage = self.linkages.get(&self.layout.program_of(rank)).and_then(Option::as_ref);
+        let wants_pipe = linkage.is_some_and(|it| it.is_linked && it.abi == Abi::Mpich);
+        Process::start(rank, sandbox, command, pmi, wants_pipe).await
     }
 
     /// Adds the rank's MPI settings to `command`, keeping any variable that the user has set. Returns

@@ -32,6 +32,8 @@ pub struct Linkage {
     pub preload: PathBuf,
     /// False for a script or an interpreter, which may yet start a program of the other MPI.
     pub certain: bool,
+    /// The program itself is linked to it.
+    pub is_linked: bool,
 }
 
 /// Finds a program as a shell would, and then in `directory`, as `mpirun` does.
@@ -58,26 +60,27 @@ impl Linkage {
         template: &Command,
         readable: impl Fn(PathBuf) -> F,
     ) -> Result<Option<Self>> {
-        let linkage = |(abi, library): (Abi, PathBuf), certain| {
+        let linkage = |(abi, library): (Abi, PathBuf), is_linked| {
+            let certain = is_linked || asked.is_some();
             let is_plain = !library.to_string_lossy().contains([' ', ':']);
             ensure!(
                 is_plain,
                 "{} cannot be preloaded: its path has a space or a colon",
                 library.display()
             );
-            Ok(Some(Self { abi, library, preload: find_preload(abi)?, certain }))
+            Ok(Some(Self { abi, library, preload: find_preload(abi)?, certain, is_linked }))
         };
         if let Some(linked) = linked_mpi(program, sandbox, template, readable).await? {
             return linkage(linked, true);
         }
         let is_wanted = |abi| asked.is_none_or(|it| it == abi) && find_preload(abi).is_ok();
         if let Some(own) = own.filter(|&(abi, _)| is_wanted(abi)) {
-            return linkage(own, asked.is_some());
+            return linkage(own, false);
         }
         let own_program = own_program()?;
         for (abi, name) in Abi::libraries().filter(|&(abi, _)| is_wanted(abi)) {
             if loaded_by(&own_program, name.as_ref(), sandbox, template).await.is_ok() {
-                return linkage((abi, name.into()), asked.is_some());
+                return linkage((abi, name.into()), false);
             }
         }
         asked.map_or(Ok(None), |abi| bail!("{abi} is not installed"))

@@ -19,7 +19,7 @@ use gridspan_executor::{
     Error, Prepared, Runner, Task,
     sandbox::{Command, Firewall},
 };
-use gridspan_model::mpi::Rank;
+use gridspan_model::mpi::{Abi, Rank};
 use gridspan_transport::wire;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -168,15 +168,23 @@ impl Member<'_> {
         }
     }
 
-    /// Gridspan's library keeps the host's MPICH from hanging in `MPI_Finalize`. It is built for the
-    /// host, so software that may bring its own MPI runs without it.
-    async fn linkage(
+    /// Gridspan's library keeps MPICH from hanging in `MPI_Finalize`. It is built for the host, so an
+    /// image runs without it. So does a folder that may bring its own MPI, unless the program is seen to load MPICH.
+    async fn linkage(self, kernel: &Prepared) -> anyhow::Result<Option<Linkage>> {
+        if self.runner.has_own_system() {
+            return Ok(None);
+        }
+        let found = self.find_linkage(kernel).await;
+        match self.runner.may_bring_mpi() {
+            true => Ok(found.ok().flatten().filter(|it| it.is_linked && it.abi == Abi::Mpich)),
+            false => found,
+        }
+    }
+
+    async fn find_linkage(
         self,
         Prepared { command, sandbox, .. }: &Prepared,
     ) -> anyhow::Result<Option<Linkage>> {
-        if self.runner.may_bring_mpi() {
-            return Ok(None);
-        }
         let search_path =
             command.environment.get(OsStr::new("PATH")).map(|it| it.to_string_lossy());
         let (name, directory) = (command.program.to_string_lossy(), Path::new(&command.directory));

@@ -9,6 +9,7 @@ use std::{
 use anyhow::Result;
 use gridspan_executor::sandbox::{Child, Command, Sandbox};
 use gridspan_model::mpi::Rank;
+use gridspan_rank::protocol::OUTPUT_PIPE_VARIABLE;
 use nix::{
     fcntl::{FcntlArg, OFlag, fcntl},
     sys::termios,
@@ -35,8 +36,9 @@ impl Process {
     pub(crate) async fn start(
         rank: Rank,
         sandbox: &Sandbox,
-        command: &Command,
+        mut command: Command,
         pmi: Option<(RawFd, OwnedFd)>,
+        wants_pipe: bool,
     ) -> Result<Self> {
         let (input, from_input) = if rank == 0 {
             let (theirs, ours) = io::pipe()?;
@@ -44,11 +46,20 @@ impl Process {
         } else {
             (None, File::open("/dev/null")?.into())
         };
-        let [(stdout, to_stdout), (stderr, to_stderr)] =
-            [terminal(sandbox).or_else(|_| plain_pipe())?, plain_pipe()?];
+        let on_terminal = (!wants_pipe).then(|| terminal(sandbox).ok()).flatten();
+        let (stdout, to_stdout) = match on_terminal {
+            Some(ends) => ends,
+            None => {
+                let (ours, theirs) = plain_pipe()?;
+                command
+                    .env(OUTPUT_PIPE_VARIABLE, nix::sys::stat::fstat(&theirs)?.st_ino.to_string());
+                (ours, theirs)
+            }
+        };
+        let (stderr, to_stderr) = plain_pipe()?;
         let mut descriptors = vec![(0, from_input), (1, to_stdout), (2, to_stderr)];
         descriptors.extend(pmi);
-        let child = sandbox.spawn(command, &descriptors).await?;
+        let child = sandbox.spawn(&command, &descriptors).await?;
         Ok(Self { child, input, outputs: Some([stdout, stderr]) })
     }
 
@@ -60,16 +71,8 @@ impl Process {
     /// A program may stop any other process of its own.
     pub fn is_paused(&self, descendant: Option<u32>) -> bool {
         let is_stopped = |id| stat_of(id).is_some_and(|stat| stat.state == 'T');
-        let is_named = |id| descendant.is_some() && own_id_of(id) == descendant;
-        let mut unvisited = descendant.map_or(Vec::new(), |_| children_of(self.child.id()));
-        while let Some(id) = unvisited.pop() {
-            match is_named(id) {
-                true if is_stopped(id) => return true,
-                true => {}
-                false => unvisited.extend(children_of(id)),
-            }
-        }
-        is_stopped(self.child.id())
+        descendant.and_then(|id| self.tree().find(id)).is_some_and(is_stopped)
+            || is_stopped(self.child.id())
     }
 }
 
@@ -90,6 +93,18 @@ fn own_id_of(process: libc::pid_t) -> Option<u32> {
 pub struct ProcessTree(libc::pid_t);
 
 impl ProcessTree {
+    /// The descendant that knows itself by this id.
+    pub fn find(self, own_id: u32) -> Option<libc::pid_t> {
+        let mut unvisited = vec![self.0];
+        while let Some(id) = unvisited.pop() {
+            if own_id_of(id) == Some(own_id) {
+                return (id != self.0).then_some(id);
+            }
+            unvisited.extend(children_of(id));
+        }
+        None
+    }
+
     pub fn includes(self, process: libc::pid_t) -> bool {
         let mut lineage = std::iter::successors(Some(process), |&it| Some(stat_of(it)?.ppid));
         // The first test saves reading the parent of a rank that has no wrapper.

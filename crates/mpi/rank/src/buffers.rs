@@ -10,9 +10,10 @@ use std::{
     os::unix::fs::MetadataExt,
 };
 
-use crate::protocol::{CHECKPOINT_VARIABLE, UnflushedFile};
+use crate::protocol::{CHECKPOINT_VARIABLE, OUTPUT_PIPE_VARIABLE, UnflushedFile};
 
 unsafe extern "C" {
+    static stdout: *mut libc::FILE;
     fn _IO_list_lock();
     fn _IO_list_unlock();
     fn _IO_iter_begin() -> *mut c_void;
@@ -82,19 +83,34 @@ pub(crate) fn written_files() -> Vec<c_int> {
 }
 
 /// Has `std::cout` keep nothing back, for a rank that is not told when a checkpoint is taken. Only
-/// the launcher's terminal puts the pieces of a row together again: in a file, ranks' rows would mix.
+/// the launcher puts the pieces of a row together again: in a file, ranks' rows would mix.
 pub fn stop_buffering() {
     /// `std::ios_base::unitbuf`.
     const UNIT_BUFFER: c_int = 1 << 13;
     // SAFETY: the call takes any descriptor.
     let is_terminal = unsafe { libc::isatty(libc::STDOUT_FILENO) } == 1;
-    let Some(cout) = cout().filter(|_| is_terminal) else { return };
+    let Some(cout) = cout().filter(|_| is_terminal || prints_to_launchers_pipe()) else { return };
     // SAFETY: in libstdc++'s ABI, the third word before the virtual table says where the stream's
     // `ios_base` is, and that has its flags after three words.
     unsafe {
         let base = cout.byte_offset(*(*cout).sub(3));
         *base.add(3).cast::<c_int>() |= UNIT_BUFFER;
     }
+}
+
+/// Has C's standard output pass on each row, as it would to a terminal. For a process that has just begun.
+pub fn print_by_lines() {
+    if prints_to_launchers_pipe() {
+        // SAFETY: the stream is the C library's, which makes the buffer itself.
+        unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
+    }
+}
+
+fn prints_to_launchers_pipe() -> bool {
+    let Ok(inode) = env::var(OUTPUT_PIPE_VARIABLE) else { return false };
+    about(libc::STDOUT_FILENO).is_some_and(|found| {
+        found.st_mode & libc::S_IFMT == libc::S_IFIFO && inode.parse() == Ok(found.st_ino)
+    })
 }
 
 /// libstdc++'s `std::cout`, if it has been constructed. It begins with its virtual table's address.
@@ -131,9 +147,13 @@ fn is_output(descriptor: c_int) -> bool {
 }
 
 fn is_file(descriptor: c_int) -> bool {
+    about(descriptor).is_some_and(|found| found.st_mode & libc::S_IFMT == libc::S_IFREG)
+}
+
+fn about(descriptor: c_int) -> Option<libc::stat> {
     // SAFETY: zeros are a valid `stat`, which the call only fills in.
     unsafe {
         let mut found: libc::stat = std::mem::zeroed();
-        libc::fstat(descriptor, &mut found) == 0 && found.st_mode & libc::S_IFMT == libc::S_IFREG
+        (libc::fstat(descriptor, &mut found) == 0).then_some(found)
     }
 }

@@ -15,6 +15,8 @@ use crate::libraries::Build;
 /// Names the rank's socket, in Linux's abstract namespace. Each rank of each incarnation has its
 /// own, so the socket itself says who is asking.
 pub const SOCKET_VARIABLE: &str = "GRIDSPAN_RANK_SOCKET";
+/// The inode of the launcher's pipe, if the rank's standard output is that and no terminal.
+pub const OUTPUT_PIPE_VARIABLE: &str = "GRIDSPAN_OUTPUT_PIPE";
 /// The folder of the rank's restart files.
 pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
 /// The folder that all the job's ranks share.

@@ -172,6 +172,11 @@ impl Runner {
         self.setup.software.as_ref().is_some_and(Installed::may_hold_mpi)
     }
 
+    /// Whether its kernels have another C library and loader than the host's.
+    pub fn has_own_system(&self) -> bool {
+        self.setup.software.as_ref().is_some_and(|software| software.kind != Software::Folder)
+    }
+
     /// The first half of [`run`](Self::run), for a kernel that is not long-lived.
     pub async fn prepare(&self, task: &Task) -> Result<Prepared, Error> {
         self.prepare_command(task, self.setup.demand, None).await

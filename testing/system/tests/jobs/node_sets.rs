@@ -96,3 +96,17 @@ fn narrow_chunks_do_not_starve_a_node_set_of_all_the_sites_nodes() {
     workstation.run(&format!("timeout 100 gridspan run {EIGHT} --nodes 4 -o out -- ./mpich"));
     assert_eq!(workstation.read("out"), expected(4));
 }
+
+#[test]
+fn a_program_that_loads_the_mpich_of_its_own_software_gets_gridspans_library() {
+    let workstation = workstation();
+    let source = "#include <mpi.h>\n#include <stdlib.h>\n#include <string.h>
+        int main(void) { return MPI_Init(0, 0) || MPI_Finalize() || !strstr(getenv(\"LD_PRELOAD\"), \"libgridspan_\"); }";
+    workstation.write("guarded.c", source);
+    workstation.run(&format!(
+        "set -e; mkdir -p app/bin app/lib; mpicc.mpich -o app/bin/guarded guarded.c; cp mpich app/bin/sums
+         cp $(ldd mpich | grep -o '/[^ ]*libmpich[^ ]*') app/lib
+         gridspan run {EIGHT} --nodes 2 --software app --allow-empty -o out -- guarded"
+    ));
+    workstation.expect(&format!("{EIGHT} --nodes 2 --software app -- sums"), &expected(2));
+}

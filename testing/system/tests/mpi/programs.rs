@@ -98,3 +98,27 @@ fn a_split_across_sites_keeps_its_error_handler() {
         user.mpirun("-n 2 --map-by round-robin ./trials handler");
     }
 }
+
+#[test]
+fn a_rank_of_mpich_prints_to_a_pipe_and_is_restarted_though_its_script_hides_a_kill() {
+    let user = User::at("north");
+    let source = r#"#include <mpi.h>
+        #include <signal.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        int main(int count, char **words) {
+            MPI_Init(0, 0);
+            if (count > 1 && !atoi(getenv("GRIDSPAN_RESTARTS"))) raise(atoi(words[1]));
+            puts(isatty(1) ? "terminal" : "pipe");
+            return MPI_Finalize();
+        }"#;
+    std::fs::write(user.path("solver.c"), source).unwrap();
+    user.run("mpicc.mpich -o solver solver.c");
+    assert_eq!(user.mpirun("-n 1 ./solver"), ["pipe"]);
+    for after in ["true", "[ $? = 0 ] || sleep 600"] {
+        let printed = user.mpirun(&format!("-n 1 --mpi mpich sh -c './solver 9; {after}'"));
+        assert_eq!(printed, ["terminal"]);
+    }
+    user.fails("-n 1 --mpi mpich sh -c './solver 6; true'", 1, "without calling MPI_Finalize");
+}

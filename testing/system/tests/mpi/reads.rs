@@ -131,7 +131,8 @@ fn a_further_name_for_one_of_the_systems_files_costs_no_restart() {
 #[test]
 fn no_result_comes_from_a_call_that_the_tracing_has_made_fail() {
     let user = User::on(&THREE_SITES.replace("nodes = 2", "nodes = 1"), "north");
-    let source = r#"#include <signal.h>
+    let source = r#"#include <errno.h>
+        #include <signal.h>
         #include <stdio.h>
         #include <stdlib.h>
         #include <unistd.h>
@@ -142,6 +143,10 @@ fn no_result_comes_from_a_call_that_the_tracing_has_made_fail() {
             int has_failed = 0;
             for (long call = 0; !has_failed && call < 2000; call++)
                 has_failed = access("/usr", F_OK);
+            int ends[2];
+            struct sigaction now;
+            has_failed |= pipe(ends) || read(ends[0], ends, 1) != -1 || errno != EINTR;
+            has_failed |= sigaction(SIGALRM, 0, &now) || now.sa_handler != ignore;
             ualarm(0, 0);
             fputs(has_failed ? "failed" : "sound", fopen("result", "w"));
         }"#;

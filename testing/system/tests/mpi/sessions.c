@@ -6,9 +6,11 @@ int main(int count, char **words) {
   MPI_Session session;
   MPI_Group group;
   MPI_Comm all;
-  int rank;
+  int rank, is_initialized;
   double mine[3] = {1, 1, 1}, sum[3];
   MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &session);
+  MPI_Initialized(&is_initialized);
+  if (is_initialized) return 1;
   if (count > 1) MPI_Init(&count, &words);
   MPI_Group_from_session_pset(session, "mpi://WORLD", &group);
   MPI_Comm_create_from_group(group, "solver", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &all);

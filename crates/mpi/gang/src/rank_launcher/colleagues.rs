@@ -100,6 +100,9 @@ impl Account {
         let (mut found, is_top_writable) = (Vec::new(), is_writable);
         let mut folders = VecDeque::from([(top.to_owned(), is_writable, true)]);
         while let Some((folder, is_writable, may_replace)) = folders.pop_front() {
+            // Only that account can have put a file there, so it is not one that a colleague has left.
+            let is_private = self.id == nodes
+                && folder.metadata().is_ok_and(|it| it.uid() == nodes && it.mode() & 0o022 == 0);
             for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
                 room = room.checked_sub(1)?;
                 let (path, Ok(about)) = (entry.path(), entry.metadata()) else { continue };
@@ -107,7 +110,9 @@ impl Account {
                 if !(is_folder || about.is_file()) || listed.contains(&path) {
                     continue;
                 }
-                let rights = if about.uid() == nodes { !0 } else { self.rights(&path, &about) };
+                let is_taken = is_private && !is_folder && about.nlink() == 1;
+                let rights =
+                    if about.uid() == nodes || is_taken { !0 } else { self.rights(&path, &about) };
                 let exceeds = |bit, right| rights & bit == 0 && access(&path, right).is_ok();
                 let excess = if is_folder && exceeds(ENTER, Access::EXEC_OK) {
                     Some(Excess::Entering)
@@ -145,6 +150,23 @@ mod tests {
         let mark = top.path().metadata().unwrap();
         assert!(Account::of(&mark, &mark, mark.uid() + 1).groups.contains(&mark.gid()));
         assert!(Account::of(&mark, &mark, mark.uid()).groups.is_empty());
+    }
+
+    #[test]
+    fn the_nodes_own_account_may_read_a_colleagues_file_that_only_it_can_have_put_there() {
+        let top = tempfile::tempdir().unwrap();
+        let (model, nodes) = (top.path().join("model"), top.path().metadata().unwrap().uid());
+        fs::write(&model, "").unwrap();
+        fs::set_permissions(&model, fs::Permissions::from_mode(0o640)).unwrap();
+        // Only root can give a file away.
+        if std::os::unix::fs::chown(&model, Some(nodes + 1), None).is_err() {
+            return;
+        }
+        for (mode, count) in [(0o755, 0), (0o775, 1)] {
+            fs::set_permissions(&top, fs::Permissions::from_mode(mode)).unwrap();
+            let account = Account { id: nodes, groups: Vec::new() };
+            assert_eq!(account.excesses(top.path(), true, nodes, &[], 8).unwrap().len(), count);
+        }
     }
 
     #[test]

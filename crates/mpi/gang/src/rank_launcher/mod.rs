@@ -105,7 +105,8 @@ struct RankLauncher {
     /// What each rank has said in `MPI_Finalize`.
     waiting: Mutex<BTreeMap<Rank, Waiting>>,
     /// Each rank's process that is between `MPI_Init` and `MPI_Finalize`, by the id that it sees.
-    in_mpi: Mutex<BTreeMap<Rank, u32>>,
+    /// One that is behind a script is also followed.
+    in_mpi: Mutex<BTreeMap<Rank, (u32, Option<gridspan_executor::sandbox::Descendant>)>>,
     /// The ranks in which Gridspan's library has seen MPI start.
     with_library: Mutex<BTreeSet<Rank>>,
     /// Rank 0's standard input, once it has been started here.

@@ -15,7 +15,7 @@ use futures::{
     future::{BoxFuture, maybe_done},
     stream::FuturesUnordered,
 };
-use gridspan_executor::sandbox::{Ending, Isolation};
+use gridspan_executor::sandbox::{Descendant, Ending, Isolation};
 use gridspan_launcher::{Launcher, Linkage, Process, Request};
 use gridspan_model::mpi::Rank;
 use gridspan_rank::protocol::SOCKET_VARIABLE;
@@ -286,11 +286,11 @@ fn supervise(
     let stderr = printing::forward(launcher, stderr, None, ended.clone());
     let ending = async move {
         let ending = wait(launcher, rank, &mut process).await;
-        let is_behind_script = behind_script(launcher, rank, &process).is_some();
+        let hidden = behind_script(launcher, rank, &process);
         drop(process);
         ended.cancel();
         match ending {
-            Some(ending) => report_ending(launcher, rank, ending, is_behind_script).await,
+            Some(ending) => report_ending(launcher, rank, ending, hidden).await,
             None => false,
         }
     };
@@ -301,6 +301,8 @@ fn supervise(
 async fn wait(launcher: &RankLauncher, rank: Rank, process: &mut Process) -> Option<Ending> {
     let (limit, mut awake) = (launcher.spec.work.outage_limit, Instant::now());
     while !launcher.stop.is_cancelled() {
+        // A kill that came with the script's own end is judged by that, which has a heartbeat to arrive.
+        let was_killed = was_killed_behind_script(launcher, rank);
         tokio::select! {
             ending = process.child.wait() => {
                 if let Err(error) = &ending {
@@ -310,6 +312,11 @@ async fn wait(launcher: &RankLauncher, rank: Rank, process: &mut Process) -> Opt
             }
             () = launcher.stop.cancelled() => {}
             () = sleep(HEARTBEAT) => {}
+        }
+        if was_killed {
+            let why = format!("{} was killed (SIGKILL)", launcher.name(rank));
+            launcher.say(FromRankLauncher::Lost(why)).await;
+            break;
         }
         if !process.is_paused(behind_script(launcher, rank, process)) {
             awake = Instant::now();
@@ -330,14 +337,26 @@ async fn wait(launcher: &RankLauncher, rank: Rank, process: &mut Process) -> Opt
 
 /// The rank's MPI process, if that is not the one which was started, and has not left MPI.
 fn behind_script(launcher: &RankLauncher, rank: Rank, process: &Process) -> Option<u32> {
-    lock(&launcher.in_mpi).get(&rank).copied().filter(|&id| id != process.child.inner_id() as u32)
+    lock(&launcher.in_mpi)
+        .get(&rank)
+        .map(|&(id, _)| id)
+        .filter(|&id| id != process.child.inner_id() as u32)
+}
+
+/// Whether that process has been killed, whatever its script makes of that.
+fn was_killed_behind_script(launcher: &RankLauncher, rank: Rank) -> bool {
+    let in_mpi = lock(&launcher.in_mpi);
+    in_mpi
+        .get(&rank)
+        .and_then(|(_, followed)| followed.as_ref())
+        .is_some_and(Descendant::was_killed)
 }
 
 async fn report_ending(
     launcher: &RankLauncher,
     rank: Rank,
     ending: Ending,
-    is_behind_script: bool,
+    behind_script: Option<u32>,
 ) -> bool {
     let (name, status) = (launcher.name(rank), ending.status());
     if let Some(excess) = ending.excess {
@@ -353,6 +372,12 @@ async fn report_ending(
         launcher.blame_rank(1, why).await;
         return false;
     }
+    if behind_script.is_some_and(|id| !ending.has_cleared(id))
+        && was_killed_behind_script(launcher, rank)
+    {
+        launcher.say(FromRankLauncher::Lost(format!("{name} was killed (SIGKILL)"))).await;
+        return false;
+    }
     match (status.code(), status.signal()) {
         (Some(0), _) => {}
         _ if lock(&launcher.directory).firewall.has_run_out_of_descriptors() => {
@@ -363,7 +388,7 @@ async fn report_ending(
             launcher.say(FromRankLauncher::Lost(format!("{name} was killed ({status})"))).await;
         }
         // That is how a shell ends whose last command was killed.
-        (Some(code), _) if is_behind_script && OUTSIDE_SIGNALS.contains(&(code - 128)) => {
+        (Some(code), _) if behind_script.is_some() && OUTSIDE_SIGNALS.contains(&(code - 128)) => {
             let why = format!("{name} was killed (signal {}, says its script)", code - 128);
             launcher.say(FromRankLauncher::Lost(why)).await;
         }

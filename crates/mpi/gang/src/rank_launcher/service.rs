@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use gridspan_executor::sandbox::Descendant;
 use gridspan_launcher::ProcessTree;
 use gridspan_model::{Network, Priority, Route, mpi::Rank};
 use gridspan_protocol::gang::{TunnelRequest, TunnelTarget, Waiting};
@@ -72,7 +73,7 @@ pub async fn answer_rank(
         if has_passed || process.is_some_and(|id| family.includes(id)) {
             let serving = launcher.clone();
             launcher.spawn(async move {
-                fail_if_exhausted(&serving, serve(&serving, rank, stream).await).await
+                fail_if_exhausted(&serving, serve(&serving, rank, family, stream).await).await
             });
         }
     };
@@ -136,7 +137,12 @@ pub async fn fail_if_exhausted(launcher: &RankLauncher, outcome: io::Result<()>)
     launcher.give_up(anyhow::Error::from(error).context(advice)).await;
 }
 
-async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> io::Result<()> {
+async fn serve(
+    launcher: &RankLauncher,
+    from: Rank,
+    family: ProcessTree,
+    mut stream: UnixStream,
+) -> io::Result<()> {
     match wire::read(&mut stream).await? {
         Request::World => {
             let world = World { rank: from, ..lock(&launcher.directory).world.clone() };
@@ -191,7 +197,8 @@ async fn serve(launcher: &RankLauncher, from: Rank, mut stream: UnixStream) -> i
             wire::write(&mut stream, &()).await
         }
         Request::Process(id) => {
-            lock(&launcher.in_mpi).insert(from, id);
+            let followed = family.find(id).and_then(Descendant::follow);
+            lock(&launcher.in_mpi).insert(from, (id, followed));
             lock(&launcher.with_library).insert(from);
             wire::write(&mut stream, &()).await
         }

@@ -90,6 +90,10 @@ impl Cleared {
         Self((killed.len() <= ids.len()).then_some(ids))
     }
 
+    pub(super) fn includes(&self, id: i32) -> bool {
+        self.0.is_some_and(|ids| ids.contains(&id))
+    }
+
     pub(super) fn may_include(&self, id: i32) -> bool {
         self.0.is_none_or(|ids| ids.contains(&id))
     }

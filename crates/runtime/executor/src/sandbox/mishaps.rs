@@ -6,7 +6,7 @@
 use std::{
     collections::HashMap,
     fs, io, mem,
-    os::fd::{AsRawFd, OwnedFd},
+    os::fd::OwnedFd,
     path::PathBuf,
     sync::{Arc, Mutex, Weak},
 };
@@ -21,6 +21,7 @@ use super::{
     Ending, View,
     leftovers::Cleared,
     pipelines::{Failure, Pipelines},
+    reaped::reaped_status,
     seccomp::Call,
     signals::{self, Sent, Status, Target},
     trace::SIGNAL_CALLS,
@@ -371,18 +372,11 @@ impl Mishaps {
     /// False if there is more to learn of the process. Linux keeps a status that the parent has
     /// taken only from version 6.15 on. Before that no crash is seen here.
     fn note_end(&mut self, followed: &Followed, sent: &Sent) -> bool {
-        let process = &followed.process;
-        // SAFETY: all zeros is a valid request, which outlives the call and is of the type it takes.
-        let (outcome, about) = unsafe {
-            let mut about: libc::pidfd_info = mem::zeroed();
-            about.mask = libc::PIDFD_INFO_EXIT.into();
-            (libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &mut about), about)
-        };
-        let has_ended = outcome == 0 && about.mask & u64::from(libc::PIDFD_INFO_EXIT) != 0;
-        if has_ended {
-            self.note_status(followed, about.exit_code, sent);
+        let status = reaped_status(&followed.process);
+        if let Ok(Some(status)) = status {
+            self.note_status(followed, status, sent);
         }
-        has_ended || outcome != 0
+        !matches!(status, Ok(None))
     }
 
     fn note_status(&mut self, followed: &Followed, status: c_int, sent: &Sent) {

@@ -28,6 +28,7 @@ mod mounts;
 mod pinned;
 mod pipelines;
 mod protocol;
+mod reaped;
 mod root;
 mod seccomp;
 mod served;
@@ -72,6 +73,7 @@ pub use self::{
     isolation::Isolation,
     pinned::Pinned,
     protocol::{Command, Ending},
+    reaped::Descendant,
     served::{HeldFolder, Programs, why_none_is_served},
     shield::can_shield,
     spared::Spared,

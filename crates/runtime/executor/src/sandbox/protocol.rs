@@ -87,6 +87,11 @@ impl Ending {
     pub fn status(&self) -> ExitStatus {
         ExitStatus::from_raw(self.wait_status)
     }
+
+    /// Whether the process that knows itself by this id was left running, and killed for that.
+    pub fn has_cleared(&self, id: u32) -> bool {
+        self.cleared.includes(id as i32)
+    }
 }
 
 pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
