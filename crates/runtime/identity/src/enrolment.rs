@@ -43,6 +43,9 @@ pub struct EnrolmentService {
     fabric: Fabric,
     issuer: Arc<Mutex<Issuer>>,
     networks: Networks,
+    heard: watch::Receiver<BTreeSet<Peer>>,
+    /// The other gateways that had joined when this one started.
+    others: Vec<Peer>,
 }
 
 impl EnrolmentService {
@@ -70,9 +73,10 @@ impl EnrolmentService {
         // It is taken before any other task can hold it.
         let held = issuer.clone().lock_owned().await;
         let heard = follow::start(&fabric, Some(issuer.clone()));
-        tokio::spawn(catch_up(held, heard));
+        let others = other_gateways(&held);
+        tokio::spawn(catch_up(held, others.clone(), heard.clone()));
         tokio::spawn(keep_witnessing(issuer.clone()));
-        let enrolment = Arc::new(Self { fabric, issuer, networks });
+        let enrolment = Arc::new(Self { fabric, issuer, networks, heard, others });
         tokio::spawn(enrolment.clone().receive_applicants(applicants));
         Ok(enrolment)
     }
@@ -184,7 +188,15 @@ impl EnrolmentService {
             }
         };
         let peer = request.terms.peer(request.host);
+        let is_on_roots_word = peer.role == Role::User && request.terms.maker.is_none();
         let answer = match self.networks.check_joining(peer, from) {
+            Ok(()) if is_on_roots_word && self.may_have_old_root().await => {
+                Err(EnrolmentError::Unavailable(format!(
+                    "{} has heard no other gateway since it started, so it cannot tell whether the \
+                     root key has been replaced: try again later, or get an invitation from it",
+                    self.fabric.peer()
+                )))
+            }
             Ok(()) => self.decide(move |issuer| issuer.join(&request)).await,
             Err(why) => Err(EnrolmentError::Refused(why)),
         };
@@ -196,6 +208,14 @@ impl EnrolmentService {
             }
         }
         answer
+    }
+
+    /// Its disk may be from before a change of root, and only another gateway can tell it so.
+    async fn may_have_old_root(&self) -> bool {
+        let _has_caught_up = self.issuer.lock().await;
+        let (heard, config) = (self.heard.borrow(), self.fabric.config());
+        let is_listed = |other: &Peer| config.gateways().any(|(listed, _)| listed == *other);
+        self.others.iter().any(is_listed) && heard.is_empty()
     }
 
     /// A stranger may bring the charter, and the record of a gateway whose certificate is welcome.
@@ -278,17 +298,25 @@ pub(crate) async fn pass_on(
 
 /// The gateway's disk may be old, so it decides nothing until it has heard what its site's other
 /// gateways have, and at least one gateway of any site.
-async fn catch_up(issuer: OwnedMutexGuard<Issuer>, mut heard: watch::Receiver<BTreeSet<Peer>>) {
-    let (me, known) = (issuer.credentials.peer(), issuer.credentials.membership());
-    let joined =
-        known.iter().flat_map(|known| known.gateways().filter_map(|(peer, _)| known.member(peer)));
-    let others = Vec::from_iter(joined.map(|gateway| gateway.peer).filter(|&peer| peer != me));
+async fn catch_up(
+    issuer: OwnedMutexGuard<Issuer>,
+    others: Vec<Peer>,
+    mut heard: watch::Receiver<BTreeSet<Peer>>,
+) {
+    let me = issuer.credentials.peer();
     let is_enough = |heard: &BTreeSet<Peer>| {
         others
             .iter()
             .all(|peer| heard.contains(peer) || (peer.site != me.site && !heard.is_empty()))
     };
     let _ = timeout(CATCH_UP_TIMEOUT, heard.wait_for(is_enough)).await;
+}
+
+fn other_gateways(issuer: &Issuer) -> Vec<Peer> {
+    let (me, known) = (issuer.credentials.peer(), issuer.credentials.membership());
+    let joined =
+        known.iter().flat_map(|known| known.gateways().filter_map(|(peer, _)| known.member(peer)));
+    joined.map(|gateway| gateway.peer).filter(|&peer| peer != me).collect()
 }
 
 async fn keep_witnessing(issuer: Arc<Mutex<Issuer>>) {

@@ -114,3 +114,25 @@ fn the_root_is_replaced_site_by_site_and_the_old_key_is_then_worthless() {
     hosts.wait_for_voters(4);
     hosts.0.run(BOB, "gridspan renew; GRIDSPAN_SITE=d gridspan fetch before -o at-d");
 }
+
+#[test]
+fn a_gateway_that_has_started_alone_takes_no_user_on_the_roots_word_until_it_hears_another() {
+    let hosts = Hosts::whole("");
+    let world = &hosts.0;
+    let eve = "b/user/eve";
+    let invite = hosts.order("b", &format!("invite {eve} --root offline/root"));
+    world.run("", &format!("{invite} >invitation"));
+    let up = |site| world.run("", &format!("gridspan up --folder {}", hosts.host(site)));
+    hosts.on_all(|_, host| format!("gridspan down --folder {host}"));
+    up("b");
+    hosts.admit(BOB);
+    let mut joining = world.shell(eve, "exec gridspan join - <invitation").spawn().unwrap();
+    let log = world.path(hosts.host("b")).join("gateway.log");
+    wait_until("she is put off", || {
+        assert!(joining.try_wait().unwrap().is_none_or(|status| !status.success()));
+        std::fs::read_to_string(&log).unwrap().contains("has heard no other gateway")
+    });
+    joining.kill().and_then(|()| joining.wait()).unwrap();
+    up("a");
+    world.run(eve, "gridspan join - <invitation");
+}

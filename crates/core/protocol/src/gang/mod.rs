@@ -21,6 +21,9 @@ use serde::{Deserialize, Serialize};
 /// outage just short of the limit still costs only time.
 pub const RECOVERY_TIME: Duration = Duration::from_secs(4);
 
+/// Why ranks halt whose sandbox shows too much. It is no fault, and spends none of the job's restarts.
+pub const EXPORT_CLOSED: &str = "an export that its nodes show was closed to its user, or replaced";
+
 /// One incarnation of one job. Every directive, report and stream names its gang.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GangId {

@@ -22,7 +22,7 @@ use crate::{
     scheduler::dismissals,
 };
 use gridspan_protocol::gang::{
-    FileSet, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
+    EXPORT_CLOSED, FileSet, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
 };
 
 /// Faults often come together. A restart waits this long, so that it is not placed on a node that
@@ -404,12 +404,18 @@ impl GangJob {
     /// The halts that count against `--max-restarts`. Unless the user has given that, they are only
     /// those since the last new checkpoint: a long job on many nodes meets any number of faults.
     fn counted_halts(&self, record: &Record) -> usize {
-        let halts = record.incarnations.len();
-        if !*self.work.counts_restarts_anew || halts > MOST_RESTARTS {
-            return halts;
+        let all = record.incarnations.len();
+        // A program that is allowed no restart may not be able to make one.
+        if all > MOST_RESTARTS || self.work.max_restarts == 0 {
+            return all;
         }
         let newest_first = record.incarnations.iter().rev();
-        let futile = newest_first.take_while(|it| it.from_checkpoint == record.checkpoint.number);
+        let faulted = newest_first.filter(|it| it.halted.as_deref() != Some(EXPORT_CLOSED));
+        let halts = faulted.clone().count();
+        if !*self.work.counts_restarts_anew {
+            return halts;
+        }
+        let futile = faulted.take_while(|it| it.from_checkpoint == record.checkpoint.number);
         // The halt of the start that saved the checkpoint came after it, too.
         halts.min(futile.count() + 1)
     }

@@ -285,6 +285,16 @@ fn only_the_restarts_since_the_last_new_checkpoint_count_against_the_usual_limit
 }
 
 #[test]
+fn a_closed_export_spends_no_restart() {
+    let mut all = Consortium::running();
+    for _ in 0..8 {
+        all.set_status(0, |it| it.loss = Some(gridspan_protocol::gang::EXPORT_CLOSED.into()));
+        all.pass(3);
+    }
+    assert_eq!((all.outcome(), all.launches(0).len()), (None, 9));
+}
+
+#[test]
 fn a_halted_incarnation_can_commit_nothing() {
     let (mut record, file_set) = (Record::default(), FileSet::Checkpoint(1));
     let [old, new] = [0, 1].map(Incarnation);

@@ -117,10 +117,16 @@ struct RankLauncher {
     over: CancellationToken,
 }
 
-/// The ranks start once `drained` is ready. Returns when the site proxy is gone, or has long been
-/// silent.
-pub async fn take(node: Arc<Node>, gang: GangId, gateway: Peer, drained: impl Future) {
-    if let Err(error) = join(node.clone(), gang, gateway, drained).await {
+/// The ranks start once `drained` is ready, and halt once `exposed` is. Returns when the site proxy is
+/// gone, or has long been silent.
+pub async fn take(
+    node: Arc<Node>,
+    gang: GangId,
+    gateway: Peer,
+    drained: impl Future,
+    exposed: impl Future,
+) {
+    if let Err(error) = join(node.clone(), gang, gateway, drained, exposed).await {
         tracing::warn!(?gang, "the rank launcher has stopped: {error:#}");
         if node.services.is_disk_full(Some(&error)).await {
             node.services.cordon();
@@ -128,7 +134,13 @@ pub async fn take(node: Arc<Node>, gang: GangId, gateway: Peer, drained: impl Fu
     }
 }
 
-async fn join(node: Arc<Node>, gang: GangId, gateway: Peer, drained: impl Future) -> Result<()> {
+async fn join(
+    node: Arc<Node>,
+    gang: GangId,
+    gateway: Peer,
+    drained: impl Future,
+    exposed: impl Future,
+) -> Result<()> {
     let call = Call::Gang(gang, GangCall::Join(node.hello.node));
     let connection = node.services.call(Machine::Gateway(gateway), &call).await?;
     let (mux, incoming, carry) = mux::start(connection, yamux::Mode::Client);
@@ -136,7 +148,7 @@ async fn join(node: Arc<Node>, gang: GangId, gateway: Peer, drained: impl Future
         // First, so that no rank outlives the connection and reads the end of its tunnels.
         biased;
         () = carry => Ok(()),
-        outcome = serve_gang(node, gang, mux, incoming, drained) => outcome,
+        outcome = serve_gang(node, gang, mux, incoming, drained, exposed) => outcome,
     }
 }
 
@@ -146,6 +158,7 @@ async fn serve_gang(
     mux: Mux,
     mut incoming: mpsc::UnboundedReceiver<Incoming>,
     drained: impl Future,
+    exposed: impl Future,
 ) -> Result<()> {
     let (mut reader, mut writer) = tokio::io::split(mux.open(&ChannelToProxy::Control).await?);
     let spec: LaunchSpec = within(INTER_SITE_STALL, wire::read(&mut reader)).await?;
@@ -159,7 +172,14 @@ async fn serve_gang(
             launcher.spawn(service::answer_site_proxy(launcher.clone(), channel));
         }
     };
+    let halt_if_exposed = async {
+        exposed.await;
+        launcher.stop.cancel();
+        launcher.say(FromRankLauncher::Lost(gridspan_protocol::gang::EXPORT_CLOSED.into())).await;
+        std::future::pending().await
+    };
     tokio::select! {
+        () = halt_if_exposed => Ok(()),
         outcome = listen(&launcher, &mut reader, fences) => match outcome {
             // That is how the site proxy ends a gang.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),

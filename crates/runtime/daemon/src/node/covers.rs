@@ -45,7 +45,7 @@ type Cover = (PathBuf, Option<(u64, u64, Option<SystemTime>)>);
 
 /// Tells the attempts of one job, or one start of ranks, that their sandboxes show too much.
 #[derive(Default)]
-pub struct Alarm(Notify);
+pub struct Alarm(Arc<Notify>);
 
 /// The sandboxes that may be running.
 #[derive(Default)]
@@ -64,6 +64,15 @@ struct Exposure {
 }
 
 impl Alarm {
+    /// Ready once it has rung since this call.
+    pub fn rung(self: Arc<Self>) -> impl Future<Output = ()> {
+        let ringing = self.0.clone().notified_owned();
+        async move {
+            let _stays_watched = self;
+            ringing.await
+        }
+    }
+
     /// `None` if it has rung, and the work has been dropped.
     pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {

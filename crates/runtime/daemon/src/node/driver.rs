@@ -169,8 +169,8 @@ impl Driver {
                     gang,
                     gateway,
                     drained,
+                    alarm.rung(),
                 );
-                let task = async move { alarm.guard(task).await };
                 self.tasks.start(
                     (gang.job, Task::LaunchRanks),
                     task.map(move |_| Event::RanksEnded(gang)),

@@ -148,17 +148,17 @@ fn unreadable_rules_close_a_stage_until_they_are_mended_and_a_copys_rules_bind_i
 fn a_stage_of_very_many_folders_obeys_each_of_them_and_none_of_their_neighbours() {
     let workstation = Workstation::new();
     workstation.run(
-        "set -e; mkdir private $(seq -f shot%g 1100); for shot in shot*; do : >$shot/traces; done
-         mv eight shot7/traces; gridspan stage -i 'shot*/traces' --split bytes:8 --name s",
+        "set -e; mkdir private $(seq -f shot%g 1100); for shot in shot*; do printf a >$shot/traces; done
+         gridspan stage -i 'shot*/traces' --split file --name s",
     );
-    let job = format!("-i stage:s {UPPER}");
+    let job = format!("-i stage:s --chunks 0 {UPPER}");
     workstation.write("private/gridspan-export.toml", "users = []\nkeep = false");
-    workstation.expect(&job, b"ABCDEFGH");
+    workstation.expect(&job, b"A");
     for change in ["echo 'users = []' >shot7/gridspan-export.toml", "mv shot7 away"] {
         workstation.fails(&format!("{change}; gridspan run {job}"), 3, &["does not let"]);
     }
     workstation.run("echo 'keep = true' >away/gridspan-export.toml; mv away shot7");
-    workstation.expect(&job, b"ABCDEFGH");
+    workstation.expect(&job, b"A");
     workstation.write("shot9/gridspan-export.toml", "keep = false");
     wait_until("the stage is withdrawn", || {
         let reading = workstation.lab.attempt("north", &format!("gridspan run {job}"));
