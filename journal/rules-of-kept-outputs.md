@@ -16,4 +16,19 @@ One function asks the log and then the exports, and enters any change. Clients' 
 Doubt deletes nothing. Only rules that have been read, and that forbid a site to keep the bytes, clear them. An export that is down, forgotten or dismissed leaves its stages alone,
 since one may be the last copy. A stage with no holder left is marked as failed, so that nothing waits for it.
 
-Beyond 1,024 folders at a site, the deepest are replaced by their parents, and a file of rules in one of those is not asked for again.
+What is too unsure to destroy anything still binds readers for as long as it stands, and is not entered in the log: a file of rules with a mistake, and
+`keep` or `sites` in a folder that only has the listed one's path.
+
+## Very many folders
+
+Beyond 1,024 folders at a site, the deepest give way to their parents. At first their rules were then not asked for again.
+
+| option | verdict |
+| --- | --- |
+| A higher bound | The same hole, and every job's description carries the names. |
+| Obey every file of rules below the parent | A neighbour's private folder would close a sound stage, or destroy it. |
+| Read the folders from the manifest | It has the names that the user gave, not the real ones, and a job that reads a removed stage has none. Used for release 0.5, which noted nothing else. |
+| **The parent keeps a digest of each one's path and identity** | Chosen. The host lists the parent, and goes down only where a digest matches. |
+
+Only the last two were built. Beyond 10,000 digests a parent takes every folder below it for a namesake, so a neighbour's rules can refuse a reader, and nothing is cleared.
+A site that takes over five seconds to answer counts as out of reach, so a slow disk with very many folders may never be heard.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """After the root key is replaced, a gateway is restored from an earlier backup while the other gateways are down.
-It lets in a user whom the old key invites. CONTROL=1 restores nothing."""
+It takes a charter that the old key signs, and so lists a new gateway. CONTROL=1 restores nothing."""
 import re
 import shutil
 
@@ -12,8 +12,7 @@ def case():
     c.down("a-g0")
     shutil.copytree(c.home("a-g0"), "backup")
     c.up("a-g0")
-    invitation = c.order("b-g0", "invite", "a/user/eve", root=True).stdout
-    shutil.rmtree(c.root)
+    shutil.move(c.root, "old-root")
     fingerprint = re.search(r"--new-root (\w+)", c.init("--new-root", host="a-g0").stdout)[1]
     for gateway in c.gateways:
         c.up(gateway, "--new-root", fingerprint, secret=True)
@@ -23,8 +22,10 @@ def case():
         shutil.rmtree(c.home("a-g0"))
         shutil.copytree("backup", c.home("a-g0"))
     c.up("a-g0")
-    if c.gs("join", "--home", "users/eve", "-", input=invitation, check=False).returncode == 0:
-        return "a restored gateway has let in a user on the word of a root key that was replaced"
+    invitation = c.gs("invite", "a/gateway/late=127.0.1.99:23599", "--root", "old-root").stdout
+    c.gs("join", "--home", "late", "-", input=invitation, check=False)
+    if "127.0.1.99" in open(c.home("a-g0") + "/membership.toml").read():
+        return "a restored gateway has listed a new one on the word of a root key that was replaced"
 
 
 main(case)

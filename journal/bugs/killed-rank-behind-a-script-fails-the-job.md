@@ -8,7 +8,7 @@
 
 **Fix.** If a script exits with 137, 143 or 129 while its MPI process has neither finalized nor aborted, the rank counts as killed. That is how a shell ends whose last command was killed, or which has `set -e`.
 
-A script that hides the status, by going on to other commands, still fails the job: only a process's parent learns how it ended, and a crash must not be retried.
+A script that hides the status is [another bug](killed-rank-whose-script-hides-it-fails-the-job.md).
 
 **Test.** `a_rank_behind_a_script_that_is_killed_or_paused_costs_a_restart`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Software that may hold an MPI runs without the library that keeps MPICH from hanging there, and any name that began with `libmpi` counted.
 
-**Fix.** A name counts only if it goes on with `ch`, or with no letter. Software that really brings MPICH 4.0, or a library such as `libmpi_utils.so`, can still hang.
+**Fix.** A name counts only if it goes on with `ch`, or with no letter. Software that really brings MPICH is [another bug](node-set-that-may-bring-its-own-mpich-is-not-guarded.partly.md).
 
 **Test.** `a_library_whose_name_only_begins_like_an_mpis_is_none`.
 
