@@ -120,7 +120,7 @@ fn a_gateway_that_has_started_alone_takes_no_user_on_the_roots_word_until_it_hea
     let hosts = Hosts::whole("");
     let world = &hosts.0;
     let eve = "b/user/eve";
-    let invite = hosts.order("b", &format!("invite {eve} --root offline/root"));
+    let invite = hosts.order("a", &format!("invite {eve} --root offline/root"));
     world.run("", &format!("{invite} >invitation"));
     let up = |site| world.run("", &format!("gridspan up --folder {}", hosts.host(site)));
     hosts.on_all(|_, host| format!("gridspan down --folder {host}"));
