@@ -19,6 +19,8 @@ since one may be the last copy. A stage with no holder left is marked as failed,
 What is too unsure to destroy anything still binds readers for as long as it stands, and is not entered in the log: a file of rules with a mistake, and
 `keep` or `sites` in a folder that only has the listed one's path.
 
+The log has each limit with the folder that set it. At first it had only their sum, which a folder that had gone then kept for ever: its stage could never be opened again.
+
 ## Very many folders
 
 Beyond 1,024 folders at a site, the deepest give way to their parents. At first their rules were then not asked for again.

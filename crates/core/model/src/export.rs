@@ -33,6 +33,34 @@ pub struct Rules {
     pub verify: bool,
     /// Set by a listing: the real folders of its files at each site, by which the rules can be looked up again.
     pub listed_in: BTreeMap<Site, BTreeSet<ListedFolder>>,
+    /// Set in what was last heard for a kept job: the folders that its limits come from.
+    pub sources: BTreeSet<Source>,
+}
+
+/// The limits that one folder's file of rules sets. They outlast the folder, and no other folder's do.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Source {
+    pub folder: ListedFolder,
+    /// The job's very files lie under it, and not only others of their paths.
+    pub is_certain: bool,
+    pub users: Option<BTreeSet<UserName>>,
+    pub sites: Option<BTreeSet<Site>>,
+    pub keep: bool,
+    pub relay: bool,
+}
+
+impl Source {
+    /// `None` if the rules limit nothing.
+    pub fn new(folder: ListedFolder, is_certain: bool, rules: Rules) -> Option<Self> {
+        let is_limit = rules.users.is_some() || rules.confines();
+        let Rules { users, sites, keep, relay, .. } = rules;
+        is_limit.then_some(Self { folder, is_certain, users, sites, keep, relay })
+    }
+
+    pub fn rules(&self) -> Rules {
+        let Self { users, sites, keep, relay, .. } = self.clone();
+        Rules { users, sites, keep, relay, ..Rules::default() }
+    }
 }
 
 /// On whose behalf an export is read, and the limits to which that reader keeps.
@@ -106,6 +134,7 @@ impl Default for Rules {
             immutable: false,
             verify: false,
             listed_in: BTreeMap::new(),
+            sources: BTreeSet::new(),
         }
     }
 }
@@ -134,6 +163,7 @@ impl Rules {
             immutable: self.immutable && other.immutable,
             verify: self.verify || other.verify,
             listed_in: self.listed_in,
+            sources: BTreeSet::new(),
         }
     }
 

@@ -70,7 +70,7 @@ pub enum Call {
     /// log has them, with a [`Verdict`](crate::reads::Verdict), or `None` if this gateway cannot tell.
     Read(JobId, crate::reads::Report),
     /// Asks a gateway for the present rules of these folders of its site. Answered in bulk with a
-    /// list of [`FolderRules`](crate::exports::FolderRules) for each.
+    /// [`FolderRules`](crate::exports::FolderRules) for each.
     Rules(Vec<gridspan_model::export::ListedFolder>),
     /// Reaches the cache disks of a gateway or a node of the same site.
     Cache(cache::Request),

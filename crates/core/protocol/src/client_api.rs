@@ -194,7 +194,7 @@ pub enum HostQuery {
     Find(PathBuf, Searched),
     /// Answered in bulk with the `Rules` of this export, or `None` if the host has no such export.
     Rules(PathBuf),
-    /// Answered in bulk with an optional [`HostRules`](crate::exports::HostRules) for each.
+    /// Answered in bulk with an optional [`FolderRules`](crate::exports::FolderRules) for each.
     ListedRules(Vec<gridspan_model::export::ListedFolder>),
     /// Answered in bulk with whether the host sees all of them.
     Sees(Marks),

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use gridspan_model::{Site, export::Rules, volume::Volume};
+use gridspan_model::{Site, export::Source, volume::Volume};
 use serde::{Deserialize, Serialize};
 
 /// Ten folders on each of 5,000 hosts. It bounds what one site can add to every snapshot.
@@ -22,26 +22,34 @@ pub struct HostFolder {
 pub type Exports = BTreeMap<HostFolder, Volume>;
 
 /// What a site says of a folder from which others have copies.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum FolderRules {
-    Known(Rules),
-    /// Only another folder of its path is there, which may be a copy of it.
-    OfNamesake(Rules),
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FolderRules {
+    pub presence: Presence,
+    /// The limits on its way down from its export, and in the listed folders below it.
+    pub sources: Vec<Source>,
+    /// Some of those below it have gone, or have been replaced.
+    pub lacks_inner: bool,
+    /// Why one of those files of rules, which is there, cannot be read.
+    pub mistake: Option<String>,
+}
+
+/// What is at a listed folder's path. A later one is the better answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Presence {
     /// No host exports it any more.
     Withdrawn,
     /// Its hosts are down, or its disk fails.
+    #[default]
     Unknown,
-    /// A file of rules is there, and cannot be read. This says why.
-    Mistaken(String),
+    /// Nothing, or another folder, which may be a copy of it.
+    Namesake,
+    Same,
 }
 
-/// What one host says of a listed folder whose path it exports.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HostRules {
-    /// It has that very folder, and not only one of its path.
-    pub is_same: bool,
-    /// The folder's own come first, and then those of the listed folders below it that matter.
-    pub each: Vec<FolderRules>,
+impl From<Presence> for FolderRules {
+    fn from(presence: Presence) -> Self {
+        Self { presence, ..Self::default() }
+    }
 }
 
 /// Changes to one site's exports.

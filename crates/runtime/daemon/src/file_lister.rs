@@ -11,7 +11,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     client_api::{ApiError, Divided, HostListing, HostQuery, Searched},
-    exports::{Exports, HostFolder, HostRules},
+    exports::{Exports, FolderRules, HostFolder},
     gang::BaseReader,
 };
 use gridspan_storage::passing::is_passing;
@@ -193,10 +193,9 @@ impl FileLister {
     }
 
     /// `None` for each folder that this host does not export.
-    pub async fn listed_rules(&self, folders: Vec<ListedFolder>) -> Vec<Option<HostRules>> {
+    pub async fn listed_rules(&self, folders: Vec<ListedFolder>) -> Vec<Option<FolderRules>> {
         let exports = self.file_source.exports.clone();
-        blocking(move || folders.iter().map(|folder| listed_rules::of(&exports, folder)).collect())
-            .await
+        blocking(move || listed_rules::of_each(&exports, &folders)).await
     }
 
     pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {

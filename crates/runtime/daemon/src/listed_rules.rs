@@ -1,71 +1,107 @@
 //! Reads the present rules of a folder that a job once listed, on this host's disks. It blocks.
 
 use std::{
+    collections::HashMap,
     fs, io,
     path::{Path, PathBuf},
 };
 
-use gridspan_model::export::{ListedFolder, Rules};
-use gridspan_protocol::exports::{FolderRules, HostRules};
+use gridspan_model::export::{ListedFolder, Rules, Source};
+use gridspan_protocol::exports::{FolderRules, Presence};
 use gridspan_storage::{exports, rules_file::Mistake};
 
-/// `None` if none of the exports has its path.
-pub fn of(exports: &[PathBuf], folder: &ListedFolder) -> Option<HostRules> {
-    let is_named = folder.inode.is_none();
-    let real = if is_named { real_path(&folder.path) } else { folder.path.clone() };
-    let rules = exports::rules_at(exports, &real).transpose()?;
-    let mut inner = inner_rules(exports, folder);
-    // Its disk may go while the rules are read, so it is identified afterwards.
-    let found = exports::listed_folder(folder.path.clone());
-    let is_same = found.inode.is_some() && folder.is_same_as(&found);
-    inner.insert(0, answer(rules, is_same));
-    Some(HostRules { is_same, each: inner })
+/// Collects the answer for one listed folder.
+struct Reading<'a> {
+    real_exports: &'a [PathBuf],
+    /// Many folders have the same ones above them, which are read once.
+    known: &'a mut HashMap<PathBuf, io::Result<Option<(ListedFolder, Rules)>>>,
+    answer: FolderRules,
+    has_failed: bool,
 }
 
-/// The limits in the listed folders below it. It goes down only into those, and not into their neighbours.
-fn inner_rules(exports: &[PathBuf], top: &ListedFolder) -> Vec<FolderRules> {
-    let is_named = top.inode.is_none();
-    let mut answers = Vec::new();
-    let mut identified = 0;
-    let mut level = vec![top.path.clone()];
-    for _ in 0..top.inner.depth() {
-        let entries = level.iter().flat_map(fs::read_dir).flatten().flatten();
-        let mut next = Vec::new();
-        for entry in entries.filter(|entry| top.inner.may_have(&entry.path())) {
-            let Ok(kind) = entry.file_type() else { continue };
-            let path = entry.path();
-            let limits = match kind.is_dir() {
-                true => exports::limits_in(&path),
-                false if is_named && kind.is_symlink() => {
-                    exports::rules_at(exports, &real_path(&path))
-                }
-                false => Ok(None),
-            };
-            let is_same = top.inner.has(&path.clone().into())
-                || kind.is_dir() && top.inner.has(&exports::listed_folder(path.clone()));
-            identified += usize::from(is_same);
-            let limits = limits.transpose().filter(|read| !read.as_ref().is_ok_and(is_open));
-            answers.extend(limits.map(|limits| answer(limits, is_same)));
-            next.extend((kind.is_dir() || is_named && kind.is_symlink()).then_some(path));
-        }
-        level = next;
+/// `None` for a folder whose path none of the exports has.
+pub fn of_each(exports: &[PathBuf], folders: &[ListedFolder]) -> Vec<Option<FolderRules>> {
+    let real_exports = &Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
+    let mut known = HashMap::new();
+    let read = |folder| {
+        let known = &mut known;
+        Reading { real_exports, known, answer: FolderRules::default(), has_failed: false }
+            .read(folder)
+    };
+    folders.iter().map(read).collect()
+}
+
+impl Reading<'_> {
+    fn read(mut self, folder: &ListedFolder) -> Option<FolderRules> {
+        let is_named = folder.inode.is_none();
+        let real = if is_named { real_path(&folder.path) } else { folder.path.clone() };
+        self.real_exports.iter().find(|export| real.starts_with(export))?;
+        self.read_way_to(&real, !is_named);
+        self.read_inner(folder);
+        // Its disk may go while the rules are read, so it is identified afterwards.
+        let found = exports::listed_folder(folder.path.clone());
+        let is_same = found.inode.is_some() && folder.is_same_as(&found);
+        self.answer.sources.iter_mut().for_each(|source| source.is_certain &= is_same);
+        self.answer.presence = match (self.has_failed, is_same) {
+            (true, _) => Presence::Unknown,
+            (false, true) => Presence::Same,
+            (false, false) => Presence::Namesake,
+        };
+        Some(self.answer)
     }
-    answers.extend((identified < top.inner.count()).then_some(FolderRules::Unknown));
-    answers
-}
 
-fn is_open(rules: &Rules) -> bool {
-    rules.users.is_none() && !rules.confines()
-}
-
-fn answer(rules: io::Result<Rules>, is_same: bool) -> FolderRules {
-    match rules {
-        Ok(rules) if is_same => FolderRules::Known(rules),
-        Ok(rules) => FolderRules::OfNamesake(rules),
-        Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Mistake>()) => {
-            FolderRules::Mistaken(error.to_string())
+    fn read_way_to(&mut self, real: &Path, is_certain: bool) {
+        let exports = self.real_exports;
+        let way = real.ancestors().skip(usize::from(!real.is_dir()));
+        for folder in way.take_while(|it| exports.iter().any(|export| it.starts_with(export))) {
+            self.read_one(folder, is_certain);
         }
-        Err(_) => FolderRules::Unknown,
+    }
+
+    /// It goes down only into the listed folders, and not into their neighbours.
+    fn read_inner(&mut self, top: &ListedFolder) {
+        let is_named = top.inode.is_none();
+        let mut identified = 0;
+        let mut level = vec![top.path.clone()];
+        for _ in 0..top.inner.depth() {
+            let entries = level.iter().flat_map(fs::read_dir).flatten().flatten();
+            let mut next = Vec::new();
+            for entry in entries.filter(|entry| top.inner.may_have(&entry.path())) {
+                let (path, Ok(kind)) = (entry.path(), entry.file_type()) else { continue };
+                if kind.is_dir() {
+                    let is_same = top.inner.has(&exports::listed_folder(path.clone()));
+                    identified += usize::from(is_same);
+                    self.read_one(&path, is_same);
+                    next.push(path);
+                } else if is_named && kind.is_symlink() {
+                    self.read_way_to(&real_path(&path), false);
+                    next.push(path);
+                }
+            }
+            level = next;
+        }
+        self.answer.lacks_inner = identified < top.inner.count();
+    }
+
+    fn read_one(&mut self, path: &Path, is_certain: bool) {
+        let is_export = self.real_exports.iter().any(|export| export == path);
+        let read = || {
+            let rules = if is_export { exports::rules_of(path) } else { exports::limits_in(path) }?;
+            Ok(rules.map(|rules| (exports::listed_folder(path.into()), rules)))
+        };
+        match self.known.entry(path.into()).or_insert_with(read) {
+            Ok(None) => {}
+            Ok(Some((folder, rules))) => {
+                let source = Source::new(folder.clone(), is_certain, rules.clone());
+                let sources = &mut self.answer.sources;
+                let new = source.filter(|source| !sources.contains(source));
+                sources.extend(new);
+            }
+            Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Mistake>()) => {
+                self.answer.mistake = Some(error.to_string());
+            }
+            Err(_) => self.has_failed = true,
+        }
     }
 }
 

@@ -145,8 +145,9 @@ async fn apply(
     else {
         bail!("the gateway sent no certificate");
     };
+    // A gateway's invitation outlasts a change of root, and by now it has admitted the member.
     ensure!(
-        PublicKey::of(&root)? == trust.root,
+        PublicKey::of(&root)? == trust.root || invitation.terms.maker.is_some(),
         "the gateway has another root than the invitation"
     );
     let credentials = Credentials::new(root, certificate, key)?;

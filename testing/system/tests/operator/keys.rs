@@ -462,10 +462,13 @@ fn a_revoked_gateways_drain_stands_and_a_new_root_shuts_out_a_dismissed_sites_us
     }
     assert!(known().draining.contains(&peer(BOB).site));
 
+    world.run("", &format!("{} >invitation", hosts.order("a", "invite a/user/late")));
     let file = fs::read_to_string(world.path("consortium.toml")).unwrap();
     fs::write(world.path("consortium.toml"), file.rsplit_once("[[site]]").unwrap().0).unwrap();
     let (fingerprint, _) = hosts.make_new_root(&format!("--keep-users {kept} --abandon-members"));
     hosts.change_root("a", &fingerprint);
     let is_welcome = |user| hosts.gateway("a").check_holder(&world.credentials(user).holder());
     assert_eq!([kept, abandoned].map(|user| is_welcome(user).is_ok()), [true, false]);
+    // A gateway's own invitation outlasts the root.
+    world.run("a/user/late", "gridspan join - <invitation");
 }

@@ -35,6 +35,9 @@ pub struct Chain {
     pub keeping: Option<Keeping>,
     /// The survey that it had before a [`Repair`].
     pub whole: Option<Box<Survey>>,
+    /// The sites that its user allowed, and whether it could be relayed, if exports' rules have narrowed that.
+    #[serde(default)]
+    pub unconfined: Option<(BTreeSet<Site>, bool)>,
 }
 
 /// What the user has asked of an input that may be listed later.
@@ -305,9 +308,18 @@ impl Divisible {
         self.chain.is_waiting && self.chain.whole.is_none() && !self.survey.earlier.is_empty()
     }
 
+    /// See [`Chain::unconfined`].
+    pub fn unconfined(&self) -> (BTreeSet<Site>, bool) {
+        let as_it_is = || (self.needs.sites.clone(), self.needs.may_relay);
+        self.chain.unconfined.clone().unwrap_or_else(as_it_is)
+    }
+
     /// Narrows it to what the exports of its files allow, or says why it cannot obey them.
     pub fn obey(&mut self, rules: &Rules) -> Result<(), String> {
+        let asked = self.unconfined();
         rules.confine(&mut self.needs)?;
+        let is_narrowed = (&asked.0, asked.1) != (&self.needs.sites, self.needs.may_relay);
+        self.chain.unconfined = is_narrowed.then_some(asked);
         let Some(keeping) = &mut self.chain.keeping else { return Ok(()) };
         if !rules.keep {
             let why = "an export of the job's files lets nothing be kept of them, as a stage or by --intermediate";

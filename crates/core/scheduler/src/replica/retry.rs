@@ -50,12 +50,16 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
             return Err(format!("the file `{}` is new or has changed", file.name));
         }
     }
-    // The rules of kept outputs narrow a job only as its description is finished.
-    for keeping in
-        earlier.earlier().filter_map(Earlier::keeping).filter(|_| !earlier.chain.is_waiting)
-    {
-        keeping.present_rules().confine(&mut now.needs)?;
+    // Exports' rules may have changed in between, or narrow only a description that is finished.
+    if now.unconfined() == earlier.unconfined() {
+        now.needs.sites.clone_from(&earlier.needs.sites);
+        now.needs.may_relay = earlier.needs.may_relay;
+    } else if !earlier.chain.is_waiting {
+        for keeping in earlier.earlier().filter_map(Earlier::keeping) {
+            keeping.present_rules().confine(&mut now.needs)?;
+        }
     }
+    now.chain.unconfined.clone_from(&earlier.chain.unconfined);
     if earlier
         .chain
         .whole

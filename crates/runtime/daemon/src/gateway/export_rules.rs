@@ -5,7 +5,7 @@ use gridspan_model::{Priority, Site, export::ListedFolder};
 use gridspan_protocol::{
     call::Call,
     client_api::HostQuery,
-    exports::{FolderRules, HostRules},
+    exports::{FolderRules, Presence},
 };
 use gridspan_transport::heartbeat;
 
@@ -18,14 +18,14 @@ const HOSTS_AT_ONCE: usize = 8;
 /// Keeps a question far below the limit of a message.
 pub const FOLDERS_A_CALL: usize = 1024;
 
-/// For each folder its own rules and then those of the listed ones below it, or `None` if their site does not answer.
+/// One answer for each folder, or `None` if their site does not answer.
 pub async fn ask(
     context: &Context,
     site: Site,
     folders: &[ListedFolder],
-) -> Option<Vec<Vec<FolderRules>>> {
+) -> Option<Vec<FolderRules>> {
     if context.fabric.config().site(site).is_none() {
-        return Some(vec![vec![FolderRules::Withdrawn]; folders.len()]);
+        return Some(vec![Presence::Withdrawn.into(); folders.len()]);
     }
     let gateway = peers::gateway_of(context, site)?;
     let mut answers = Vec::new();
@@ -39,7 +39,7 @@ pub async fn ask(
 }
 
 /// Answers [`Call::Rules`]. An export whose hosts are merely down has not been withdrawn.
-pub async fn here(context: &Context, folders: Vec<ListedFolder>) -> Vec<Vec<FolderRules>> {
+pub async fn here(context: &Context, folders: Vec<ListedFolder>) -> Vec<FolderRules> {
     let answers = of_hosts(context, &folders).await;
     let registered = match answers.iter().any(Option::is_none) {
         true => hosts::registered(context).await.ok(),
@@ -47,23 +47,23 @@ pub async fn here(context: &Context, folders: Vec<ListedFolder>) -> Vec<Vec<Fold
     };
     let unanswered = |folder: &ListedFolder| match &registered {
         Some(exports) if !exports.keys().any(|export| folder.path.starts_with(&export.folder)) => {
-            FolderRules::Withdrawn
+            Presence::Withdrawn
         }
-        _ => FolderRules::Unknown,
+        _ => Presence::Unknown,
     };
     let each = answers.into_iter().zip(&folders);
-    each.map(|(answer, folder)| answer.map_or_else(|| vec![unanswered(folder)], |host| host.each))
-        .collect()
+    each.map(|(answer, folder)| answer.unwrap_or_else(|| unanswered(folder).into())).collect()
 }
 
 /// `None` for a path that no host in reach exports. Several may, each on a disk of its own.
-async fn of_hosts(context: &Context, folders: &[ListedFolder]) -> Vec<Option<HostRules>> {
+async fn of_hosts(context: &Context, folders: &[ListedFolder]) -> Vec<Option<FolderRules>> {
     let mut best = context.file_lister.listed_rules(folders.into()).await;
-    let is_settled = |answer: &Option<HostRules>| answer.as_ref().is_some_and(|host| host.is_same);
+    let presence = |answer: &Option<FolderRules>| answer.as_ref().map(|rules| rules.presence);
+    let is_settled = |answer: &Option<FolderRules>| presence(answer) == Some(Presence::Same);
     let open = Vec::from_iter((0..folders.len()).filter(|&index| !is_settled(&best[index])));
     let ask = |host| {
         let question = HostQuery::ListedRules(open.iter().map(|&at| folders[at].clone()).collect());
-        peers::ask_host::<Vec<Option<HostRules>>>(context, host, question)
+        peers::ask_host::<Vec<Option<FolderRules>>>(context, host, question)
     };
     let mut answers =
         stream::iter(context.other_machines()).map(ask).buffer_unordered(HOSTS_AT_ONCE).boxed();
@@ -71,7 +71,7 @@ async fn of_hosts(context: &Context, folders: &[ListedFolder]) -> Vec<Option<Hos
         && let Some(of_host) = answers.next().await
     {
         for (&index, answer) in open.iter().zip(of_host.unwrap_or_default()) {
-            if best[index].is_none() || !is_settled(&best[index]) && is_settled(&answer) {
+            if presence(&answer) > presence(&best[index]) {
                 best[index] = answer;
             }
         }

@@ -147,22 +147,50 @@ fn unreadable_rules_close_a_stage_until_they_are_mended_and_a_copys_rules_bind_i
 #[test]
 fn a_stage_of_very_many_folders_obeys_each_of_them_and_none_of_their_neighbours() {
     let workstation = Workstation::new();
-    workstation.run(
-        "set -e; mkdir private $(seq -f shot%g 1100); for shot in shot*; do printf a >$shot/traces; done
-         gridspan stage -i 'shot*/traces' --split file --name s",
-    );
-    let job = format!("-i stage:s --chunks 0 {UPPER}");
-    workstation.write("private/gridspan-export.toml", "users = []\nkeep = false");
-    workstation.expect(&job, b"A");
-    for change in ["echo 'users = []' >shot7/gridspan-export.toml", "mv shot7 away"] {
-        workstation.fails(&format!("{change}; gridspan run {job}"), 3, &["does not let"]);
+    // Eight files lie under over 1,024 folders.
+    let way = "d/".repeat(130);
+    workstation.run(&format!(
+        "set -e; for n in $(seq 8); do mkdir -p $n/{way}shot $n/{way}private; printf a >$n/{way}shot/traces; done
+         gridspan stage -i '*/{way}shot/traces' --split file --name s"
+    ));
+    let job = format!("-i stage:s {UPPER}");
+    workstation.write(&format!("1/{way}private/gridspan-export.toml"), "users = []\nkeep = false");
+    workstation.expect(&job, b"AAAAAAAA");
+    for change in ["echo 'users = []' >shot/gridspan-export.toml", "mv shot away"] {
+        let script = format!("(cd 7/{way}; {change}); gridspan run {job}");
+        workstation.fails(&script, 3, &["does not let"]);
     }
-    workstation.run("echo 'keep = true' >away/gridspan-export.toml; mv away shot7");
-    workstation.expect(&job, b"A");
-    workstation.write("shot9/gridspan-export.toml", "keep = false");
+    workstation
+        .run(&format!("cd 7/{way}; echo 'keep = true' >away/gridspan-export.toml; mv away shot"));
+    workstation.expect(&job, b"AAAAAAAA");
+    workstation.write(&format!("2/{way}shot/gridspan-export.toml"), "keep = false");
     wait_until("the stage is withdrawn", || {
         let reading = workstation.lab.attempt("north", &format!("gridspan run {job}"));
         assert!(!reading.status.success());
         String::from_utf8_lossy(&reading.stderr).contains("has withdrawn it")
     });
+}
+
+#[test]
+fn loosened_rules_open_a_stage_whose_folders_have_gone_and_change_no_jobs_identity() {
+    let workstation = Workstation::new();
+    let rules = "gridspan-export.toml";
+    let night = format!("gridspan run --id night -i eight --split file {UPPER}");
+    workstation.run(&format!(
+        "set -e; mkdir line1 line2; printf abcd >line1/shots; printf efgh >line2/shots
+         echo \"sites = ['north', 'east']\" >{rules}; {night}
+         gridspan stage -i 'line*/shots' --split file --name s"
+    ));
+    let job = format!("-i stage:s {UPPER}");
+    workstation.write(rules, "keep = true");
+    workstation.expect(&job, b"ABCDEFGH");
+    workstation.run(&night);
+    for (change, folder) in [("rm -r line1", "."), ("true", "line2")] {
+        let bar = format!("{change}; echo 'users = []' >{folder}/{rules}; gridspan run {job}");
+        workstation.fails(&bar, 3, &["does not let"]);
+        let copy = format!("cp -r line2 copy; rm -r line2; mv copy line2; gridspan run {job}");
+        workstation.fails(&copy, 3, &["does not let"]);
+        workstation.write(&format!("{folder}/{rules}"), "keep = true");
+        workstation.expect(&job, b"ABCDEFGH");
+    }
 }

@@ -4,7 +4,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use gridspan_protocol::{cache::Filter, exports::FolderRules};
+use gridspan_protocol::{
+    cache::Filter,
+    exports::{FolderRules, Presence},
+};
 use tokio::time::sleep;
 
 use super::{Context, usage};
@@ -26,15 +29,12 @@ pub async fn follow_withdrawals(context: Arc<Context>) {
         for exports in all.chunk_by(|one, other| one.site == other.site).collect::<Vec<_>>() {
             let folders = Vec::from_iter(exports.iter().map(|export| export.folder.clone().into()));
             let answers = export_rules::ask(&context, exports[0].site, &folders).await;
-            let is_withdrawn = |answer: &FolderRules| match answer {
-                FolderRules::Unknown | FolderRules::Mistaken(_) => false,
-                FolderRules::Known(rules) | FolderRules::OfNamesake(rules) => {
-                    !rules.lets_keep_at(me.site)
-                }
-                FolderRules::Withdrawn => true,
+            let is_withdrawn = |answer: &FolderRules| {
+                answer.presence == Presence::Withdrawn
+                    || answer.sources.iter().any(|source| !source.rules().lets_keep_at(me.site))
             };
             let answers = exports.iter().cloned().zip(answers.unwrap_or_default());
-            let withdrawn = answers.filter(|(_, each)| each.iter().any(is_withdrawn));
+            let withdrawn = answers.filter(|(_, answer)| is_withdrawn(answer));
             let withdrawn = Vec::from_iter(withdrawn.map(|(export, _)| export));
             for some in withdrawn.chunks(export_rules::FOLDERS_A_CALL) {
                 tracing::info!(export = ?some[0], "clearing the cache of an export that may not be kept");

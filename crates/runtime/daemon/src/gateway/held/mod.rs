@@ -4,6 +4,7 @@
 //! the sites that hold a file, and the holder reads it from a replica or from its site's cache.
 
 mod counting;
+mod hearing;
 mod inputs;
 mod keeping;
 mod rules;

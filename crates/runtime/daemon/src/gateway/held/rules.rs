@@ -8,38 +8,24 @@ use std::{
 
 use gridspan_model::{
     Site, User,
-    export::{Access, ListedFolder, Rules},
+    export::{Access, Rules},
     job::{Divisible, Earlier, Keeping, Origin},
 };
 use gridspan_protocol::{
     chain::{ChainRequest, ChainStep},
     client_api::ApiError,
-    exports::FolderRules,
     request::{JobStatus, Request, Response},
 };
 use tokio::time::timeout;
 
+use super::hearing::{Doubts, Hearing, hear};
 use crate::{
-    gateway::{Context, export_rules, relay},
+    gateway::{Context, relay},
     held,
 };
 
 /// A stage is to outlast its export, whose disk may hang.
 const EXPORT_PATIENCE: Duration = Duration::from_secs(5);
-
-/// What the exports at one site say of a kept job's folders.
-struct Hearing {
-    /// For the log. They may have the outputs cleared.
-    rules: Rules,
-    doubts: Doubts,
-}
-
-/// What binds readers for as long as it stands, but is too unsure to have anything cleared.
-#[derive(Default)]
-struct Doubts {
-    limits: Rules,
-    mistake: Option<String>,
-}
 
 /// The one check before kept bytes go to a job or to a user's machine.
 pub async fn require_released(
@@ -130,43 +116,6 @@ fn unanswered(response: Response) -> ApiError {
         Response::Unavailable { why, .. } => why,
         _ => "the scheduler did not answer".into(),
     })
-}
-
-/// A folder that gives no rules loosens none. Nor does it end a stage, which may be the survey's last copy.
-async fn hear(
-    context: &Context,
-    keeping: &Keeping,
-    exporter: Site,
-    folders: &BTreeSet<ListedFolder>,
-) -> Option<Hearing> {
-    let folders = Vec::from_iter(folders.iter().cloned());
-    let answers = export_rules::ask(context, exporter, &folders).await?;
-    let last = keeping.binding_part(&keeping.rules_from(exporter));
-    let (mut all, mut doubts) = (Rules::default(), Doubts::default());
-    for (each, folder) in answers.into_iter().zip(&folders) {
-        for answer in each {
-            let (users, unsure) = match answer {
-                FolderRules::Known(rules) if folder.inode.is_some() => {
-                    all = all.and(keeping.binding_part(&rules));
-                    continue;
-                }
-                // It may be a namesake, but nothing else could ever lift a bar.
-                FolderRules::Known(rules) => (rules.users.clone(), rules),
-                // Unlike the other rules, that on users destroys nothing.
-                FolderRules::OfNamesake(rules) => (last.clone().and(rules.clone()).users, rules),
-                FolderRules::Mistaken(why) => {
-                    doubts.mistake = Some(why);
-                    (last.users.clone(), Rules::default())
-                }
-                FolderRules::Withdrawn | FolderRules::Unknown => {
-                    (last.users.clone(), Rules::default())
-                }
-            };
-            all = all.and(Rules { users, ..last.clone() });
-            doubts.limits = doubts.limits.and(keeping.binding_part(&unsure));
-        }
-    }
-    Some(Hearing { rules: all, doubts })
 }
 
 /// Release 0.5 noted no folders. But a job has the names of its files, and of the jobs that it has read.
