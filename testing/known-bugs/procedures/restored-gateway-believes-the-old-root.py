@@ -22,7 +22,7 @@ def case():
         shutil.rmtree(c.home("a-g0"))
         shutil.copytree("backup", c.home("a-g0"))
     c.up("a-g0")
-    invitation = c.gs("invite", "a/gateway/late=127.0.1.99:23599", "--root", "old-root").stdout
+    invitation = c.gs("invite", "a/gateway/late=127.0.1.99:23599", "--root", "old-root", "--home", "backup").stdout
     c.gs("join", "--home", "late", "-", input=invitation, check=False)
     if "127.0.1.99" in open(c.home("a-g0") + "/membership.toml").read():
         return "a restored gateway has listed a new one on the word of a root key that was replaced"
