@@ -46,9 +46,9 @@ pub fn rules_in(folder: &Path) -> io::Result<Option<Rules>> {
         }
         return rules.transpose().map_err(|why| {
             let why = format!("{}: {why}", path.display());
-            match path.symlink_metadata() {
-                Ok(_) => io::Error::new(ErrorKind::PermissionDenied, Mistake(why)),
-                Err(_) => io::Error::new(ErrorKind::PermissionDenied, why),
+            match !says_nothing && path.symlink_metadata().is_ok() {
+                true => io::Error::new(ErrorKind::PermissionDenied, Mistake(why)),
+                false => io::Error::new(ErrorKind::PermissionDenied, why),
             }
         });
     }
