@@ -37,6 +37,16 @@ impl Key {
         is_within.then(|| Value(self.0.map(|word| Some(word?.whole(order, headers)))))
     }
 
+    /// As `value`, but a scaled word's number is in the order of its position, whatever its scalar.
+    pub(crate) fn rank(self, order: ByteOrder, headers: &[u8]) -> Option<Value> {
+        let rank = |word: Word| match word.position(order, headers) {
+            // The bits of floats of one sign are in the order of their sizes.
+            Some(position) => position.abs().to_bits().cast_signed() * position.signum() as i64,
+            None => word.whole(order, headers),
+        };
+        self.value(order, headers).map(|_| Value(self.0.map(|word| word.map(rank))))
+    }
+
     /// As `value`, with the bits of each scaled word's position. `None` if no word has a scalar.
     pub(crate) fn meaning(self, order: ByteOrder, headers: &[u8]) -> Option<Value> {
         let position = |word: Word| Some(word.position(order, headers)?.to_bits().cast_signed());

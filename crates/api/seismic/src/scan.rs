@@ -69,7 +69,7 @@ pub fn first_key(file: impl Read + Seek, format: Format, by: By) -> Option<Value
     key.value(order, traces.next().ok()??.headers)
 }
 
-/// Shows `visit` each trace's value of the key, and all its bytes. A file may have no traces.
+/// Shows `visit` a value by which each trace is sorted for the key, and all its bytes. A file may have no traces.
 pub fn each_trace(
     file: impl Read + Seek,
     format: Format,
@@ -80,9 +80,10 @@ pub fn each_trace(
         let mut traces = Traces::open(file, format)?;
         let order = traces.shape.order;
         let mut bytes = Vec::new();
-        let mut scalars = Scalars::default();
         while let Some(trace) = traces.next()? {
-            let value = scalars.value(&trace, key, order)?;
+            let header_bytes = trace.headers.len();
+            let beyond = Error::KeyBeyondHeaders { trace: trace.number, header_bytes };
+            let value = key.rank(order, trace.headers).ok_or(beyond)?;
             trace.headers.clone_into(&mut bytes);
             traces.body().read_to_end(&mut bytes)?;
             visit(value, &bytes)?;

@@ -233,6 +233,25 @@ proptest! {
 }
 
 #[test]
+fn traces_of_different_files_are_sorted_by_their_positions_whatever_their_scalars() {
+    let rank = |(scalar, x): (i64, i64)| {
+        let file = File::segy(true, [1, 0], 5).trace(1, 10).set(71, 2, scalar).set(81, 4, x);
+        let mut numbers = Vec::new();
+        let note = |value: gridspan_seismic::Value, _: &[u8]| {
+            numbers.extend(value.numbers());
+            Ok(())
+        };
+        let file = std::io::Cursor::new(file.bytes);
+        gridspan_seismic::each_trace(file, Format::Segy, "gx".parse().unwrap(), note).unwrap();
+        numbers
+    };
+    let ascending =
+        [(10, -2), (1, -3), (-10, -4), (0, 0), (-10, 125), (1, 124), (100, 2)].map(rank);
+    assert!(ascending.is_sorted_by(|one, next| one < next), "{ascending:?}");
+    assert_eq!(rank((-10, 1250)), rank((1, 125)));
+}
+
+#[test]
 fn a_key_is_refused_only_where_its_scalars_would_join_two_positions_or_part_one() {
     let file = |shots: [(i64, i64); 2]| {
         let add = |file: File, (scalar, x)| file.trace(1, 10).set(71, 2, scalar).set(73, 4, x);

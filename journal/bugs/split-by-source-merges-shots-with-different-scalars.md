@@ -6,9 +6,9 @@
 
 **Cause.** A key was its bare number, without `scalco`.
 
-**Fix.** A file is refused if one number of a key stands for two positions, or two numbers for one. To scale the key would change `$GRIDSPAN_KEY` and the order of stored partials.
+**Fix.** A file is refused if one number of a key stands for two positions, or two numbers for one. To scale the key would change `$GRIDSPAN_KEY`.
 
-**What is left.** `--regroup` compares scalars within one chunk's output, and not between chunks.
+`--regroup` [sorts by positions](regroup-joins-positions-whose-scalars-differ-between-chunks.md).
 
 **Test.** `a_key_is_refused_only_where_its_scalars_would_join_two_positions_or_part_one` in `crates/api/seismic/tests/layouts.rs`.
 
