@@ -92,6 +92,39 @@ fn equal_installations_under_different_prefixes_use_every_site() {
 }
 
 #[test]
+fn a_prefix_is_known_by_its_program_whatever_other_packages_have() {
+    let (sites, at_east) = two_installations();
+    let at_north = at_east.replace("east", "north");
+    sites.install(&format!("{at_east}/earlier/data/table"), "of another package");
+    sites.install(&format!("{at_north}/earlier/etc/marker-optional"), "");
+    for own in [&at_north, &at_east] {
+        sites.install(&format!("{own}/env/statics"), "1");
+    }
+    let job = sites.submit("same", OPTIONS, "launch data/table");
+    job.compute_at(&["north", "east"]);
+    job.expect("new");
+    assert!(job.status()["left_out"][0].is_null(), "{}", job.status());
+
+    for (id, test, name, at_east_instead) in [
+        ("stale", "[ $(launch data/table) = new ]", "data/table", Some("#!/bin/sh\necho old\n")),
+        ("empty", "[ -s $(prefix)/statics ]", "statics", Some("")),
+        ("plug-in", "[ -e $(prefix)/lib/libpsmig.so ]", "lib/libpsmig.so", None),
+        ("listed", "ls $(prefix)/etc | grep -q marker", "etc/marker-optional", None),
+    ] {
+        let path = format!("{at_east}/env/{name}");
+        match at_east_instead {
+            Some(text) => sites.install(&path, text),
+            None => fs::remove_file(sites.path(&path)).unwrap(),
+        }
+        let job =
+            sites.submit(id, OPTIONS, &format!("if {test}; then echo new; else echo old; fi"));
+        job.compute_at(&["north"]);
+        job.leave_out("east", if id == "listed" { "etc" } else { name });
+        job.expect("new");
+    }
+}
+
+#[test]
 fn a_file_that_differs_or_is_missing_under_another_prefix_is_found_whichever_way_leads_to_it() {
     let (sites, at_east) = two_installations();
     for (number, (command, file)) in WAYS.into_iter().enumerate() {

@@ -93,6 +93,14 @@ const IMPORT: &str = "/usr/bin/python3 -BSc \"import sys; sys.path.append('$apps
                       import solver; print(solver.VERSION)\"";
 
 #[test]
+fn work_is_reused_if_its_kernel_has_followed_a_link_in_a_folder_that_is_hidden() {
+    let it = Sites::new();
+    // On most systems `/lib` is such a link. A compiler follows it like this.
+    it.kernel("realpath /lib/. >/dev/null; echo done");
+    assert_eq!([0, 1].map(|_| it.run("--incremental night --sites west").1), [0, 4]);
+}
+
+#[test]
 fn work_is_reused_only_while_all_that_its_kernels_read_or_looked_for_is_the_same() {
     let it = Sites::new();
     it.install("python/solver.py", "VERSION = 'old'");

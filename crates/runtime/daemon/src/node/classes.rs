@@ -41,9 +41,10 @@ impl Class {
         let (names, depths): (_, &[_]) = match (sighted.sight, found) {
             (Sight::Opened, Found::File { .. }) => (scope.names_of(path), &[Depth::Named]),
             _ if rule != Rule::Everywhere => (Vec::new(), &[]),
-            (Sight::Opened | Sight::Looked, Found::Nothing) => {
-                (Vec::from_iter(scope.name_of_missing(path)), &[Depth::Named, Depth::Looked])
-            }
+            (Sight::Opened | Sight::Looked, Found::Nothing) => (
+                Vec::from_iter(scope.name_of_missing(path, sighted.sight)),
+                &[Depth::Named, Depth::Looked],
+            ),
             (Sight::Opened, _) => (Vec::from_iter(scope.name_under_prefix(path)), &[Depth::Named]),
             (Sight::Looked, _) => (Vec::from_iter(scope.name_under_prefix(path)), &[Depth::Looked]),
             _ => (Vec::new(), &[]),

@@ -298,6 +298,7 @@ impl Watcher {
     ) -> Result<Findings, Misread> {
         let mut findings = Findings { news: Vec::new(), is_partial: false };
         let paths = self.doubtful(paths);
+        scope.note_programs(&paths);
         let classes = match self.classes.get() {
             Some(classes) => classes.of(scope, &paths),
             None => Vec::from_iter(paths.iter().map(|path| Class::of(scope, path))),

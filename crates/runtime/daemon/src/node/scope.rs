@@ -2,11 +2,14 @@
 //! rightly differ.
 
 use std::{
-    collections::BTreeSet,
-    env, fs,
+    collections::{BTreeMap, BTreeSet},
+    env,
+    ffi::{OsStr, OsString},
+    fs,
     io::Read,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
 use gridspan_executor::sandbox::{Found, Reach, Sight, Sighted, View, is_software, is_systems};
@@ -44,7 +47,8 @@ const INSTALLERS_RECORDS: [&str; 4] = [".dist-info", ".egg-info", ".egg-link", "
 /// What comes before the name of a file that a program finds under its own prefix, or misses there.
 const PREFIX: &str = "prefix";
 
-/// Follows that once for each earlier prefix that has a file of the same name.
+/// Follows that with the name of a program that kernels have run from the prefix, by which every site
+/// finds its own. Without one, it follows once for each earlier prefix that has a file of the same name.
 const NAMESAKE: &str = "+";
 
 /// Bounds the search for an untraced kernel whose argument is a long script.
@@ -64,6 +68,8 @@ pub struct Scope {
     module_folders: Vec<PathBuf>,
     /// The installations whose programs are on the search path, in order, apart from the system.
     prefixes: Vec<PathBuf>,
+    /// For each of those, the first program that the job's kernels were seen to run from it.
+    programs: Mutex<BTreeMap<PathBuf, OsString>>,
     /// What the operator has listed, and where that leads.
     per_site: Vec<PathBuf>,
     allows_site_builds: bool,
@@ -95,6 +101,7 @@ impl Scope {
             named: texts_of(kernel).flat_map(paths_in).collect(),
             module_folders: module_folders.filter(|folder| !is_systems(folder)).collect(),
             prefixes: prefixes_of(&program_folders),
+            programs: Mutex::default(),
             program_folders,
             library_folders: folders(variable("LD_LIBRARY_PATH")),
             per_site: listed.iter().flat_map(fs::canonicalize).chain(listed.clone()).collect(),
@@ -109,6 +116,9 @@ impl Scope {
             let reaches = pair.rivals().map(|file| self.sighted(&file, Sight::Looked).reach);
             let reach = reaches.into_iter().find(|&reach| reach == Reach::Hidden);
             return Sighted { reach: reach.unwrap_or(pair.reach), ..pair };
+        }
+        if sight.is_of_link() && self.view.shows_link(path) {
+            return Sighted { path: path.into(), sight, reach: Reach::of(path, &self.view) };
         }
         let shown = path.parent().filter(|_| sight.is_of_link()).unwrap_or(path);
         // The user chooses the path, and may learn nothing of the host's own /tmp.
@@ -126,6 +136,11 @@ impl Scope {
             let mut places = self.module_folders.iter().map(|folder| folder.join(module));
             return places.find(|path| self.view.open(path).is_ok());
         } else if let Some(rest) = below(PREFIX) {
+            if let Some(program) = rest.iter().next().and_then(program_in) {
+                let file = self.locate(program.as_ref())?;
+                let place = self.prefix_of(&file)?.join(PathBuf::from_iter(rest.iter().skip(1)));
+                return self.has(&place).then_some(place);
+            }
             let namesakes = rest.iter().take_while(|&part| part == NAMESAKE).count();
             let rest = PathBuf::from_iter(rest.iter().skip(namesakes));
             let places = self.prefixes.iter().map(|prefix| prefix.join(&rest));
@@ -134,6 +149,23 @@ impl Scope {
         let mut places = self.folders_for(name).iter().map(|folder| folder.join(name));
         places
             .find(|path| self.view.open(path).is_ok() && (is_library(name) || is_executable(path)))
+    }
+
+    /// For the paths that kernels have just used, before they are named. It blocks.
+    pub fn note_programs(&self, paths: &[(Sighted, Found)]) {
+        let opened = paths.iter().filter(|(sighted, _)| sighted.sight == Sight::Opened);
+        let files = opened.map(|(sighted, _)| &*sighted.path);
+        for file in BTreeSet::from_iter(files.filter(|file| self.prefix_of(file).is_some())) {
+            let Some((name, prefix)) = file.file_name().zip(self.prefix_of(file)) else { continue };
+            if !is_mpi_or_driver(file) && self.locate(name.as_ref()).is_some_and(|it| it == file) {
+                self.programs.lock().unwrap().entry(prefix.into()).or_insert_with(|| name.into());
+            }
+        }
+    }
+
+    fn prefix_of(&self, program: &Path) -> Option<&Path> {
+        let prefix = program.parent().filter(|folder| folder.ends_with("bin"))?.parent()?;
+        self.prefixes.iter().map(PathBuf::as_path).find(|&known| known == prefix)
     }
 
     /// Whether a kernel would find anything there. It blocks.
@@ -150,10 +182,11 @@ impl Scope {
         searched.map(|(name, _)| name.into()).into_iter().chain(placed).collect()
     }
 
-    /// For a path at which nothing is: its name, if no later prefix has that either. The loader
-    /// tries many places for each library. It blocks.
-    pub fn name_of_missing(&self, path: &Path) -> Option<PathBuf> {
-        let name = self.name_under_prefix(path).filter(|_| !is_library(path))?;
+    /// For a path at which nothing is: its name, if that leads to nothing else. The loader
+    /// tries to open each library in many places. It blocks.
+    pub fn name_of_missing(&self, path: &Path, sight: Sight) -> Option<PathBuf> {
+        let is_loaders = is_library(path) && sight == Sight::Opened;
+        let name = self.name_under_prefix(path).filter(|_| !is_loaders)?;
         self.locate(&name).is_none().then_some(name)
     }
 
@@ -176,17 +209,25 @@ impl Scope {
         let is_record = rest.starts_with("conda-meta")
             || self.module_folders.iter().any(|folder| path.starts_with(folder))
                 && !is_library(path);
+        // The search path leads to what is in `bin`, whichever prefix that has.
+        let program = self.programs.lock().unwrap().get(&self.prefixes[place]).cloned();
+        let program = program.filter(|_| !rest.starts_with("bin"));
         // An MPI's own installation keeps its site's settings wherever it likes.
         let has = |name| self.has(&self.prefixes[place].join(name));
-        let is_setting =
-            rest.starts_with("etc") || !INSTALLED.iter().any(|top| rest.starts_with(top));
+        let is_setting = rest.starts_with("etc")
+            || program.is_none() && !INSTALLED.iter().any(|top| rest.starts_with(top));
+        let holds_drop_ins = program.is_some() && ["etc", "share"].map(Path::new).contains(&rest);
         let is_sites = is_setting && has("bin/mpiexec") && !has("conda-meta") && !has("pyvenv.cfg");
         if is_record
             || is_sites
             || rest.file_name().is_none()
-            || INSTALLED.map(Path::new).contains(&rest)
+            || INSTALLED.map(Path::new).contains(&rest) && !holds_drop_ins
         {
             return None;
+        }
+        if let Some(program) = program {
+            let marked = OsString::from_iter([NAMESAKE.as_ref(), &*program]);
+            return Some(Path::new(PREFIX).join(marked).join(rest));
         }
         let namesakes = self.prefixes[..place].iter().filter(|prefix| self.has(&prefix.join(rest)));
         Some(PathBuf::from_iter([PREFIX].into_iter().chain(namesakes.map(|_| NAMESAKE))).join(rest))
@@ -352,7 +393,10 @@ impl Scope {
 /// Whether a file that is known by this name, or by this path beside a link's target, may be a script
 /// or a setting into which its installer has written its prefix.
 pub fn may_hold_its_prefix(name: &Path) -> bool {
-    let is_table = |rest: &Path| rest.starts_with("share") || is_library(rest);
+    let is_table = |rest: &Path| {
+        rest.iter().find(|part| !is_mark(part)).is_some_and(|top| top == "share")
+            || is_library(rest)
+    };
     name.strip_prefix(PREFIX).is_ok_and(|rest| !is_table(rest))
         || name.iter().any(|part| part == "..")
 }
@@ -360,7 +404,16 @@ pub fn may_hold_its_prefix(name: &Path) -> bool {
 /// For such a name: how many folders lead up from the file to its prefix.
 pub fn depth_below_prefix(name: &Path) -> usize {
     let parts = name.strip_prefix(PREFIX).unwrap_or(name).iter().rev();
-    parts.take_while(|&part| part != ".." && part != NAMESAKE).count()
+    parts.take_while(|&part| part != ".." && !is_mark(part)).count()
+}
+
+fn is_mark(part: &OsStr) -> bool {
+    part.as_bytes().starts_with(NAMESAKE.as_bytes())
+}
+
+fn program_in(mark: &OsStr) -> Option<&OsStr> {
+    let name = mark.as_bytes().strip_prefix(NAMESAKE.as_bytes())?;
+    (!name.is_empty()).then(|| OsStr::from_bytes(name))
 }
 
 fn prefixes_of(program_folders: &[PathBuf]) -> Vec<PathBuf> {
@@ -425,6 +478,7 @@ mod tests {
             library_folders: vec![folder.join("app/lib")],
             module_folders: Vec::new(),
             prefixes: vec![folder.join("app")],
+            programs: Mutex::default(),
             per_site: vec![folder.join("licences")],
             allows_site_builds,
         }

@@ -159,7 +159,12 @@ pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) ->
     let is_under_prefix = used.path().is_relative() || may_hold_its_prefix(used.path());
     // A file's size may depend on the prefix that is written in it.
     if sighted.sight == Sight::Looked && is_under_prefix {
-        let contents = state.contents.map(|_| Digest(blake3::hash(b"something").into()));
+        let kind: &[u8] = match sighted.find() {
+            Found::File { bytes: 0, .. } => b"an empty file",
+            Found::File { .. } if scope.is_disabled_program(&sighted.path) => b"a disabled program",
+            _ => b"something",
+        };
+        let contents = state.contents.map(|_| Digest(blake3::hash(kind).into()));
         return Ok(State { contents, ..state });
     }
     if sighted.sight != Sight::Opened

@@ -257,6 +257,13 @@ impl View {
         self.on_host(&found)
     }
 
+    /// Whether programs find the host's link at this path. The folder that it lies in may be hidden.
+    pub fn shows_link(&self, path: &Path) -> bool {
+        let mut links = Vec::new();
+        let _ = self.resolve_through(path, &mut links);
+        links.iter().any(|link| link == path) && !self.is_temporary(path)
+    }
+
     /// Where the links that programs can see lead this path, even if that is hidden.
     pub(super) fn end_of(&self, path: &Path) -> Option<PathBuf> {
         let (mut found, read_link) =
