@@ -20,5 +20,5 @@ A restart by this check keeps all that the submitter's site has read as settled.
 **Cost** A directive, two round trips from the site to the scheduler, and one host's reading of all the data that the job has read from outside. Digests of programs are remembered.
 A job is spared if its own site has reported every compared path, and it either has one chunk or has found nothing outside the system's folders. A difference that only this check finds costs the whole job again. None of this has been timed.
 
-**Left** The system's files, `per_site` files and builds under `--site-builds` are looked at only by the attempts that use them. The ranks of `mpirun` are only held against the user's machine, and a preview against nothing. A lease's step that needs the check becomes a job.
+**Left** The system's files, `per_site` files and builds under `--site-builds` are looked at only by the attempts that use them. The ranks of `mpirun` are only held against the user's machine, and a preview [by its client](bugs/preview-mixes-shots-own-tables-of-two-sites.md). A lease's step that needs the check becomes a job.
 A file that is changed after its only reader has ended, and put back before the check, is not seen; that mixes nothing.

@@ -7,7 +7,7 @@
 **Cause** The client compared only the files that the command names. Nobody knows the others until a kernel has read them.
 
 **Fix** A client that waits for a job holds the finished register against its own files, and fails by name if one differs that it had at the submission. `fetch` still gives the result. A file that the machine lacks says nothing, and a job whose `--sites` leave out the user's is not compared, as in the closing check.
-Left: an optional file that only the user's machine has, and a file above 1 GiB.
+Left: a file above 1 GiB.
 
 **Test** `so_is_one_that_the_kernel_finds_by_itself` in `jobs/versions.rs`.
 

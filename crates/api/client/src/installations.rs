@@ -3,11 +3,9 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{File, Metadata},
-    os::unix::fs::MetadataExt,
+    fs::File,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use gridspan_executor::sandbox::{is_software, is_systems};
@@ -19,7 +17,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     client_api::ApiRequest,
-    reads::{Depth, Present, PresentEverywhere, Reads, Rule, State, Use},
+    reads::{Present, PresentEverywhere, Reads, Rule, State, Use},
     request::{JobStatus, Request, Response},
 };
 
@@ -88,77 +86,26 @@ impl Client {
         if reads.sites.values().all(|table| table.is_empty()) {
             return Ok(compare_reads(&reads, programs, &PresentEverywhere::new()));
         }
-        let request = ApiRequest::Present(kernel, reads.inputs());
-        let now = self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
-        Ok(compare_reads(&reads, programs, &now))
-    }
-}
-
-impl Client {
-    /// Fails if a job that has just been saved has read other bytes on the nodes than it would
-    /// have read here. Which files those are is known only once they have been read.
-    pub async fn require_own_versions(&self, status: &JobStatus) -> Result<(), Error> {
-        let spec = &status.spec;
-        // A job that is sent to other sites may be meant for the files that they have.
-        let is_for_here = spec.owner.site == self.site
-            && !spec.name.contains('/')
-            && match &spec.work {
-                Work::Divisible(work) => work.needs.allows_site(self.site),
-                Work::Mpi(work) => work.sites.is_empty() || work.sites.contains(&self.site),
-            };
-        let is_saved = status.outcome.as_ref().is_some_and(|outcome| outcome.result().is_some());
-        if !(status.has_compared_reads && (is_for_here || self.is_in_rank()) && is_saved) {
-            return Ok(());
+        let now = self.present(kernel, reads.inputs()).await?;
+        let comparison = compare_reads(&reads, programs, &now);
+        if purpose == Purpose::Attach
+            && comparison == Comparison::Same
+            && let Some(used) = self.changed_here(&earlier.spec, reads).await
+        {
+            return Ok(Comparison::Changed(format!("{used} on this machine")));
         }
-        let reads = loop {
-            match self.read(Request::Reads(spec.name.clone())).await {
-                Ok(Response::Reads(job, reads)) if job == status.job => break reads,
-                Ok(Response::Reads(..) | Response::NoSuchJob) => {
-                    return Err(Error::Failed(format!("job {} has been removed", spec.name)));
-                }
-                Ok(other) => return Err(unexpected(other)),
-                Err(error) if error.is_transient() => self.back_off().await,
-                Err(error) => return Err(error),
-            }
-        };
-        let submitted_at = spec.submitted_at;
-        let search = move || first_that_differs_here(&reads, submitted_at, is_for_here);
-        match tokio::task::spawn_blocking(search).await.expect("hashing does not panic") {
-            None => Ok(()),
-            Some(used) => Err(Error::Failed(format!(
-                "job {0} has read {used} on the nodes, and this machine has another version of that \
-                 file. Make them the same, or send yours with the job, and run the \
-                 job under another id. If theirs is the right one, `gridspan fetch {0}` gives the result",
-                spec.name
-            ))),
-        }
+        Ok(comparison)
     }
-}
 
-/// A file that has been written since the submission says nothing of the job. Unless the job
-/// `is_for_here`, only the calling rank's folder is compared. It blocks.
-fn first_that_differs_here(
-    reads: &Reads,
-    submitted_at: Duration,
-    is_for_here: bool,
-) -> Option<Use> {
-    reads.inputs().into_iter().find(|used| {
-        let was_here = |file: Metadata| {
-            Duration::new(file.ctime() as u64, file.ctime_nsec() as u32) < submitted_at
-        };
-        let differs = |theirs| {
-            used.path().metadata().is_ok_and(was_here)
-                && digest_of_data(used.path()).is_some_and(|own| own != theirs)
-        };
-        // What lies beside a linked program is entered without its prefix.
-        used.depth == Depth::Opened
-            && used.path().iter().all(|part| part != "..")
-            && reads
-                .compared(used)
-                .find(|&(site, _)| is_for_here || crate::rank_view::is_in_folder(site, used.path()))
-                .and_then(|(_, theirs)| theirs)
-                .is_some_and(differs)
-    })
+    /// What this kernel would find on each site's nodes now.
+    pub(crate) async fn present(
+        &self,
+        kernel: Kernel,
+        uses: Vec<Use>,
+    ) -> Result<PresentEverywhere, Error> {
+        let request = ApiRequest::Present(kernel, uses);
+        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
+    }
 }
 
 /// Nodes answer for what any of the user's programs would find. They know neither the search paths
@@ -217,7 +164,7 @@ fn as_nodes_name_it(word: &Path) -> Option<PathBuf> {
     })
 }
 
-fn may_be_built(path: &Path) -> bool {
+pub(crate) fn may_be_built(path: &Path) -> bool {
     is_software(path) || digest_of(path).is_some()
 }
 
@@ -232,7 +179,7 @@ fn digest_of(program: &Path) -> Option<Digest> {
 }
 
 /// A larger file is probably a survey or an output, which would hold up every submission.
-fn digest_of_data(path: &Path) -> Option<Digest> {
+pub(crate) fn digest_of_data(path: &Path) -> Option<Digest> {
     const MOST_BYTES: u64 = 1 << 30;
     let is_live = |real: &Path| ["/proc", "/sys", "/dev"].iter().any(|top| real.starts_with(top));
     let real = path

@@ -45,6 +45,7 @@ mod stripes;
 mod submit;
 mod survey;
 mod upload;
+mod versions;
 
 pub use client::Client;
 pub use error::Error;

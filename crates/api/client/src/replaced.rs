@@ -190,7 +190,7 @@ impl Client {
         if replaced.is_empty() {
             return Ok(());
         }
-        for status in self.with_sources(vec![status.clone()]).await? {
+        for status in self.with_sources(vec![status.clone()], usize::MAX).await? {
             self.spare_reads(&status, &replaced).await?;
         }
         Ok(())
@@ -219,14 +219,18 @@ impl Client {
 
     /// Spares the files of these jobs, and of all that they were made from.
     async fn spare_chain(&self, jobs: Vec<JobStatus>, replaced: &Replaced) -> Result<(), Error> {
-        for status in self.with_sources(jobs).await? {
+        for status in self.with_sources(jobs, usize::MAX).await? {
             self.spare_job(&status, replaced).await?;
             self.spare_removed(&status, replaced).await?;
         }
         Ok(())
     }
 
-    async fn with_sources(&self, mut jobs: Vec<JobStatus>) -> Result<Vec<JobStatus>, Error> {
+    pub(crate) async fn with_sources(
+        &self,
+        mut jobs: Vec<JobStatus>,
+        most: usize,
+    ) -> Result<Vec<JobStatus>, Error> {
         let mut seen = BTreeSet::new();
         let mut all = Vec::new();
         while let Some(status) = jobs.pop() {
@@ -236,7 +240,7 @@ impl Client {
             let owner = status.spec.name.rfind('/').map_or("", |end| &status.spec.name[..=end]);
             for id in work.earlier().map(|earlier| &earlier.job).chain(&status.removed_sources.jobs)
             {
-                if seen.insert(id.clone()) {
+                if seen.len() < most && seen.insert(id.clone()) {
                     jobs.extend(self.find(&format!("{owner}{id}")).await?);
                 }
             }

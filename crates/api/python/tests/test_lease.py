@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -111,3 +112,17 @@ def test_an_unsaved_step_that_hangs_at_the_leases_only_site_ends_at_the_others()
             return [1]
 
         assert lease.submit(hangs_there, save=False, **dict(ONE, tasks=6)).result(300) == [6]
+
+
+def test_an_unsaved_step_fails_as_a_saved_one_does_if_this_machine_has_another_version_of_a_file() -> None:
+    table = Path("steps-table").absolute()
+    table.write_text("old")
+    script = f"""import gridspan
+with gridspan.lease(slots=1, sites="north") as lease:
+    step = lease.submit(lambda _: [len(open({str(table)[::-1]!r}[::-1]).read())], save=False, **{ONE})
+    print(step.result()[0])"""
+    for own, words in ("old", "3\n"), ("newer", "this machine has another version"):
+        Path("steps-own").write_text(own)
+        shell = f'mount --bind steps-own {table} && exec "$@" 2>&1'
+        command = ["unshare", "-rm", "sh", "-c", shell, "sh", sys.executable, "-c", script]
+        assert words in subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout

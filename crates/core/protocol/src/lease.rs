@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridspan_model::{
-    ChunkSet, FileId, JobId, PartialId, Site, codec,
+    ChunkSet, Digest, FileId, JobId, PartialId, Site, codec,
     folder::RawPath,
     job::{Chain, Divisible, JobSpec},
 };
@@ -58,6 +58,8 @@ pub struct Compared {
     modules: Modules,
     /// Those of the uses that are files of data, and that only one of the sites has read.
     lone: BTreeSet<u128>,
+    /// Every file of data, for the client to hold against its own.
+    pub data: BTreeMap<RawPath, Digest>,
 }
 
 pub fn is_step(job: JobId) -> bool {
@@ -95,7 +97,9 @@ impl Compared {
                 && reads.compared(used).any(|(_, contents)| contents.is_some())
         };
         let lone = uses.clone().filter(is_data).map(short_hash).collect();
-        Self { uses: uses.filter_map(entry).collect(), modules: Modules::of(reads), lone }
+        let version = |used: &Use| Some((used.path.clone(), reads.compared(used).next()?.1?));
+        let data = uses.clone().filter(is_data).filter_map(version).collect();
+        Self { uses: uses.filter_map(entry).collect(), modules: Modules::of(reads), lone, data }
     }
 
     /// What no second site has confirmed, as hashes of each use and of what was there.
@@ -116,6 +120,7 @@ impl Compared {
 
     /// Adds another site's. Returns whether the two agree.
     pub fn merge(&mut self, other: Self) -> bool {
+        self.data.extend(other.data);
         self.lone.retain(|used| !other.uses.contains_key(used));
         self.lone.extend(other.lone.iter().filter(|used| !self.uses.contains_key(used)));
         other.uses.into_iter().all(|(used, found)| *self.uses.entry(used).or_insert(found) == found)
@@ -129,8 +134,6 @@ fn short_hash(value: &impl Serialize) -> u128 {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::Digest;
-
     use super::*;
     use crate::reads::{Listing, Report, Rule};
 

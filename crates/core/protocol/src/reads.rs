@@ -211,6 +211,19 @@ impl Use {
         &self.path
     }
 
+    /// Loaders, shells and interpreters try many places in an installation's folders.
+    pub fn may_be_data(&self) -> bool {
+        let is_searched = |part: &std::ffi::OsStr| {
+            part.as_encoded_bytes().starts_with(b"..")
+                || ["bin", "sbin", "lib", "lib64", "include", "pyvenv.cfg"]
+                    .iter()
+                    .any(|name| part == *name)
+        };
+        matches!(self.depth, Depth::Opened | Depth::Looked)
+            && self.path.is_absolute()
+            && !self.path().iter().any(is_searched)
+    }
+
     /// For the variables that a node's operator gives all kernels. No host has this path.
     pub fn of_site_variables() -> Self {
         Self { path: RawPath::new("/proc/gridspan/kernel-env"), depth: Depth::Opened }
@@ -235,6 +248,11 @@ impl Reads {
     pub fn inputs(&self) -> Vec<Use> {
         let all = BTreeSet::from_iter(self.sites.values().flat_map(|table| table.keys()));
         all.into_iter().cloned().collect()
+    }
+
+    /// Whether the work has found nothing at this path, and it may be one of data.
+    pub fn has_missed(&self, used: &Use) -> bool {
+        used.may_be_data() && self.compared(used).any(|(_, contents)| contents.is_none())
     }
 
     /// The files and folders that the work has opened, and the programs that it has run.

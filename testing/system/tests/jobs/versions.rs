@@ -443,8 +443,48 @@ fn so_is_one_that_the_kernel_finds_by_itself() {
         let said = sites.workstation.run(&format!("{run} --id {name} -- ./kernel {name}"));
         assert_eq!(said.trim(), name);
     }
+    let chained = format!("{run} -i job:stale --split file -- cat").replace("--tasks 1", "");
+    sites.workstation.fails(&chained, 1, &words);
+    let again = format!("{run} --id same -- ./kernel same");
+    assert_eq!(sites.workstation.run(&again), "same\n");
     sites.install("apps/same", "edited afterwards\n");
     sites.workstation.run("gridspan wait same");
+    sites.workstation.fails(&again, 2, &["apps/same on this machine"]);
+}
+
+#[test]
+fn an_optional_file_that_only_the_submitting_machine_has_is_missed_in_a_folder_that_nodes_have() {
+    let sites = Sites::new();
+    sites.install("apps/gain", "2\n");
+    sites.install("apps/build/gain", "2\n");
+    for site in ["north", "east", "west"] {
+        sites.at(site, "apps", &[]);
+    }
+    let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout -- ./kernel";
+    sites.kernel("if [ -e $apps/apps/$1 ]; then cat $apps/apps/$1; else echo 1; fi");
+    let words = ["apps/gain on the nodes, and this machine has that file"];
+    sites.workstation.fails(&format!("{run} gain"), 1, &words);
+    for name in ["absent", "build/gain"] {
+        assert_eq!(sites.workstation.run(&format!("{run} {name}")), "1\n");
+    }
+}
+
+#[test]
+fn a_preview_is_refused_if_its_chunks_have_read_two_sites_versions_of_their_own_tables() {
+    let sites = Sites::new();
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    let tables = |text| Vec::from_iter(names.iter().map(|name| (&**name, text)));
+    for (folder, at_east, code, words) in
+        [("stale", "old\n", 1, "would mix two sites' files"), ("same", "new\n", 5, "lacks")]
+    {
+        sites.at("north", folder, &tables("new\n"));
+        sites.at("east", folder, &tables(at_east));
+        let script = format!("cat $apps/{folder}/$GRIDSPAN_CHUNK");
+        sites.submit(folder, "--sites north,east", &script).compute_at(&["north", "east"]);
+        let preview =
+            format!("gridspan cancel {folder}; gridspan fetch {folder} --partial -o preview");
+        sites.workstation.fails(&preview, code, &[words]);
+    }
 }
 
 #[test]

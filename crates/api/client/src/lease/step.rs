@@ -244,6 +244,10 @@ impl Client {
         }
         drop(parts);
         lease.note_step(began);
+        let data = std::mem::take(&mut register.data);
+        if self.has_other_version(&step.spec, data, lease.own_digests.clone()).await {
+            return Err(Error::Unavailable("this machine has another version of a file".into()));
+        }
         let confirmed = lease.confirmed.lock().unwrap();
         let unconfirmed =
             register.unconfirmed().filter(|entry| !has_one_site && !confirmed.contains(entry));

@@ -111,13 +111,16 @@ impl Catalog {
         reads
     }
 
-    /// Whether the job has opened anything that must be the same everywhere.
+    /// Whether the job has opened or missed anything that must be the same everywhere.
     pub(crate) fn has_compared_reads(&self, kept: &Record) -> bool {
         let shared = kept.shared_reads.values().filter_map(|number| self.shared_reads.get(number));
         let mut entries = kept.reads.sites.values().chain(shared).flat_map(|table| table.iter());
         entries.any(|(used, (states, rule))| {
-            (used.depth, *rule) == (Depth::Opened, Rule::Everywhere)
-                && states.iter().any(|state| state.contents.is_some())
+            let counts = |state: &State| match state.contents {
+                Some(_) => used.depth == Depth::Opened,
+                None => used.may_be_data(),
+            };
+            *rule == Rule::Everywhere && states.iter().any(counts)
         })
     }
 
