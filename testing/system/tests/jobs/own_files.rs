@@ -264,6 +264,32 @@ fn a_local_kernel_cannot_change_the_users_files() {
 }
 
 #[test]
+fn a_local_job_fails_if_a_file_that_its_kernels_only_read_is_replaced_by_another() {
+    let workstation = Workstation::new();
+    let folder = workstation.outside("apps");
+    let (folder, gate) = (folder.display(), workstation.gate());
+    let (gate, begun) = (gate.display(), workstation.outside("begun"));
+    let run = |change: &str, update: &str| {
+        let begun = begun.display();
+        format!(
+            "rm -f {gate} {begun}; mkdir -p {folder}; echo old >{folder}/table
+             (until [ -e {begun} ]; do sleep .05; done; {change}; : >{gate}) >/dev/null 2>&1 &
+             gridspan run --local -j 1 --tasks 2 --reduce concat -o /dev/stdout -- sh -c \
+                 'cat $0/table; {update}; : >{begun}; until [ -e {gate} ]; do sleep .05; done' {folder}"
+        )
+    };
+    let replace = |text| format!("echo {text} >{folder}/next; mv {folder}/next {folder}/table");
+    workstation.fails(
+        &run(&replace("new"), ":"),
+        1,
+        &["table, which the kernel uses, has changed"],
+    );
+    assert_eq!(workstation.run(&run(&replace("new"), &replace("own"))).lines().count(), 2);
+    let touch = run(&format!("chmod a+x {folder}/table"), ":");
+    assert_eq!(workstation.run(&touch), "old\nold\n");
+}
+
+#[test]
 fn a_local_job_outlasts_an_input_that_is_archived_once_it_has_been_read() {
     let workstation = Workstation::new();
     let (gate, begun) = (workstation.gate(), workstation.outside("begun"));

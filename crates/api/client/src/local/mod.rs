@@ -3,6 +3,7 @@
 //! Chunks are taken in order and a partial is combined as soon as its sibling exists, so scratch
 //! space grows with the cores and the tree's height, and never with the survey.
 
+mod outside;
 mod protection;
 mod reading;
 mod runners;
@@ -48,7 +49,7 @@ use gridspan_storage::{
 use tempfile::TempDir;
 
 use self::protection::Protection;
-use self::{runners::Runners, steady::Originals};
+use self::{outside::OutsideReads, runners::Runners, steady::Originals};
 use crate::{Client, Error, ValidJob, replaced::Replaced};
 
 /// As many as the nodes on which a cluster tries a chunk.
@@ -75,6 +76,7 @@ pub struct LocalJob {
     inputs: Vec<Input>,
     split: Split,
     originals: Originals,
+    outside: Mutex<OutsideReads>,
     used: Mutex<reading::Used>,
     contents: Contents,
     policy: Policy,
@@ -170,6 +172,8 @@ impl LocalJob {
         }
         fs::create_dir(scratch.path().join(BOX_FOLDER)).map_err(scratch_failed)?;
         let whole = files.iter().filter(|(name, _)| work.is_given_whole(name));
+        let own = originals.iter().filter(|path| path.is_file()).cloned();
+        let outside = Mutex::new(OutsideReads::new(own.chain([scratch.path().into()]).collect()));
         let protection = Protection::best(&work, scratch.path());
         // A program may find its libraries by its own path.
         let is_kernel = |name: &String| work.kernel.program == Program::Sent(name.clone());
@@ -208,6 +212,7 @@ impl LocalJob {
             next: 0.into(),
             computed: 0.into(),
             first_nan: Mutex::default(),
+            outside,
             skipped: Mutex::default(),
             waiting: Mutex::default(),
             work,
@@ -270,11 +275,11 @@ impl LocalJob {
         sink: &mut impl Write,
     ) -> Result<Blob, Error> {
         let (slots, demand, at_once) = self.slots(at_once)?;
-        // One machine has one version of each file, so only the output makes it matter which are read.
-        let runners = Runners::new(!self.replaced.is_empty(), || self.setup(slots.clone(), demand));
+        let runners = Runners::new(|| self.setup(slots.clone(), demand));
         let workers = 0..self.chunks().min(at_once.into());
         try_join_all(workers.map(|_| self.run_worker(&runners))).await?;
         self.blocking(Self::require_one_state).await?;
+        self.outside.lock().expect("no holder panics").require_one_version()?;
         let mut sink = Hashing { sink, hasher: blake3::Hasher::new() };
         let finished =
             self.partials.finish_without(&self.last_parts(), &self.left_out(), &mut sink);
@@ -405,6 +410,12 @@ impl LocalJob {
             }
             drop(others);
             self.spare_reads(&task)?;
+            let seen = task.sightings.clone();
+            let note = move |job: &Self| {
+                let seen = seen.lock().expect("no holder panics");
+                job.outside.lock().expect("no holder panics").note(&seen);
+            };
+            self.blocking(note).await;
             if runners.was_disturbed(&task) {
                 continue;
             }

@@ -16,10 +16,9 @@ pub struct Runners {
 }
 
 impl Runners {
-    pub fn new(notes_files: bool, setup: impl Fn() -> Setup) -> Self {
+    pub fn new(setup: impl Fn() -> Setup) -> Self {
         let mut traced = setup();
-        traced.policy.traced_outside =
-            Some(if notes_files { Vec::new() } else { vec!["/".into()] });
+        traced.policy.traced_outside = Some(Vec::new());
         let mut sorted = setup();
         sorted.policy.sorts_names = true;
         let [traced, sorted, untouched] = [traced, sorted, setup()].map(Runner::new);

@@ -903,7 +903,8 @@ impl Trace {
         let is_made_anew = flags & (libc::O_TRUNC | libc::O_EXCL) != 0
             || flags & libc::O_TMPFILE == libc::O_TMPFILE;
         if flags & libc::O_ACCMODE != libc::O_RDONLY
-            && let Some(Place { named, reach: Reach::Writable, .. }) = self.place_of(path)
+            && let Some(Place { named, reach, .. }) = self.place_of(path)
+            && (reach == Reach::Writable || self.0.view.isolation == Isolation::None)
             && self.notes().written.len() < MOST_PATHS
         {
             self.notes().written.insert(named);
