@@ -4,6 +4,7 @@ Variables often hold secrets, so only `env=` sends one.
 """
 
 import dis
+import fnmatch
 import functools
 import hashlib
 import importlib
@@ -11,6 +12,7 @@ import os
 import re
 import sys
 import threading
+import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -56,6 +58,8 @@ _OF_THE_MACHINE = re.compile(
 )
 _STANDARD = sys.stdlib_module_names
 _READERS = frozenset({"environ", "getenv"})
+_PICKERS = frozenset({"startswith", "endswith", "match", "fullmatch", "search", "find", "fnmatch", "filter"})
+_LONGEST_PICK = 64
 # The steps that follow one of those if it is given a constant name, with at most a constant default.
 _BY_CONSTANT = re.compile(r"(LOAD_METHOD |LOAD_ATTR |PUSH_NULL )?(LOAD_CONST ){1,2}(\w+_SUBSCR|PRECALL|CALL)")
 
@@ -87,7 +91,36 @@ def may_read_any(code: object) -> bool:
     return any(map(may_read_any, code.co_consts))
 
 
-def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool) -> Unsent:
+def picks_in(code: object) -> set[str]:
+    """The strings by which this code, or a function in it, may pick names from a listing of the environment."""
+    if type(code) is not CodeType or not may_read_any(code):
+        return set()
+    inner = [part for part in code.co_consts if type(part) is CodeType]
+    picks = set().union(*map(picks_in, inner))
+    own = [code, *(part for part in inner if part.co_name.startswith("<"))]
+    steps = (step for part in own for step in dis.get_instructions(part))
+    if _READERS.intersection(code.co_names) and any(step.opname == "CONTAINS_OP" or _is_picker(step) for step in steps):
+        held = [constant for part in own for constant in part.co_consts]
+        held += [member for group in held if type(group) in (tuple, frozenset) for member in group]
+        picks.update(text for text in held if type(text) is str and 2 < len(text) < _LONGEST_PICK)
+    return picks
+
+
+def _is_picker(step: dis.Instruction) -> bool:
+    return step.opcode in dis.hasname and step.argval in _PICKERS
+
+
+def _is_picked(name: str, pick: str) -> bool:
+    """By a part of it, a pattern of the shell's or a regular expression, in either case."""
+    with suppress(re.error), warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        found = re.search(pick, name, re.IGNORECASE)
+        if found and len(found[0]) > 2 and re.search("[A-Za-z]{3}", pick):
+            return True
+    return any(map(str.isalpha, pick)) and fnmatch.fnmatchcase(name.upper(), pick.upper())
+
+
+def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool, picks: Collection[str]) -> Unsent:
     """`strings` are those of the user's code. Other inherited names go only to code that `reads_any`.
 
     They are part of the job, so a retry from a shell with other names would be another one.
@@ -107,6 +140,8 @@ def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool) -> 
     parts = [text for text in strings if reads_any and text.isupper() and (len(text) > 2 or "_" in text)]
     prefixes, suffixes = tuple(parts), tuple(text for text in parts if text.startswith("_"))
     named = [name for name in inherited if name in strings or name.startswith(prefixes) or name.endswith(suffixes)]
+    unnamed = [name for name in inherited if name not in named and not _OF_A_LOGIN.fullmatch(name)]
+    named += [name for name in unnamed if any(_is_picked(name, pick) for pick in picks)]
     settings = [name for name in names if name in changed and not _OF_THE_PROCESS.fullmatch(name)]
     # Packages set variables too as they are imported, and do so again on a node.
     written = {*strings, *names_in([_script()])} if settings else set()

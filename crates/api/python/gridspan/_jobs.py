@@ -35,6 +35,9 @@ _UNSTEADY = (
 _MOST_NAMED = 20
 _OfTraces = Literal["concat:su", "concat:segy", "sum:su", "sum:segy", "min:su", "min:segy", "max:su", "max:segy"]
 
+# This program's jobs whose saved cells have another byte order than it asked for.
+_swapped: dict[str, Layout] = {}
+
 # Set while a lease submits a job that is not to be saved.
 unsaved_on: ContextVar[_native.Lease | None] = ContextVar("unsaved_on", default=None)
 
@@ -125,13 +128,15 @@ def submit(
     may return `None`. An environment that is given as `software` must have this package.
     """
     layout = Layout.of(dtype, shape, output)
-    if not _takes_bytes(reduce):
-        layout = layout.of_reduction()
     # The C library reads it for every local time, where no guard can refuse that.
     zone = {"TZ": os.environ["TZ"]} if "TZ" in os.environ else {}
     with argument("env", "give a dictionary of names and values"):
         env = {**zone, **(env or {})}
     output_options, arrays_out = _outputs(results, reduce, layout)
+    if not _takes_bytes(reduce):
+        wanted: list[Any] = list(results.values()) if results else [layout.dtype]
+        cells = [value[0] if isinstance(value, tuple) else value for value in wanted]
+        layout = layout.of_reduction(cells, id is not None and not local)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
     optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
@@ -147,6 +152,9 @@ def submit(
     with argument("broadcast", "give a dictionary of names, each with a path or an array"):
         given = (broadcast or {}).items()
         values = {name: value._as_input() if isinstance(value, Future) else value for name, value in given}
+    for path in *inputs, *values.values():
+        if isinstance(path, str) and (earlier := _swapped.get(path.partition("/")[0])):
+            earlier.require_dtype_s_order()
     options = [
         *(f"--{name}={value}" for name, value in optional.items() if value is not None),
         *(f"--input={path}" for path in inputs),
@@ -191,12 +199,15 @@ def submit(
             return Future(step.id, step, layout, progress_bar)
         client = connect(home)
         try:
-            return Future(client.submit(options, list(temporary)), client, layout, progress_bar)
+            name = client.submit(options, list(temporary))
         except InvalidJob as refusal:
             if not any(f"the file `{name}` is new or has changed" in str(refusal) for name in (TASK, MODULES)):
                 raise
             sent = f". Of your modules' values, this job sends {', '.join(changed[:_MOST_NAMED])}" if changed else ""
             raise InvalidJob(f"{refusal}{sent}. {_UNSTEADY}") from None
+        if layout.is_swapped:
+            _swapped[f"job:{name}"] = layout
+        return Future(name, client, layout, progress_bar)
 
 
 def attach(

@@ -442,7 +442,8 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
                 f"and would not on the nodes: call `{value.__name__}.recompile()`, or pass it as an argument"
             )
     reads_any = copies.reads_any_variable or any(map(_environ.may_read_any, pickler.code))
-    variables = _environ.unsent(copies.strings | pickler.strings, env, reads_any)
+    picks = copies.picks.union(*map(_environ.picks_in, pickler.code))
+    variables = _environ.unsent(copies.strings | pickler.strings, env, reads_any, picks)
     (folder / TASK).write_bytes(pickle.dumps(variables) + pickler.file.getvalue())
     if task.initializer is not None:
         alone = _Pickler(reader, changes)

@@ -4,7 +4,7 @@ import math
 import mmap
 import operator
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Literal, NamedTuple
 
@@ -60,9 +60,10 @@ class Layout:
                 raise OSError(f"{path} cannot be written")
         return Layout(cell, sizes, path)
 
-    def of_reduction(self) -> "Layout":
-        layout = replace(self, is_swapped=self.dtype is not None and self.dtype.str.startswith(">"))
-        if self.output:
+    def of_reduction(self, cells: Iterable[DTypeLike], has_id: bool) -> "Layout":
+        """Any program may read a job that it knows the id of."""
+        layout = replace(self, is_swapped=any(numpy.dtype(cell).str.startswith(">") for cell in cells))
+        if self.output or has_id:
             layout.require_dtype_s_order()
         return layout
 
@@ -70,7 +71,7 @@ class Layout:
         """For a result that is passed on as bare bytes."""
         if self.is_swapped:
             raise InvalidJob(
-                f"dtype: reduced cells are saved little-endian, so a file or a later job would not get {self.dtype}: "
+                "dtype: reduced cells are saved little-endian, so a file or a later job would not get big-endian ones: "
                 "give that job a little-endian dtype"
             )
 

@@ -145,3 +145,8 @@ def test_a_big_endian_sum_is_not_passed_on_as_little_endian_bytes(tmp_path):
     with pytest.raises(gridspan.InvalidJob, match="saved little-endian"):
         gridspan.submit(lambda _: [1], broadcast={"sum": first}, **job)
     assert first.result() == 1
+    named = gridspan.submit(lambda _: {"image": [1]}, tasks=1, results={"image": (">f4", 1)})
+    for options in {"id": "swapped"}, *({"broadcast": {"sum": f"job:{name}"}} for name in (first.id, f"{named.id}/image")):
+        with pytest.raises(gridspan.InvalidJob, match="saved little-endian"):
+            gridspan.submit(lambda _: [1], **job, **options)
+    assert named.result()["image"] == 1

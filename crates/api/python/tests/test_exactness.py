@@ -238,6 +238,14 @@ PROGRAMS = {
         {},
         "FWI_ORDER is not sent",
     ),
+    **{
+        f"variables that are picked by {test}": (
+            UNSET + f"import fnmatch, re\nlook = lambda: [int(value) for name, value in os.environ.items() if {test}]",
+            {},
+            "FWI_ORDER is not sent",
+        )
+        for test in ["'i_ord' in name.lower()", "re.match('(?i)fwi_.+', name)", "fnmatch.fnmatch(name.lower(), 'fwi*der')"]
+    },
     "a variable that names a package's settings": (
         "import os\nos.environ['ROCKS_CONFIG_DIR'] = '/a'\nos.unsetenv('ROCKS_CONFIG_DIR')\nfrom rocks import look",
         {"site-packages/rocks.py": "import os\ndef look(): return os.getenv('ROCKS_CONFIG_DIR')"},
