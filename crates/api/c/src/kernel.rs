@@ -23,6 +23,10 @@ pub struct Chunk {
     input_bytes: usize,
 }
 
+unsafe extern "C" {
+    static stdout: *mut libc::FILE;
+}
+
 static CHUNKS: Mutex<Option<Chunks>> = Mutex::new(None);
 
 /// The current chunk's input and output.
@@ -46,7 +50,11 @@ pub extern "C" fn gridspan_next_job() -> c_int {
 
 fn take(chunk: &mut Chunk) -> io::Result<bool> {
     let (mut chunks, mut current) = (CHUNKS.lock().unwrap(), CURRENT.lock().unwrap());
-    *current = None;
+    if current.take().is_some() {
+        // The node must see a result that has gone there by mistake.
+        // SAFETY: the C library keeps this stream valid, even once it is closed.
+        unsafe { libc::fflush(stdout) };
+    }
     let chunks = match &mut *chunks {
         Some(chunks) => chunks,
         unopened => unopened.insert(Chunks::open()?),

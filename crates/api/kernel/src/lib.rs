@@ -66,6 +66,8 @@ impl Chunks {
             _ if self.has_next_job => None,
             Some(channel) => {
                 if has_taken {
+                    // The node must see a result that has gone there by mistake.
+                    let _ = io::stdout().flush();
                     channel.write_all(&[channel::DONE])?;
                 }
                 match channel::receive(channel)? {

@@ -9,7 +9,7 @@ import struct
 import sys
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
@@ -124,6 +124,9 @@ def chunks(
     for chunk in _chunks(_WatchedChunk, files, arrays):
         state = object.__getattribute__(chunk, "__dict__")
         yield chunk
+        # The node must see a result that has gone there by mistake.
+        with suppress(AttributeError, ValueError):
+            sys.stdout.flush()
         if threading.get_ident() not in state.get("_users", ()) and "_is_written" not in state:
             raise RuntimeError(
                 f"chunk {chunk.number} has not been used, and asking for the next would save its output as empty: "

@@ -17,6 +17,7 @@ use std::{
     io,
     os::{fd::AsRawFd, unix::process::ExitStatusExt},
     process::ExitStatus,
+    sync::atomic::Ordering::Relaxed,
 };
 
 use gridspan_model::{
@@ -26,6 +27,7 @@ use gridspan_model::{
 
 use crate::{
     Error, Runner, Task,
+    long_lived::STRAY_OUTPUT,
     sandbox::{Mishaps, Sandbox},
     start, with_stderr,
 };
@@ -118,6 +120,12 @@ impl Runner {
         ran: Result<String, Error>,
     ) -> Result<String, Error> {
         let (stderr, written) = (ran?, output.metadata()?);
+        // Text can be a result only where any bytes can.
+        let may_be_result = task.has_only_printed.swap(false, Relaxed) && *shape == Output::Concat;
+        if may_be_result && !self.setup.acceptance.allowed.empty {
+            let why = format!("{STRAY_OUTPUT}. If a chunk may have no output, give --allow-empty");
+            return Err(Error::Kernel(with_stderr(why, &stderr)));
+        }
         // No allowance would help a whole array that is missing, so its shape is what is wrong.
         let is_whole_array = shape.sections().is_some() && !shape.has_windows();
         let is_meant = self.setup.kernel.long_lived || gridspan_kernel::is_declared_empty(&written);

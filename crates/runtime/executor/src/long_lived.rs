@@ -117,6 +117,9 @@ impl Drop for Busy {
     }
 }
 
+pub(crate) const STRAY_OUTPUT: &str = "the kernel wrote to its standard output, which is no part of a \
+    long-lived kernel's result. Write results through Gridspan's library, and messages to standard error";
+
 impl Runner {
     pub(crate) async fn hand_over(&self, task: &Task, files: [&File; 2]) -> Result<String, Error> {
         let mut busy =
@@ -150,7 +153,7 @@ impl Runner {
         let done = self.judge_processes(&kernel.sandbox, done);
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
-        let stderr = self.require_only_messages_on_stdout(&mut kernel, files[1], stderr)?;
+        let stderr = self.require_only_messages_on_stdout(&mut kernel, (task, files[1]), stderr)?;
         // To read the cache after each chunk would cost too much. If a later one writes to it, the next
         // kernel finds it changed, and empties it.
         if is_first {
@@ -164,18 +167,18 @@ impl Runner {
     fn require_only_messages_on_stdout(
         &self,
         kernel: &mut LongLived,
-        output: &File,
+        (task, output): (&Task, &File),
         stderr: String,
     ) -> Result<String, Error> {
         kernel.has_written |= output.metadata()?.len() > 0;
         match kernel.process.take_stdout() {
             Stdout::Nothing => Ok(stderr),
-            Stdout::Text if kernel.has_written || self.setup.acceptance.allowed.empty => Ok(stderr),
-            Stdout::Text | Stdout::Data => Err(Error::Kernel(with_stderr(
-                "the kernel wrote to its standard output, which is no part of a long-lived kernel's \
-                 result. Write results through Gridspan's library, and messages to standard error",
-                &stderr,
-            ))),
+            Stdout::Text => {
+                task.has_only_printed
+                    .store(!kernel.has_written, std::sync::atomic::Ordering::Relaxed);
+                Ok(stderr)
+            }
+            Stdout::Data => Err(Error::Kernel(with_stderr(STRAY_OUTPUT, &stderr))),
         }
     }
 

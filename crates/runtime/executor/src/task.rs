@@ -27,6 +27,8 @@ pub struct Task {
     /// Filled in when its kernel has finished it, or has failed, if it is traced.
     pub sightings: Arc<Mutex<Sightings>>,
     pub standing: Standing,
+    /// Its long-lived kernel has printed text, and has not yet written any output.
+    pub(crate) has_only_printed: Arc<AtomicBool>,
     boxes: Vec<Arc<BoxFile>>,
 }
 

@@ -180,3 +180,11 @@ fn processes_with_argument(image: &Path) -> Vec<u32> {
     let names = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.file_name());
     names.filter_map(|name| name.to_str()?.parse().ok()).filter(matches).collect()
 }
+
+#[test]
+fn a_result_that_waits_in_the_buffer_of_standard_output_fails_the_attempt() {
+    let workstation = Workstation::new();
+    build(&workstation, "cc", "testing/system/tests/jobs/stray.c", "stray");
+    let run = "gridspan run --long-lived --tasks 2 --reduce sum:f32 --cells 1 --windows -o out -- ./stray";
+    workstation.fails(run, 1, &["wrote to its standard output"]);
+}

@@ -43,6 +43,8 @@ fn a_result_on_standard_output_fails_the_attempt_and_a_message_does_not() {
     let talkative = "seq 100000; echo row >$OUT";
     workstation.expect(&job("--long-lived --tasks 2", talkative), b"row\nrow\n");
     workstation.expect(&job("--long-lived --tasks 2", "echo dead shot >&2"), b"");
+    let windows = job("--long-lived --tasks 2 --cells 1 --windows", "echo dead shot");
+    workstation.expect(&windows.replace("concat", "sum:f32"), &[0; 4]);
 }
 
 #[test]

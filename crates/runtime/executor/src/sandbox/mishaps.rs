@@ -156,7 +156,10 @@ impl ProcessWatch {
                 }
             }
             libc::SYS_pidfd_send_signal | libc::SYS_prctl | libc::SYS_setsid => None,
-            libc::SYS_write => missed_by_dash(call),
+            libc::SYS_write => complaint_in(call).and_then(|text| {
+                seen.pipelines.note_complaint(call, &text);
+                missed_by_dash(call, &text)
+            }),
             libc::SYS_set_robust_list | libc::SYS_execve | libc::SYS_execveat => {
                 seen.follow(call.thread);
                 if call.number == libc::SYS_execve {
@@ -396,11 +399,15 @@ impl Mishaps {
     }
 }
 
-/// The program's name, if the call is that shell's complaint about it.
-fn missed_by_dash(call: &Call) -> Option<String> {
+/// What a call of `write` has for its descriptor 2.
+fn complaint_in(call: &Call) -> Option<String> {
     let mut bytes = vec![0; (call.arguments[2] as u32).min(COMPLAINT_BYTES[1] as u32) as usize];
     call.read(call.arguments[1], &mut bytes).ok()?;
-    let text = String::from_utf8_lossy(&bytes);
+    Some(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+/// The program's name, if the text is that shell's complaint about it.
+fn missed_by_dash(call: &Call, text: &str) -> Option<String> {
     let name = DASH_COMPLAINTS.iter().find_map(|end| text.strip_suffix(end))?;
     let caller = fs::read_link(format!("/proc/{}/exe", call.thread.as_raw_nonzero())).ok()?;
     // Its complaints about files, such as "cannot open model", have several words.

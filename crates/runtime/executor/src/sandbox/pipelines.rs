@@ -9,7 +9,11 @@
 //! | it is one of the system's small tools, and is expected to fail | `cat optional 2>/dev/null \| filter`, `cat optional \| filter \|\| true` |
 //! | its reader has had enough | `solver \| head -1` |
 
-use std::{collections::HashMap, fs, path::Path};
+use std::{
+    collections::{HashMap, HashSet},
+    fs,
+    path::Path,
+};
 
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -66,8 +70,18 @@ pub(super) struct Pipelines {
     /// the whole of it.
     read: HashMap<u64, bool>,
     /// The last failure of a child of each subshell, which that may pass on as its own status.
-    inherited: HashMap<Pid, Failure>,
+    inherited: HashMap<Pid, Inherited>,
+    /// The programs that have complained after their reader had gone.
+    unread: HashSet<Pid>,
+    /// The subshells that have complained of a missing file, as after `<`.
+    lacking: HashSet<Pid>,
     failures: Vec<(u64, Failure)>,
+}
+
+struct Inherited {
+    failure: Failure,
+    /// The child wrote to the subshell's own pipe. Otherwise only the same status shows that it is the cause.
+    is_direct: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -86,6 +100,8 @@ impl Pipelines {
     /// The process is about to run a program.
     pub(super) fn note_start(&mut self, process: Pid) {
         self.inputs.remove(&process);
+        self.lacking.remove(&process);
+        self.unread.remove(&process);
         self.outputs.remove(&process);
         self.outputs.extend(Output::of(process).map(|output| (process, output)));
         if let Some(pipe) = pipe_at(process, 0) {
@@ -94,64 +110,84 @@ impl Pipelines {
         }
     }
 
+    /// For a short message to a process's standard error. Many close their output before they exit.
+    pub(super) fn note_complaint(&mut self, call: &Call, text: &str) {
+        if self.outputs.contains_key(&call.thread) {
+            let is_closed = || pipe_at(call.thread, 1).is_none();
+            if has_no_reader(call) || text.contains("Broken pipe") && is_closed() {
+                self.unread.insert(call.thread);
+            }
+        } else if text.contains("No such file")
+            && Output::of(call.thread).is_some_and(|it| !it.is_silenced)
+        {
+            self.lacking.insert(call.thread);
+        }
+    }
+
     /// For a call of `exit_group`.
     pub(super) fn note_exit(&mut self, call: &Call, view: &View) {
         if let Some(pipe) = self.inputs.remove(&call.thread).or_else(|| pipe_at(call.thread, 0)) {
-            let reader = Wording::of(call.thread, view);
-            let only_tests = match reader.name() {
-                "grep" => {
-                    reader.has_option('q')
-                        || reader.has_option('m')
-                        || reader.mentions(&["--quiet", "--silent"])
-                }
-                "head" => reader.mentions(&["1", "-1", "-n1"]),
-                _ => false,
-            };
+            let only_tests = only_tests(&Wording::of(call.thread, view));
             *self.read.entry(pipe).or_insert(true) &= !only_tests;
         }
-        match call.arguments[0] as u8 {
-            0 => _ = (self.outputs.remove(&call.thread), self.inherited.remove(&call.thread)),
-            code => _ = self.note_failure(call, code, view),
+        let code = call.arguments[0] as u8;
+        if code != 0 && !self.unread.contains(&call.thread) {
+            self.note_failure(call, code, view);
         }
+        self.outputs.remove(&call.thread);
+        self.inherited.remove(&call.thread);
+        self.unread.remove(&call.thread);
+        self.lacking.remove(&call.thread);
     }
 
     fn note_failure(&mut self, call: &Call, code: u8, view: &View) -> Option<()> {
         let (process, parent) = Status::family_of(call.thread)?;
         let started = self.outputs.remove(&process);
-        let output = started.or_else(|| Output::of(call.thread))?;
-        let own = Wording::of(call.thread, view);
+        let output = started.or_else(|| Output::of(call.thread));
+        let (own, script) = (Wording::of(call.thread, view), Wording::of(parent, view));
+        let inherited = self.inherited.remove(&process);
         // A subshell's own status is often that of its last test, and so is that of `which` or `zgrep`.
-        let is_program = started.is_some() && !own.script_path.as_deref().is_some_and(is_systems);
+        let is_script = own.script_path.as_deref().is_some_and(|path| !is_systems(path));
+        let is_program = match output {
+            Some(_) => started.is_some() && !own.script_path.as_deref().is_some_and(is_systems),
+            None => is_script && own.arguments != script.arguments,
+        };
         let failure = if is_shell(&own.program) && !is_program
             || WRAPPERS.contains(&own.name()) && code != TIMED_OUT
+            || own.name() == "find" && inherited.is_some()
         {
-            self.inherited.remove(&process)?
+            let passed_on = inherited.filter(|it| it.is_direct || it.failure.code == code);
+            let lacks_a_file = self.lacking.contains(&process);
+            let own_failure = lacks_a_file.then(|| Failure { program: own.name().into(), code });
+            passed_on.map(|it| it.failure).or(own_failure)?
         } else {
             let given = own.arguments.get(usize::from(own.script_path.is_some())..);
             let program = own.script_path.as_ref().unwrap_or(&own.program);
+            let is_silenced = output.map_or_else(|| is_silenced(call.thread), |it| it.is_silenced);
             let is_expected = is_systems(program)
                 && (matches!(given, Some([only]) if only == "-v")
-                    || (output.is_silenced || is_excused(&Wording::of(parent, view), own.name()))
+                    || (is_silenced
+                        || is_excused(&script, &own.called)
+                        || is_followed_by(&script, &own.called, &["&&"]))
                         && code != TIMED_OUT
                         && !is_interpreter(&own.program)
                         && !DECODERS.contains(&own.name()));
             (!is_answer(&own, code) && !is_expected && !has_no_reader(call)).then_some(())?;
             Failure { program: program.file_name()?.to_string_lossy().into(), code }
         };
-        self.pass_on(failure, output.pipe, parent, view);
+        let pipe = output.map(|output| output.pipe);
+        let is_direct = pipe.is_some() && pipe == pipe_at(parent, 1);
+        // With its output elsewhere, it may have been a test.
+        let handlers: &[&str] = if is_direct { &["||"] } else { &["||", "&&"] };
+        let names = [&failure.program, &own.called];
+        if !names.iter().any(|name| is_followed_by(&script, name, handlers)) {
+            self.inherited.insert(parent, Inherited { failure: failure.clone(), is_direct });
+        }
+        let is_hidden = !is_direct
+            && is_shell(&script.program)
+            && !script.mentions(&["pipefail", "PIPESTATUS", "pipestatus"]);
+        self.failures.extend(pipe.filter(|_| is_hidden).map(|pipe| (pipe, failure)));
         Some(())
-    }
-
-    fn pass_on(&mut self, failure: Failure, pipe: u64, parent: Pid, view: &View) {
-        if pipe_at(parent, 1) == Some(pipe) {
-            self.inherited.insert(parent, failure);
-            return;
-        }
-        let script = Wording::of(parent, view);
-        if is_shell(&script.program) && !script.mentions(&["pipefail", "PIPESTATUS", "pipestatus"])
-        {
-            self.failures.push((pipe, failure));
-        }
     }
 
     /// The first failure that a pipeline has hidden. A pipe that nobody has as its input is the shell's
@@ -189,13 +225,45 @@ fn is_excused(script: &Wording, tool: &str) -> bool {
 
 impl Output {
     fn of(process: Pid) -> Option<Self> {
-        let pipe = pipe_at(process, 1)?;
-        let complaints = fs::read_link(format!("/proc/{}/fd/2", process.as_raw_nonzero()));
-        Some(Self {
-            pipe,
-            is_silenced: complaints.is_ok_and(|path| path == Path::new("/dev/null")),
-        })
+        Some(Self { pipe: pipe_at(process, 1)?, is_silenced: is_silenced(process) })
     }
+}
+
+fn is_silenced(process: Pid) -> bool {
+    let complaints = fs::read_link(format!("/proc/{}/fd/2", process.as_raw_nonzero()));
+    complaints.is_ok_and(|path| path == Path::new("/dev/null"))
+}
+
+/// Whether this reader wants no more than a first line.
+fn only_tests(reader: &Wording) -> bool {
+    let options = reader.arguments.join(" ") + " ";
+    match reader.name() {
+        "grep" => {
+            reader.has_option('q')
+                || reader.mentions(&["--quiet", "--silent"])
+                || ["m1 ", "m 1 "].iter().any(|once| options.contains(once))
+        }
+        "head" => ["-1 ", "-n1 ", "-n 1 ", "-c 1 "].iter().any(|one| options.starts_with(one)),
+        _ => false,
+    }
+}
+
+/// Whether the script names the program, and follows each command that does with one of these operators
+/// and with something else than its own end.
+fn is_followed_by(script: &Wording, program: &str, operators: &[&str]) -> bool {
+    let code = script.shell_code().join("\n").replace("\\\n", " ");
+    let names_it = |word: &str| word.rsplit('/').next() == Some(program);
+    let mut uses = code.lines().filter(|line| words_in(line).any(names_it)).peekable();
+    let is_followed = |line: &str| {
+        let after = line.rsplit_once(program).map_or("", |(_, after)| after);
+        let place = |operator: &&str| Some((after.find(operator)?, operator.len()));
+        operators.iter().filter_map(place).min().is_some_and(|(place, length)| {
+            let (command, next) = (&after[..place], &after[place + length..]);
+            !command.contains(['|', ';'])
+                && !words_in(next).any(|word| ["exit", "return", "false"].contains(&word))
+        })
+    };
+    uses.peek().is_some() && uses.all(is_followed)
 }
 
 pub(super) fn pipe_at(process: Pid, descriptor: u8) -> Option<u64> {

@@ -20,6 +20,8 @@ const MOST_SCRIPT_BYTES: u64 = 256 << 10;
 /// A process's program, its arguments, and the script that they name if it is an interpreter.
 pub(super) struct Wording {
     pub(super) program: PathBuf,
+    /// The name by which it was started, which may be that of a link.
+    pub(super) called: String,
     pub(super) arguments: Vec<String>,
     pub(super) script_path: Option<PathBuf>,
     script: String,
@@ -35,10 +37,15 @@ impl Wording {
         let mut script = Vec::new();
         let mut script_path = None;
         if is_interpreter(&program) {
-            let folder = own.join("cwd").read_link().unwrap_or_default();
+            // It may have left the folder in which it began.
+            let variables = fs::read(own.join("environ")).unwrap_or_default();
+            let first = variables.split(|&byte| byte == 0).find_map(|it| it.strip_prefix(b"PWD="));
+            let first = first.map(|folder| PathBuf::from(OsStr::from_bytes(folder)));
+            let folders = Vec::from_iter(own.join("cwd").read_link().into_iter().chain(first));
             let before_inline_code =
                 words.clone().take_while(|word| !matches!(word, [b'-', .., b'c']));
-            let mut paths = before_inline_code.map(|word| folder.join(OsStr::from_bytes(word)));
+            let mut paths = before_inline_code
+                .flat_map(|word| folders.iter().map(|folder| folder.join(OsStr::from_bytes(word))));
             if let Some((file, path)) = paths.find_map(|path| Some((view.open(&path).ok()?, path)))
             {
                 script_path = Some(path);
@@ -46,7 +53,15 @@ impl Wording {
             }
         }
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
-        Self { arguments: words.map(text).collect(), script: text(&script), script_path, program }
+        let first = line.split(|&byte| byte == 0).next().unwrap_or_default();
+        let called = name_of(OsStr::from_bytes(first).as_ref()).into();
+        Self {
+            called,
+            arguments: words.map(text).collect(),
+            script: text(&script),
+            script_path,
+            program,
+        }
     }
 
     /// Whether one of the terms is there as a whole word, outside the script's comments.
