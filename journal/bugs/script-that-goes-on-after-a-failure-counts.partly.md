@@ -7,7 +7,8 @@
 **Cause.** A shell makes the same calls for that as for `solver || true; rm -f scratch`, so it was believed.
 
 **Fix.** The script's words tell them apart. The attempt fails if a program that is not the system's fails, its shell then exits with 0, and the script cannot have acted on the status:
-it has no test, `||` or `true` from that program's first mention on, and no `$?`, function, trap, loop with a condition or sourced file anywhere (`sandbox/unheeded.rs`).
+it names the program, and has no test, `||` or `true` from that program's first mention on, and no `$?`, function, trap, loop with a condition or sourced file anywhere (`sandbox/unheeded.rs`).
+A first version also judged scripts that do not name the program, and failed sound ones whose lines lay elsewhere, as in an exported function.
 
 **What is left.** A script that has one of those, and still ignores the failure. `solver; [ -s image ] || fallback` is sound and `solver; [ -s log ] && cat image` is not, and only their author knows which file shows success.
 

@@ -211,17 +211,17 @@ impl Use {
         &self.path
     }
 
-    /// Loaders, shells and interpreters try many places in an installation's folders.
+    /// Every shell, loader, compiler and interpreter tries some places that hold no data.
     pub fn may_be_data(&self) -> bool {
-        let is_searched = |part: &std::ffi::OsStr| {
-            part.as_encoded_bytes().starts_with(b"..")
-                || ["bin", "sbin", "lib", "lib64", "include", "pyvenv.cfg"]
-                    .iter()
-                    .any(|name| part == *name)
-        };
+        let path = self.path();
+        let is_searched =
+            ["bin", "sbin"].iter().any(|name| path.with_file_name("").ends_with(name))
+                || ["/usr/local/lib", "/usr/local/include"].iter().any(|top| path.starts_with(top))
+                || path.ends_with("pyvenv.cfg");
         matches!(self.depth, Depth::Opened | Depth::Looked)
-            && self.path.is_absolute()
-            && !self.path().iter().any(is_searched)
+            && path.is_absolute()
+            && path.iter().all(|part| part != "..")
+            && !is_searched
     }
 
     /// For the variables that a node's operator gives all kernels. No host has this path.

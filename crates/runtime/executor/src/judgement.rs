@@ -29,11 +29,16 @@ use crate::{
     Error, Runner, Task,
     long_lived::STRAY_OUTPUT,
     sandbox::{Mishaps, Sandbox},
-    start, with_stderr,
+    start,
+    tracing_mode::CUT_LISTING,
+    with_stderr,
 };
 
 /// Why a kernel that has exited with 0 has failed all the same.
 fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<String> {
+    if mishaps.has_cut_listing {
+        return Some(CUT_LISTING.into());
+    }
     if mishaps.crash == Some(libc::SIGKILL) {
         return Some(
             "a process of the kernel was ended by SIGKILL, perhaps for want of memory".into(),
@@ -81,12 +86,6 @@ fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<Strin
             failure.program, failure.code
         ));
     }
-    if mishaps.has_cut_listing {
-        return Some(
-            "a signal may have cut the kernel's listing of a folder short. Give its handlers SA_RESTART"
-                .into(),
-        );
-    }
     let why = "the kernel wrote nothing. If that may be right, give --allow-empty";
     (is_empty && !allowed.empty).then(|| why.into())
 }
@@ -102,7 +101,9 @@ impl Runner {
         let mishaps = sandbox.processes.take();
         let stderr = match ran {
             // That is why it has failed.
-            Err(Error::Kernel(fault)) if mishaps.trespass.is_some() => fault,
+            Err(Error::Kernel(fault)) if mishaps.trespass.is_some() || mishaps.has_cut_listing => {
+                fault
+            }
             other => other?,
         };
         if let Some(why) = mishaps.oversight.clone().or_else(|| sandbox.trace.as_ref()?.oversight())

@@ -253,6 +253,21 @@ print(*names, sep='')";
 }
 
 #[test]
+fn an_untraced_kernel_may_list_a_folder_while_its_timer_runs() {
+    let workstation = Workstation::new();
+    let script = "import os, signal, sys
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+names = sum(len(os.listdir(sys.argv[1])) for _ in range(20_000))
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(names)";
+    workstation.write("timed.py", script);
+    workstation.run("mkdir tables; echo >tables/gain");
+    let job = "--tasks 1 --reduce concat --allow-untraced -b script=timed.py -b tables=tables";
+    workstation.expect(&format!("{job} -- /usr/bin/python3 -BS {{script}} {{tables}}"), b"20000\n");
+}
+
+#[test]
 fn the_tables_and_libraries_of_installations_under_different_prefixes_are_compared() {
     let sites = Sites::new();
     let files = ["share/solver/table", "lib/solver/libwave.so.1"];
@@ -455,15 +470,15 @@ fn so_is_one_that_the_kernel_finds_by_itself() {
 #[test]
 fn an_optional_file_that_only_the_submitting_machine_has_is_missed_in_a_folder_that_nodes_have() {
     let sites = Sites::new();
-    sites.install("apps/gain", "2\n");
+    sites.install("apps/lib/gain", "2\n");
     sites.install("apps/build/gain", "2\n");
     for site in ["north", "east", "west"] {
-        sites.at(site, "apps", &[]);
+        sites.at(site, "apps", &[("lib/other", "")]);
     }
     let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout -- ./kernel";
     sites.kernel("if [ -e $apps/apps/$1 ]; then cat $apps/apps/$1; else echo 1; fi");
-    let words = ["apps/gain on the nodes, and this machine has that file"];
-    sites.workstation.fails(&format!("{run} gain"), 1, &words);
+    let words = ["apps/lib/gain on the nodes, and this machine has that file"];
+    sites.workstation.fails(&format!("{run} lib/gain"), 1, &words);
     for name in ["absent", "build/gain"] {
         assert_eq!(sites.workstation.run(&format!("{run} {name}")), "1\n");
     }

@@ -416,7 +416,7 @@ impl LocalJob {
                 job.outside.lock().expect("no holder panics").note(&seen);
             };
             self.blocking(note).await;
-            if runners.was_disturbed(&task) {
+            if runners.was_disturbed(runner, &task, &ran) {
                 continue;
             }
             if self.blocking(Self::stamps).await? != stamps {

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use gridspan_executor::{
-    Runner, Setup, Task,
+    Error, Runner, Setup, Task,
     tracing_mode::{Mode, Tracing},
 };
 
@@ -34,10 +34,13 @@ impl Runners {
     }
 
     /// Whether the tracing has spoilt this attempt, which has ended. All later ones then run without.
-    pub fn was_disturbed(&self, task: &Task) -> bool {
+    pub fn was_disturbed(&self, runner: &Runner, task: &Task, ran: &Result<String, Error>) -> bool {
         let seen = task.sightings.lock().expect("no holder panics");
         let mut tracing = self.tracing.lock().expect("no holder panics");
-        let is_spoilt = tracing.spoils(&seen);
+        let is_spoilt = tracing.spoils(runner, &seen, ran);
+        if is_spoilt {
+            runner.stop_idle_kernels();
+        }
         if tracing.mode() != Mode::Traced {
             self.traced.stop_idle_kernels();
         }

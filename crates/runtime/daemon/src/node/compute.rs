@@ -267,9 +267,10 @@ async fn judge(
         runner.stop_idle_kernels();
         return Err(job.reads.disturb());
     }
-    if job.reads.tracing.lock().unwrap().spoils(&seen) {
+    if job.reads.tracing.lock().unwrap().spoils(runner, &seen, &ran) {
         tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
-        job.runner.lock().unwrap().take_if(|(.., runner)| runner.is_traced());
+        let mode = job.reads.mode();
+        job.runner.lock().unwrap().take_if(|(.., runner)| runner.mode() != mode);
         runner.stop_idle_kernels();
         return Err(ChunkFault::Input);
     }

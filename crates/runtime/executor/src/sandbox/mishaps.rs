@@ -156,6 +156,10 @@ impl ProcessWatch {
                 }
             }
             libc::SYS_pidfd_send_signal | libc::SYS_prctl | libc::SYS_setsid => None,
+            libc::SYS_kill if call.arguments[1] as c_int == libc::SIGKILL => {
+                seen.pipelines.note_kill(call, view);
+                return false;
+            }
             libc::SYS_write => complaint_in(call).and_then(|text| {
                 seen.pipelines.note_complaint(call, &text);
                 missed_by_dash(call, &text)

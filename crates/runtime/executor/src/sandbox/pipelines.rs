@@ -124,6 +124,15 @@ impl Pipelines {
         }
     }
 
+    /// For a process that sends `SIGKILL`. That ends `timeout` too, which then never exits.
+    pub(super) fn note_kill(&mut self, call: &Call, view: &View) {
+        if self.outputs.contains_key(&call.thread)
+            && Wording::of(call.thread, view).name() == "timeout"
+        {
+            self.note_failure(call, TIMED_OUT, view);
+        }
+    }
+
     /// For a call of `exit_group`.
     pub(super) fn note_exit(&mut self, call: &Call, view: &View) {
         if let Some(pipe) = self.inputs.remove(&call.thread).or_else(|| pipe_at(call.thread, 0)) {

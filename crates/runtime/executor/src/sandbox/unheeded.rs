@@ -22,7 +22,8 @@ const WORDS_ANYWHERE: [&str; 10] =
 
 /// With one of these at or after a program, it may decide something, or says that it does not care.
 const SIGNS_AFTER: [&str; 3] = ["||", "&&", "! "];
-const WORDS_AFTER: [&str; 8] = ["if", "then", "else", "fi", "case", "esac", "true", ":"];
+const WORDS_AFTER: [&str; 12] =
+    ["test", "[", "[[", "-q", "if", "then", "else", "fi", "case", "esac", "true", ":"];
 
 /// Scripts let these fail, and an environment may have its own in place of the system's.
 const CHORES: [&str; 10] =
@@ -69,7 +70,7 @@ impl Unheeded {
     }
 }
 
-/// If no line names the program, any may have run it.
+/// If no line names the program, lines that are not known may have run it.
 fn cannot_heed(lines: &[&str], program: &str) -> bool {
     let has = |lines: &[&str], signs: &[&str], words: &[&str]| {
         lines.iter().any(|line| {
@@ -79,10 +80,14 @@ fn cannot_heed(lines: &[&str], program: &str) -> bool {
     };
     let names_it =
         |line: &&str| words_in(line).any(|word| word.rsplit('/').next() == Some(program));
-    let first = lines.iter().position(names_it).unwrap_or(0);
+    let Some(named) = lines.iter().position(names_it) else { return false };
+    let runs_a_variable = |line: &&str| {
+        let mut commands = line.split([';', '&', '|', '(', '{']);
+        commands.any(|command| command.trim_start_matches([' ', '\t', '"']).starts_with('$'))
+    };
+    let first = lines[..named].iter().position(runs_a_variable).unwrap_or(named);
     let mut commands = lines.iter().flat_map(|line| line.split([';', '&', '|']));
-    !lines.is_empty()
-        && !commands.any(|command| command.trim_start().starts_with(". "))
+    !commands.any(|command| command.trim_start().starts_with(". "))
         && !has(lines, &SIGNS_ANYWHERE, &WORDS_ANYWHERE)
         && !has(&lines[first..], &SIGNS_AFTER, &WORDS_AFTER)
 }

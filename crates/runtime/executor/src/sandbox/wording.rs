@@ -42,8 +42,7 @@ impl Wording {
             let first = variables.split(|&byte| byte == 0).find_map(|it| it.strip_prefix(b"PWD="));
             let first = first.map(|folder| PathBuf::from(OsStr::from_bytes(folder)));
             let folders = Vec::from_iter(own.join("cwd").read_link().into_iter().chain(first));
-            let before_inline_code =
-                words.clone().take_while(|word| !matches!(word, [b'-', .., b'c']));
+            let before_inline_code = words.clone().take_while(|word| !introduces_code(word));
             let mut paths = before_inline_code
                 .flat_map(|word| folders.iter().map(|folder| folder.join(OsStr::from_bytes(word))));
             if let Some((file, path)) = paths.find_map(|path| Some((view.open(&path).ok()?, path)))
@@ -74,8 +73,8 @@ impl Wording {
 
     /// For a shell: the lines that it runs. There are none if they are not all known.
     pub(super) fn shell_code(&self) -> Vec<&str> {
-        let is_option = |word: &&String| word.starts_with('-') && word.ends_with('c');
-        let inline = self.arguments.iter().skip_while(|word| !is_option(word)).nth(1);
+        let rest = self.arguments.iter().skip_while(|word| !introduces_code(word.as_bytes()));
+        let inline = rest.skip(1).find(|word| !word.starts_with('-'));
         let is_whole =
             (self.script.len() as u64) < MOST_SCRIPT_BYTES && !self.script.contains('\0');
         let text = match self.script_path {
@@ -99,7 +98,17 @@ impl Wording {
 /// Its lines, without their comments.
 fn code_in(script: &str) -> impl Iterator<Item = &str> {
     let code = script.lines().filter(|line| !line.trim_start().starts_with('#'));
-    code.flat_map(|line| line.split(" #").next())
+    code.map(|line| {
+        let is_quoted = |end: usize| {
+            ['"', '\''].iter().any(|&quote| line[..end].matches(quote).count() % 2 == 1)
+        };
+        let comment = line.match_indices(" #").find(|&(place, _)| !is_quoted(place));
+        &line[..comment.map_or(line.len(), |(place, _)| place)]
+    })
+}
+
+fn introduces_code(option: &[u8]) -> bool {
+    matches!(option, [b'-', .., b'c']) && !option.starts_with(b"--")
 }
 
 /// Those of a line of shell.
