@@ -8,6 +8,7 @@
 
 **Fix.** It also inherits all that their kernels opened. Beyond 64 paths, the fullest folders stand for their files, and the root stands for a list of inputs that has no room.
 A file in such a folder is refused if it is older than the last of those jobs, so a loop can still replace its own output.
+A folder also stands for a name that is not UTF-8. A first version kept that name, which the replicas could not encode, and they crashed.
 
 **Test.** `an_output_spares_what_removed_jobs_have_read_however_much_that_is` in `jobs/own_files.rs`.
 

@@ -30,9 +30,11 @@ def seeded_state(generator: Any) -> Any:
     """`None` if it was never given a seed. Each kernel then draws numbers of its own."""
     if generator is _at(_GENERATORS[0]):
         is_seeded = _twister.is_seeded(generator.getstate())
-        if is_seeded is None:
+        if not is_seeded:
             parts = {part for word in _words.of_the_user() for part in word.lower().split("_")}
-            is_seeded = bool(parts & {"seed", "seeds", "reseed", "setseed", "setstate"})
+            # A state that is restored may be one that had no seed.
+            signs = {"setstate", *(("seed", "seeds", "reseed", "setseed") if is_seeded is None else ())}
+            is_seeded = bool(parts & signs)
         return generator.getstate() if is_seeded else None
     is_unseeded = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None) is not None
     return None if is_unseeded else generator.__getstate__()

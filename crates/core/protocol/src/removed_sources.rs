@@ -62,7 +62,7 @@ impl RemovedSources {
             self.others_until = self.others_until.max(removed.submitted_at);
         }
         self.others_until = self.others_until.max(its.others_until);
-        self.others.extend(others.into_iter().map(PathBuf::from).chain(its.others.iter().cloned()));
+        self.others.extend(others.into_iter().map(encodable).chain(its.others.iter().cloned()));
         self.shorten_others();
     }
 
@@ -100,6 +100,14 @@ impl RemovedSources {
     }
 }
 
+/// A `PathBuf` is encoded as text, so the nearest folder whose path is UTF-8 stands for any other.
+fn encodable(path: &Path) -> PathBuf {
+    match path.ancestors().find(|above| above.to_str().is_some()) {
+        Some(folder) if folder != path => folder.join(ANY),
+        _ => path.into(),
+    }
+}
+
 /// Returns those that there is no room for.
 fn add<'a, T: Clone + PartialEq>(
     known: &mut Vec<T>,
@@ -119,6 +127,14 @@ fn add<'a, T: Clone + PartialEq>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_path_that_is_not_text_is_remembered_by_its_folder() {
+        use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+
+        assert_eq!(encodable(OsStr::from_bytes(b"/data/s\xf8r/vp").as_ref()), Path::new("/data/*"));
+        assert_eq!(encodable("/data/vp".as_ref()), Path::new("/data/vp"));
+    }
 
     #[test]
     fn many_paths_give_way_to_their_own_folders_and_a_lone_one_stays() {

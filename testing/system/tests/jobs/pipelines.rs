@@ -35,6 +35,7 @@ fn a_failure_before_the_end_of_a_pipeline_fails_the_attempt() {
             "`solver` exited with code 3",
         ),
         ("timeout -s KILL .1 sleep 600 | cat", "`timeout` exited with code 124"),
+        ("cat absent | wc -c || exit 1", "`cat` exited with code 1"),
         ("sort <absent | cat", "exited with code"),
         ("find solver -exec ./solver {} + | cat", "`solver` exited with code 3"),
         ("./solver | head -n -1", "`solver` exited with code 3"),

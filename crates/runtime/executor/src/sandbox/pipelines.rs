@@ -217,12 +217,12 @@ pub(super) fn is_answer(program: &Wording, code: u8) -> bool {
         || matches!(given, Some([only]) if QUESTIONS.contains(&&**only))
 }
 
-/// Whether each of the script's pipelines that has this tool before its end is followed by `||`.
+/// Whether each of the script's pipelines that has this tool before its end is followed by `|| true`.
 fn is_excused(script: &Wording, tool: &str) -> bool {
     let code = script.shell_code().join("\n").replace("\\\n", " ").replace("|\n", "| ");
     let commands = code.split(['\n', ';']).flat_map(|list| {
-        let alternatives = list.matches("||").count();
-        list.split("||").enumerate().map(move |(place, command)| (command, place < alternatives))
+        let may_fail = |next: &str| matches!(first_word(next), Some("true" | ":"));
+        list.split("||").zip(list.split("||").skip(1).map(may_fail).chain([false]))
     });
     let has_tool = |command: &str| {
         let mut words = command.rsplit_once('|').into_iter().flat_map(|(start, _)| words_in(start));
@@ -230,6 +230,10 @@ fn is_excused(script: &Wording, tool: &str) -> bool {
     };
     let mut uses = commands.filter(|(command, _)| has_tool(command)).peekable();
     uses.peek().is_some() && uses.all(|(_, is_followed)| is_followed)
+}
+
+fn first_word(command: &str) -> Option<&str> {
+    words_in(command).find(|word| !word.is_empty())
 }
 
 impl Output {
@@ -268,7 +272,11 @@ fn is_followed_by(script: &Wording, program: &str, operators: &[&str]) -> bool {
         let place = |operator: &&str| Some((after.find(operator)?, operator.len()));
         operators.iter().filter_map(place).min().is_some_and(|(place, length)| {
             let (command, next) = (&after[..place], &after[place + length..]);
-            !command.contains(['|', ';'])
+            // A function such as `die` may end the script.
+            let goes_on = after[place..].starts_with("&&")
+                || matches!(first_word(next), Some("true" | ":" | "echo" | "printf" | "continue"));
+            goes_on
+                && !command.contains(['|', ';'])
                 && !words_in(next).any(|word| ["exit", "return", "false"].contains(&word))
         })
     };
