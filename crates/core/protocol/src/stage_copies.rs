@@ -29,6 +29,8 @@ pub struct Holding {
     pub away: Vec<Peer>,
     /// Why the site last failed to keep a copy of what it lacks.
     pub obstacle: Option<String>,
+    /// The site is only a reserve, and has no room for what it lacks. Nobody waits for it.
+    pub is_too_small: bool,
 }
 
 /// What is known of a site that was chosen to hold a stage.
@@ -84,7 +86,13 @@ impl StageCopies {
 
     /// Whether no wait would make another copy whole.
     pub fn is_settled(&self) -> bool {
-        let is_settled = |holder| self.has_all(holder) || matches!(holder, Holder::Dismissed);
+        let is_settled = |holder: &Holder| {
+            self.has_all(holder)
+                || matches!(
+                    holder,
+                    Holder::Dismissed | Holder::Answered(Holding { is_too_small: true, .. })
+                )
+        };
         self.is_lost || self.holders.values().all(is_settled)
     }
 
@@ -175,5 +183,31 @@ impl fmt::Display for StageCopies {
             )?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_waits_for_a_reserve_that_has_no_room() {
+        let [holder, reserve] = ["e", "a"].map(|name| name.parse::<Site>().unwrap());
+        for is_too_small in [false, true] {
+            let whole = Holding { safe: (0..4).into(), ..Holding::default() };
+            let empty = Holding { is_too_small, ..Holding::default() };
+            let copies = StageCopies {
+                user: None,
+                id: String::new(),
+                is_made: true,
+                outputs: 4,
+                holders: [(holder, Holder::Answered(whole)), (reserve, Holder::Answered(empty))]
+                    .into(),
+                is_lost: false,
+                may_be_on_nodes: false,
+            };
+            assert_eq!(copies.holds_up(holder), !is_too_small);
+            assert!(!copies.can_spare(MemberPattern { site: holder, role: None, name: None }));
+        }
     }
 }

@@ -133,10 +133,24 @@ impl Stage {
     }
 
     /// Those that should have it now, once it is made. A dismissed one is listed only if no reserve is left.
-    pub fn present_holders(&self, is_dismissed: impl Fn(Site) -> bool) -> BTreeSet<Site> {
-        let mut sites = Vec::from_iter(self.sites());
-        sites.sort_by_key(|&site| is_dismissed(site));
-        sites.into_iter().take(self.copies.max(self.holders.len())).collect()
+    /// One that `may_be_namesake` of a dismissed site holds it too, but puts no reserve out of its place.
+    pub fn present_holders(
+        &self,
+        is_dismissed: impl Fn(Site) -> bool,
+        may_be_namesake: impl Fn(Site) -> bool,
+    ) -> BTreeSet<Site> {
+        let copies = self.copies.max(self.holders.len());
+        let (dismissed, members): (Vec<_>, Vec<_>) =
+            self.sites().partition(|&site| is_dismissed(site));
+        let mut present = BTreeSet::new();
+        for site in members {
+            if present.iter().filter(|&&site| !may_be_namesake(site)).count() < copies {
+                present.insert(site);
+            }
+        }
+        let lacking = copies.saturating_sub(present.len());
+        present.extend(dismissed.into_iter().take(lacking));
+        present
     }
 
     /// Nobody knows which nodes those would be, so the site cannot be sure that it lacks a chunk.
@@ -384,5 +398,31 @@ impl Divisible {
 
     pub fn earlier_mut(&mut self) -> impl Iterator<Item = &mut Earlier> {
         self.survey.earlier.iter_mut().chain(self.chain.files.values_mut())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reserve_takes_a_dismissed_holders_place_and_keeps_it_if_the_name_is_used_again() {
+        let sites = |names: &str| {
+            Vec::from_iter(names.chars().map(|name| name.to_string().parse::<Site>().unwrap()))
+        };
+        let stage = Stage::new(BTreeSet::from_iter(sites("de")), sites("ba"), Split::File);
+        for (dismissed, again, holders) in [
+            ("", "", "de"),
+            ("d", "", "be"),
+            ("deb", "", "ad"),
+            ("", "d", "bde"),
+            ("", "de", "abde"),
+        ] {
+            let present = stage.present_holders(
+                |site| sites(dismissed).contains(&site),
+                |site| sites(again).contains(&site),
+            );
+            assert_eq!(present, BTreeSet::from_iter(sites(holders)), "{dismissed}, {again}");
+        }
     }
 }

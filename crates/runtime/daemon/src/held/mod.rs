@@ -133,7 +133,14 @@ pub fn whole_at(fabric: &Fabric, earlier: &Earlier) -> BTreeSet<Site> {
 /// The sites that should now have a finished stage.
 pub fn holders_of(fabric: &Fabric, keeping: &Keeping) -> BTreeSet<Site> {
     let stage = keeping.stage.as_ref();
-    stage.map(|stage| stage.present_holders(|site| is_dismissed(fabric, site))).unwrap_or_default()
+    let known = fabric.credentials().membership();
+    // A name is used again only after its whole site has been revoked.
+    let may_be_namesake = |site| {
+        let whole = gridspan_model::membership::MemberPattern { site, role: None, name: None };
+        known.iter().flat_map(|known| &known.revocations).any(|record| record.whom == whole)
+    };
+    let is_dismissed = |site| is_dismissed(fabric, site);
+    stage.map(|stage| stage.present_holders(is_dismissed, may_be_namesake)).unwrap_or_default()
 }
 
 /// Part of a saved blob, from the nearest replica that has it.

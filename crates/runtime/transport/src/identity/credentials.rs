@@ -180,7 +180,8 @@ impl Credentials {
             return Err(IdentityError::invalid("the new certificate", "it is not this member's"));
         }
         *self.shared.certified.write() = certified;
-        self.keep(CERTIFICATE_FILE, &pem)
+        // The home's new key would not fit it.
+        if self.has_been_replaced() { Ok(()) } else { self.keep(CERTIFICATE_FILE, &pem) }
     }
 
     /// Takes up a certificate that another process has renewed in the same home.
@@ -440,7 +441,12 @@ mod tests {
             issue().save(home.path()).unwrap_err();
             fs::remove_dir(&file).unwrap();
             fs::rename(&aside, &file).unwrap();
-            assert!(!Credentials::load(home.path()).expect(name).has_been_replaced());
+            let earlier = Credentials::load(home.path()).expect(name);
+            assert!(!earlier.has_been_replaced());
+
+            issue().save(home.path()).unwrap();
+            earlier.adopt_certificate(earlier.certificate_pem()).unwrap();
+            Credentials::load(home.path()).expect("a renewal of the earlier key is not saved");
         }
     }
 }

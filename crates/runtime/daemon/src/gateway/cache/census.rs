@@ -6,7 +6,10 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use gridspan_model::{Digest, Peer, User, job::Blob};
+use gridspan_model::{
+    Digest, Peer, User,
+    job::{Blob, Keeping},
+};
 use gridspan_protocol::{
     cache::{Host, Request},
     stage_copies::Holding,
@@ -23,6 +26,8 @@ pub struct Census {
     user: User,
     dataset: u64,
     listed: BTreeMap<Host, BTreeSet<Digest>>,
+    /// What the gateways that count could still take.
+    room_bytes: u64,
 }
 
 /// Whether a stage's output is safe on the host. A node may leave for good at any time.
@@ -55,10 +60,15 @@ impl Census {
     pub async fn take(context: &Context, user: User, dataset: u64) -> Self {
         let ask = |host| list(context, host, Some(vec![kept::file_key(user, dataset)]));
         let answers = ask_each(hosts(context), INTER_SITE_STALL, ask).await;
+        let rooms =
+            answers.iter().filter(|(host, _)| counts(context, *host)).map(|(_, (room, _))| room);
+        let room_bytes = rooms
+            .map(|room| room.free_bytes.saturating_add(room.evictable_bytes))
+            .fold(0, u64::saturating_add);
         let listed = answers.into_iter().map(|(host, (_, entries))| {
             (host, entries.into_iter().map(|(_, version)| version.digest).collect())
         });
-        Self { user, dataset, listed: listed.collect() }
+        Self { user, dataset, listed: listed.collect(), room_bytes }
     }
 
     /// For a stage that has no receipts yet: also what the gateways have of it, in the order of the digests.
@@ -102,7 +112,23 @@ impl Census {
             counted: counted.iter().filter_map(peer).collect(),
             away: away(context, &present),
             obstacle: None,
+            is_too_small: false,
         }
+    }
+
+    /// For a finished stage. Nobody has chosen a reserve, or looked at its room.
+    pub fn holding_of(&self, context: &Context, keeping: &Keeping, outputs: &[Blob]) -> Holding {
+        let mut holding = self.holding(context, outputs);
+        let site = context.fabric.peer().site;
+        let is_reserve = keeping.stage.as_ref().is_some_and(|stage| !stage.holders.contains(&site));
+        let lacking = holding.safe.gaps(0..outputs.len() as u64).into_iter().flatten();
+        let lacking_bytes: u64 = lacking.map(|number| outputs[number as usize].bytes).sum();
+        if is_reserve && holding.away.is_empty() && lacking_bytes > self.room_bytes {
+            holding.is_too_small = true;
+            holding.obstacle =
+                Some(format!("its gateways' caches lack room for {lacking_bytes} bytes"));
+        }
+        holding
     }
 
     /// Reads every copy of these outputs, and forgets those that do not read back sound.

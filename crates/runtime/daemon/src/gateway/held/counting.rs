@@ -38,11 +38,14 @@ pub async fn holding(
     if scrutiny == Scrutiny::Read {
         census.read(context, &outputs).await;
     }
-    let holding = census.holding(context, &outputs);
+    let holding = census.holding_of(context, &stage.keeping, &outputs);
     if holding.safe.count() < outputs.len() as u64 {
         context.upkeep.hurry();
     }
-    Ok(Holding { obstacle: context.upkeep.obstacle(stage.job), ..holding })
+    Ok(Holding {
+        obstacle: holding.obstacle.clone().or_else(|| context.upkeep.obstacle(stage.job)),
+        ..holding
+    })
 }
 
 /// Nobody looks after a stage that is not made yet, so a dismissal's count also has the gateways that

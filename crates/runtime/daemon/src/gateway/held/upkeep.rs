@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
     JobId, Needs, Peer, Priority, Route, Site,
     export::Access,
-    job::{Blob, ChunkLocation, Held, SiteFile},
+    job::{Blob, ChunkLocation, Held, Keeping, SiteFile, Stage},
 };
 use gridspan_protocol::{
     call::Read,
@@ -30,7 +30,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::until_gone;
+use super::{keeping_of, until_gone};
 use crate::{
     gateway::{
         Context, buffer,
@@ -106,7 +106,7 @@ pub async fn keep_stages_whole(context: Arc<Context>) {
                 let holding = Holding { context: &context, stage: &stage };
                 tokio::select! {
                     () = holding.keep_whole() => {}
-                    () = holding.until_removed() => {}
+                    () = holding.until_changed() => {}
                 }
             });
             tasks.insert(job, AbortOnDropHandle::new(task));
@@ -139,9 +139,19 @@ impl Holding<'_> {
             .collect()
     }
 
-    async fn until_removed(&self) {
-        let dataset = kept::dataset(self.stage.user, &self.stage.keeping);
-        while !kept::is_removed(self.context, &dataset).await {
+    /// Returns once the stage is removed or withdrawn, or its export's rules have changed its holders.
+    async fn until_changed(&self) {
+        let NamedStage { user, keeping, .. } = self.stage;
+        let sites = |keeping: &Keeping| Vec::from_iter(keeping.stage.iter().flat_map(Stage::sites));
+        let is_same = |now: Keeping| {
+            now.dataset == keeping.dataset
+                && now.may_lie_at(self.context.fabric.peer().site)
+                && sites(&now) == sites(keeping)
+        };
+        while keeping_of(self.context, *user, &keeping.job)
+            .await
+            .map_or(true, |now| now.is_some_and(is_same))
+        {
             sleep(LEAST_PAUSE).await;
         }
     }
@@ -175,7 +185,7 @@ impl Holding<'_> {
             next_read = next_read.max(now);
             census.read(context, &due).await;
             census.drop_spares(context, &outputs).await;
-            let holding = census.holding(context, &outputs);
+            let holding = census.holding_of(context, &stage.keeping, &outputs);
             if holding.away.is_empty() {
                 all_present_at = now;
             }
@@ -192,7 +202,9 @@ impl Holding<'_> {
             let may_be_restarting =
                 !holding.away.is_empty() && now - all_present_at < 2 * LEAST_PAUSE;
             let is_resting = refused.as_ref().is_some_and(|(_, at, pause)| at.elapsed() < *pause);
-            if !(lacking.is_empty() || may_be_restarting || is_resting) {
+            // A part would only fill its cache.
+            let declines = holding.is_too_small && holding.found.is_empty();
+            if !(lacking.is_empty() || may_be_restarting || is_resting || declines) {
                 let outcome = self.restore(lacking, Instant::now() + least_pause).await;
                 let mut obstacles = context.upkeep.obstacles.lock().unwrap();
                 let pause = refused.take().map_or(least_pause, |(.., pause)| 2 * pause);
