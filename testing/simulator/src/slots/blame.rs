@@ -306,6 +306,26 @@ fn a_job_waits_for_its_one_sound_site_while_ranks_have_the_nodes_there() {
 }
 
 #[test]
+fn broken_jobs_that_wait_for_a_site_with_ranks_hold_up_no_sound_one() {
+    let mut world = consortium(&[2; 3], 1);
+    let others = [1, 2].map(|site| world.at(site, Role::Node)).concat();
+    world.kill_all(others, Death::Killed, None, Some(seconds(8.0)));
+    world.run_for(seconds(2.0));
+    crate::chaos::mpi::arrive_as(&mut world, Duration::ZERO, |program, _| {
+        (program.ranks, program.fails_at, program.step_time) = (2, None, seconds(4.0));
+        (program.checkpoints, program.steps_a_checkpoint) = (1, 1000);
+    });
+    world.run_for(seconds(10.0));
+    for name in ["ada.typo", "ada.another"] {
+        Submission { doomed: (0..100).collect(), ..job(name, 100, 0.1) }.follow(&mut world);
+    }
+    job("ada.sound", 100, 0.1).follow(&mut world);
+    world.saves_within("ada.sound", 60.0);
+    let why = world.job_record_of("ada.typo").progress.waiting_for.unwrap_or_default();
+    assert!(why.contains("the kernel has failed, last on"), "{why}");
+}
+
+#[test]
 fn a_new_scheduler_waits_for_the_one_sound_site_that_has_gone_with_the_old() {
     let mut world = consortium(&[2; 3], 1);
     let scheduler = world.victims(Victim::Scheduler, None, None)[0];

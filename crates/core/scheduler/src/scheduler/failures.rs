@@ -310,10 +310,18 @@ impl ScheduledJob {
             && self.ledger.unstarted().ranges().flatten().all(has_failed)
     }
 
-    /// Tells of a site that is to try a failed chunk once its ranks have ended.
+    /// Tells of a site that is to try a failed chunk once its ranks have ended, if the kernel works at no
+    /// other.
     pub(super) fn awaited_ranks(&self) -> Option<String> {
         let site = self.failures.lent.first().filter(|_| self.failures.deadline.is_some())?;
-        Some(format!("a chunk has failed at the other sites, and ranks have the nodes of {site}"))
+        if self.shares.values().any(|share| share.can_try() && share.record() == Record::Proven) {
+            return None;
+        }
+        let mut given_up = self.shares.values().flat_map(|share| share.report.given_up.values());
+        let last = given_up.find_map(|chunk| chunk.last.as_ref())?;
+        Some(format!(
+            "ranks have the nodes of {site}, and at the other sites the kernel has failed, last on {last}"
+        ))
     }
 
     /// Tells of a chunk that has failed, and whose attempt at another site is taking long.

@@ -18,7 +18,7 @@ pub struct Stall {
     pub lost_source: Option<Site>,
     since: Option<Time>,
     pub is_lasting: bool,
-    /// Since when no site has had a slot for it, for another reason than ranks.
+    /// Since when no site has had a slot for it. Ranks count as the reason only if it has failed elsewhere.
     slotless_since: Option<Time>,
     has_lasting_lack_of_slots: bool,
     /// It has been parked before it had written anything, so it must reserve its room again.
@@ -94,6 +94,7 @@ impl ScheduledJob {
             && self.has_work_left()
             && self.present().all(|(_, share)| share.report.dispatched == 0)
             && (self.present().all(is_closed) || !sites.have_nodes_for(view, needs));
+        let lacks_slots = lacks_slots || self.awaited_ranks().is_some();
         let since = lacks_slots.then(|| self.stall.slotless_since.unwrap_or(now));
         self.stall.slotless_since = since;
         self.stall.has_lasting_lack_of_slots = since.is_some_and(|since| now - since >= ABSENCE);
