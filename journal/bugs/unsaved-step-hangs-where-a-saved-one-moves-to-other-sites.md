@@ -7,6 +7,7 @@
 **Cause.** A step became a job when a site was late, and a site was late only once another had finished.
 
 **Fix.** The first site is late after eight times as long as the lease's longest step so far, and no sooner than after 30 s.
+At first a long step then failed if the replicas had no room for it as a job. It now runs again as a step, with no limit. That case has no test yet.
 
 **Test.** `test_an_unsaved_step_that_hangs_at_the_leases_only_site_ends_at_the_others`.
 

@@ -99,6 +99,14 @@ impl Step {
     }
 }
 
+impl Harvest {
+    fn finish(self, step: &Step, sink: &mut impl Write) -> Result<(), Error> {
+        let parts = Vec::from_iter(self.arrived.lock().unwrap().values().copied());
+        let failed = |error| Error::Failed(format!("job {} failed: {error}", step.id()));
+        self.partials.finish(&parts, sink).map(drop).map_err(failed)
+    }
+}
+
 impl Lease {
     fn note_step(&self, began: Instant) {
         let longest = &mut *self.longest_step.lock().unwrap();
@@ -172,18 +180,27 @@ impl Client {
         step: &Step,
         sink: &mut impl Write,
     ) -> Result<(), Error> {
-        let harvest = self.harvest(lease, step).await.ok();
-        let unconfirmed =
-            Vec::from_iter(harvest.iter().flat_map(|harvest| harvest.unconfirmed.clone()));
-        if let Some(Harvest { partials, arrived, _folder, .. }) =
-            harvest.filter(|_| unconfirmed.is_empty())
-        {
-            let parts = Vec::from_iter(arrived.into_inner().unwrap().into_values());
-            let failed = |error| Error::Failed(format!("job {} failed: {error}", step.id()));
-            return partials.finish(&parts, sink).map(drop).map_err(failed);
-        }
+        let patience = patience_after(*lease.longest_step.lock().unwrap());
+        let began = Instant::now();
+        let unconfirmed = match self.harvest(lease, step, patience).await {
+            Ok(harvest) if harvest.unconfirmed.is_empty() => return harvest.finish(step, sink),
+            other => other.ok().map(|harvest| harvest.unconfirmed),
+        };
+        let may_be_only_long = unconfirmed.is_none() && began.elapsed() >= patience;
         self.renew(lease).await?;
-        self.run_as_job(lease, step, unconfirmed, sink).await
+        match self.submit_as_job(step).await {
+            Ok(()) => self.follow_as_job(lease, step, unconfirmed.unwrap_or_default(), sink).await,
+            // A job needs room on the replicas, and a step does not.
+            Err(refusal @ Error::Invalid(_)) if may_be_only_long => {
+                step.progress.lock().unwrap().computed = 0;
+                let harvest = self.harvest(lease, step, Duration::MAX).await.ok();
+                harvest
+                    .filter(|harvest| harvest.unconfirmed.is_empty())
+                    .ok_or(refusal)?
+                    .finish(step, sink)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Stops and removes the job that the step has become, if it has.
@@ -193,7 +210,12 @@ impl Client {
         }
     }
 
-    async fn harvest(&self, lease: &Lease, step: &Step) -> Result<Harvest, Error> {
+    async fn harvest(
+        &self,
+        lease: &Lease,
+        step: &Step,
+        mut patience: Duration,
+    ) -> Result<Harvest, Error> {
         let shares = step.shares(lease.grant()?)?;
         let has_one_site = shares.values().filter(|share| !share.is_empty()).count() == 1;
         let work = &step.work;
@@ -221,7 +243,6 @@ impl Client {
         let mut parts = FuturesUnordered::from_iter(shares.into_iter().map(run));
 
         let began = Instant::now();
-        let mut patience = patience_after(*lease.longest_step.lock().unwrap());
         let mut register = Compared::default();
         // A site drops the step's files when its connection closes.
         let mut connections = Vec::new();
@@ -287,17 +308,20 @@ impl Client {
         }
     }
 
+    async fn submit_as_job(&self, step: &Step) -> Result<(), Error> {
+        self.upload_carried(&step.carried, step.carried.blobs()).await?;
+        *step.may_be_a_job.lock().unwrap() = true;
+        job_in(self.change(Request::Submit(step.spec.clone())).await?, step.id()).map(drop)
+    }
+
     /// A job that fails is kept, with its kernels' messages.
-    async fn run_as_job(
+    async fn follow_as_job(
         &self,
         lease: &Lease,
         step: &Step,
         mut unconfirmed: Vec<(u128, u128)>,
         sink: &mut impl Write,
     ) -> Result<(), Error> {
-        self.upload_carried(&step.carried, step.carried.blobs()).await?;
-        *step.may_be_a_job.lock().unwrap() = true;
-        job_in(self.change(Request::Submit(step.spec.clone())).await?, step.id())?;
         let began = Instant::now();
         let note = |status: &JobStatus| {
             step.progress.lock().unwrap().clone_from(&status.job_record.progress)

@@ -87,6 +87,11 @@ pub fn fetch(
         let (context, job) = (&context, &job);
         let place_from = |from: Peer| async move {
             let (whole, path) = (0..read.bytes(), read.file.path.clone());
+            // Its own site needs no gateway for a chunk that is too large for one.
+            let stays_in_file = stays_in_file
+                || is_exported
+                    && read.file.site == me.site
+                    && buffer::require_room_somewhere(context, read.bytes(), "").await.is_err();
             if !stays_in_file {
                 // A changed chunk is cached on the host that has its old version, and replaces that.
                 // Otherwise a later job might find the old one.
