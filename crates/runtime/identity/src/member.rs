@@ -152,7 +152,11 @@ async fn apply(
     );
     let credentials = Credentials::new(root, certificate, key)?;
     credentials.adopt_membership(&membership)?;
-    Ok(Home { config: overlay(config, settings.parse()?)?, credentials })
+    let mut settings = overlay(config, settings.parse()?)?;
+    if matches!(credentials.peer().role, Role::Replica | Role::Store) {
+        settings.ports = config.ports.or(settings.ports);
+    }
+    Ok(Home { config: settings, credentials })
 }
 
 /// Gets a new certificate for the same key, and the latest membership.

@@ -32,7 +32,12 @@ pub(super) fn advance(
             // Without its receipts nobody can count or read it. It is reported as a lost file.
             let next = stages.find(|(job, entry)| {
                 let receipts = entry.ending.as_ref().and_then(|ending| ending.outcome.result());
-                !known.contains(job) && !receipts.is_some_and(|blob| view.scrubber.is_lost(&blob))
+                let has_nothing = entry.resumable().is_some()
+                    && !entry.kept.is_salvaging
+                    && entry.salvaged_chunks() == 0;
+                !has_nothing
+                    && !known.contains(job)
+                    && !receipts.is_some_and(|blob| view.scrubber.is_lost(&blob))
             });
             return found(next.map(|(job, _)| job));
         }

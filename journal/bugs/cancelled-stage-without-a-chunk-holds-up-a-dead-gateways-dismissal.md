@@ -1,0 +1,13 @@
+# A cancelled stage without a chunk held up a dead gateway's dismissal
+
+**Found by** an independent test of the reserves and renewals.
+
+**Seen.** It took `--abandon-results`.
+
+**Cause.** The fix that counts unfinished stages could not know what the gateway had.
+
+**Fix.** A stopped stage that has saved nothing is not counted.
+
+**Test.** None in the project: the script that showed it was run again.
+
+**Cost.** None.
