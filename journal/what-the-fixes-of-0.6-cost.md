@@ -6,6 +6,8 @@
 | --- | --- |
 | f110f994, which is 0.5.0 | 1.083, 1.063, 1.066 |
 | a5b44a88 | 1.067, 1.071, 1.068 |
+| f110f994, in turn with the next | 1.087, 1.063, 1.064 |
+| 3a2b50ba | 1.068, 1.066, 1.066 |
 
 At a5b44a88, one run of `bad-night` took 1.177 floors and one of `ring` 1.090. Neither ran in turn with 0.5.0.
 

@@ -55,6 +55,11 @@ And a snapshot that was taken **while the process ran**. Take two histories, in 
 In the first, a was frozen meanwhile. In the second, it ran on, saved a job with c, and was then put back to the moment of the freeze. The memory and disks of a and b are the same in both, and so is every message between them.
 In the first they must go on, since two of three run. In the second they must not. Only the hypervisor knows which it is. A restart after such a snapshot changes nothing, since no start lies between.
 
+## A damaged log after a power cut
+
+If all three machines restart and one has a damaged log, the other two wait. They could go on once the third has answered under a new identity, since waiting will teach them no more.
+But a job that was saved on the damaged log and one other is then lost with no sign if that other disk is old, and after a restart of its machine nothing shows that it is not. A loss is worse than a wait, so `--trust-disk` stays the operator's word. This was reasoned, and not built.
+
 ## A site with half of the votes
 
 With replicas placed 2, 1 and 1, the loss of the first site stops the consortium. Taking one of its votes away would make three voters at three sites, which survive any site's loss.
