@@ -3,6 +3,7 @@
 import importlib
 import re
 import sys
+import traceback
 import warnings
 from typing import Any, NamedTuple
 
@@ -59,7 +60,12 @@ class _Named(type):
     """Stands for the category of this name, so that no package is imported for a filter's sake."""
 
     def __subclasscheck__(cls, kind: type) -> bool:
-        return cls.__name__ in map(_name_of, kind.__mro__)
+        return cls.__name__ in map(_name_of, kind.__mro__) and not _is_importing()
+
+
+def _is_importing() -> bool:
+    """The program has usually loaded the module already, and would get no warning from importing it again."""
+    return any(frame.f_code.co_name == "_find_and_load" for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
 def _name_of(kind: type) -> str:

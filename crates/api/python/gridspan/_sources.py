@@ -28,7 +28,8 @@ _WITHOUT_SETTINGS = frozenset({*sys.stdlib_module_names, "numpy", "cloudpickle"}
 ARGUMENT_READERS = re.compile(r"argv|parse_(known_)?(intermixed_)?args")
 # The functions that find a module by its name.
 IMPORTERS = frozenset({"import_module", "find_spec", "__import__"})
-_ASKS_FOR_FILES = {"exists", "is_file", "isfile", "is_dir", "isdir", "glob", "rglob", "FileNotFoundError", "OSError"}
+_ASKS_FOR_FILES = {"exists", "is_file", "isfile", "is_dir", "isdir", "glob", "rglob"}
+_ASKS_FOR_FILES |= {"FileNotFoundError", "OSError", "IOError", "EnvironmentError", "Exception"}
 
 
 class Copies:

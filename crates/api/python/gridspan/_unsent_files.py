@@ -2,6 +2,7 @@
 
 import fnmatch
 import functools
+import inspect
 import os
 import sys
 import tempfile
@@ -112,7 +113,9 @@ def _is_handed_over(path: str, frame: FrameType, own: Collection[str]) -> bool:
     """Whether the user's code gave this path to the package that is running. Packages also look for files of their own."""
     while frame.f_back and str(frame.f_back.f_globals.get("__name__")).partition(".")[0] not in own:
         frame = frame.f_back
-    held = list(frame.f_locals.values()) if frame.f_back else []
+    arguments = inspect.getargvalues(frame)
+    names = [*arguments.args, arguments.varargs, arguments.keywords] if frame.f_back else []
+    held = [value for name, value in arguments.locals.items() if name in names]
     held += [part for value in held if type(value) is tuple for part in value]
     held += [part for value in held if type(value) is dict for part in value.values()]
     return any(os.path.abspath(value) == path for value in held if type(value) is str or issubclass(type(value), Path))

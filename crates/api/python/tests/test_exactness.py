@@ -204,6 +204,24 @@ PROGRAMS = {
     ),
     "an optional file that a package opens": ("from solver import look", {**LOADED, "gains.txt": "2"}, "gains.txt, which"),
     "an optional file that a package does not find": ("from solver import look", LOADED, None),
+    "an optional file that a package does not find, with another handler": (
+        "from solver import look",
+        {"solver.py": LOADED["solver.py"].replace("OSError", "IOError")},
+        None,
+    ),
+    "an optional library that a package does not find": (
+        "from solver import look",
+        {
+            "solver.py": "import numpy.ctypeslib, os\ndef look():\n"
+            "    try: return numpy.ctypeslib.load_library('libfast', os.path.dirname(__file__))\n    except OSError: return 1"
+        },
+        None,
+    ),
+    "an import that warned before warnings were errors": (
+        "import rocks\ndel rocks\ndef look():\n    import rocks\n    return rocks.V",
+        {"site-packages/rocks.py": "import warnings\nwarnings.warn('old')\nV = 1"},
+        None,
+    ),
     "an optional module that is sought by its name": (
         "import importlib.util, solver\nlook = lambda: (solver.gain(), bool(importlib.util.find_spec('other')))",
         {
