@@ -18,8 +18,7 @@ def shot(chunk):
 with gridspan.lease(slots=4) as lease:
     while len(lease.sites) < 3:
         time.sleep(0.1)
-    step = lease.submit(shot, save=False, tasks=4, dtype="i8", shape=1, software=False)
-    print(step.exception() or step.result())
+    print(lease.submit(shot, save=False, tasks=4, dtype="i8", shape=1, software=False).result())
 """
 
 
@@ -31,8 +30,6 @@ def test_an_unsaved_step_does_not_mix_sites_that_differ_in_its_chunks_own_tables
 
         lab("up", Path(__file__).parents[1] / "sites.toml", "--hosts", "1")
         try:
-            said = lab("exec", "north", "--", "timeout", "300", sys.executable, "-c", PROGRAM)
-            # The result has one version, or the job fails by the file's name.
-            assert said == b"[4]\n" or b"is missing there, and north has it" in said, said
+            assert lab("exec", "north", "--", "timeout", "300", sys.executable, "-c", PROGRAM) == b"[4]\n"
         finally:
             lab("down")

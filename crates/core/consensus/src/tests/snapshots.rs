@@ -95,6 +95,27 @@ fn a_snapshot_loses_nothing_at_whatever_instant_the_machine_goes_back() {
 }
 
 #[test]
+fn a_snapshot_that_names_a_tie_breaker_loses_nothing_with_the_other_replica() {
+    for (named, other) in [(1, 2), (2, 1)] {
+        let mut world = settled(3, 0);
+        world.has_stopped_clock = true;
+        world.partition(&[other]);
+        world.run(5000);
+        let snapshot = world.snapshot(0);
+        assert_eq!(snapshot.0.as_ref().unwrap().header.tie_breaker, Some(peer(named)));
+        world.go_back(0, &snapshot);
+        world.commit(2);
+        world.partition(&[named]);
+        world.go_back(0, &snapshot);
+        world.run(30_000);
+        assert_eq!(world.leader(), None);
+        world.cut.clear();
+        world.commit(3);
+        assert_eq!(world.history, [1, 2, 3]);
+    }
+}
+
+#[test]
 fn two_of_three_go_on_whenever_one_is_killed_again_as_it_starts() {
     for gone in 0..3 {
         let mut world = settled(3, 0);
