@@ -60,7 +60,8 @@ def guard(copies: Path, unsent: Collection[str], nonexistent: Collection[str], o
             _refuse(f"the file {name} is not sent to the nodes")
         if any(module.startswith(_SEEKERS_OF_CODE) for module in modules):
             return
-        if modules[-1].partition(".")[0] not in own and not _is_handed_over(full[:-1], callers[-1], own):
+        # The modules' own folder is on `sys.path`, so a package may list it whatever it was given.
+        if modules[-1].partition(".")[0] not in own and not (name and _is_handed_over(full[:-1], callers[-1], own)):
             return
         if is_listing and not name:
             _refuse("the files beside your modules are not sent to the nodes")
