@@ -40,3 +40,23 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `test_an_unsaved_step_has_the_bits…` | once | An earlier test's job still held slots, and it demanded certain sites. | It repeats the step until that has run directly. |
 | `narrow_chunks_do_not_starve…` | once, at a load of 570 | **Not found.** One of eight node sets ran, and then none for 65 s while the other job had the nodes. A slow first chunk may have used up its share. | It runs in the quiet lane. |
 | `a_site_and_its_replica_take_the_place…` | 1 of 5, at a load of 570 | The site was credited with 45 chunks and later with 42. At least three of its first had also run elsewhere, which fits a new scheduler giving them to the other site. **Not proved.** | It runs in the quiet lane. |
+
+## A second reading of the changed tests
+
+Somebody who wrote none of them read these changes, and ran nothing. They are still weaker than what they replaced:
+
+| test | what it no longer shows |
+| --- | --- |
+| `a_cancelled_job_saves_what_it_can…` | a small file |
+| two tests of a model's broadcast | waste under 45%, where the payload is 1.02 copies |
+| `a_sites_nodes_pass_a_file_on…` | how many copies come from the gateways |
+| `a_ranks_last_output…` | the shared folder |
+| the test of an untraceable kernel | a 32-bit call |
+| `a_browser_shows…` | a busy machine |
+| `jobs_with_faults_leave_no…` | that the accounts stay small |
+| `test_an_unsaved_step_has_the_bits…` | how often steps run directly |
+| the tests of upgrades | an upgrade under load between two different codes |
+| `nodes_that_may_open_only_1024_files…` | a node that outlives a lack of descriptors, though it now takes more files |
+| `a_gateway_hands_over_a_stage_that_is_still_being_made` | that the stage is unfinished |
+
+The simulator's time for tidying and the repeated submission in `only_the_outputs_of_a_lost_site…` are weaker too, but were judged right.

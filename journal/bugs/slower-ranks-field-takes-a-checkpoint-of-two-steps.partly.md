@@ -10,6 +10,8 @@
 
 To count the late field to the finished step would keep the checkpoint, but is wrong for a rank that had nothing to write and is first in the next step. If the late rank is the only one with such a file, nothing tells it from an early one.
 
+**What is left.** Its script still gave the wrong fields in five runs of five on real processes after this fix. The cause of that has not been found.
+
 **Test.** `a_slower_ranks_field_is_never_saved_a_step_behind` in `crates/core/folder/src/tests/cuts.rs` tries every order of five steps.
 
 **Cost.** A program whose rank is late at every step gets no checkpoint, and its log says to add a barrier.
