@@ -29,7 +29,7 @@ pub struct RemovedSources {
     pub uploaded_from: Vec<PathBuf>,
     /// What their commands named, and their kernels read.
     pub named: Vec<PathBuf>,
-    /// Whatever else they have read. A last name of [`ANY`] stands for all that lies below its folder.
+    /// Whatever else they have read. A last name of `*` stands for all that lies below its folder.
     #[serde(default)]
     pub others: BTreeSet<PathBuf>,
     /// When the last job with any such file was submitted. A newer file there is none of theirs.
