@@ -8,7 +8,7 @@
 
 **Fix.** It looks every 10 ms. Once it has seen the disk full it hands in nothing more, and the job restarts from its last checkpoint on other nodes.
 
-A disk that is full for a shorter time, or a quota that is used up and freed again, can still be missed. Linux tells only the writer of such a failure. To serve `$GRIDSPAN_CHECKPOINT` through the mount would be exact, but does nothing for sites that cannot mount, and was not built.
+Linux tells only the writer of such a failure. So [the ranks' library reports it](disk-that-is-full-for-a-moment-empties-a-file.partly.md) too. To serve `$GRIDSPAN_CHECKPOINT` through the mount would be exact, but does nothing for sites that cannot mount, and was not built.
 
 **Test.** `a_disk_that_has_been_full_costs_neither_a_checkpoint_nor_a_file` in `testing/system/tests/mpi/losses.rs`.
 

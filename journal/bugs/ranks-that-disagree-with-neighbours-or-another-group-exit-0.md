@@ -6,7 +6,7 @@
 
 **Cause.** Those calls went to the vendor unchecked, and a noted call did not say whether it blocks.
 
-**Fix.** Each rank adds up what it sends in such calls, less what it expects, and `MPI_Finalize` sums that over the world. To compare each call would double the cost of a halo exchange. The message therefore names no call. Persistent neighbourhood calls, and an intercommunicator's reductions without a root, are not counted.
+**Fix.** Each rank adds up what it sends in such calls, less what it expects, and `MPI_Finalize` sums that over the world. To compare each call would double the cost of a halo exchange. The message therefore names no call. A persistent call is counted once, as it is made. An intercommunicator's reductions without a root are not counted.
 
 **Test.** `so_do_ranks_that_disagree_with_their_neighbours_or_another_group` in `testing/system/tests/collectives`.
 

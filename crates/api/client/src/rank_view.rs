@@ -105,10 +105,6 @@ impl Client {
             let file = segment?.input.file;
             listed.insert(file.path.clone(), file);
         }
-        // The job is then refused for that, or attaches to one whose input has been deleted.
-        if listed.is_empty() {
-            return Ok(None);
-        }
         let (source, pattern) = (FileSource::unrestricted(self.site), pattern.to_owned());
         let seen = spawn_blocking(move || source.find(&pattern)).await.expect("it does not panic");
         // A rank need not see all of its site's exports, but it does see what it can change.

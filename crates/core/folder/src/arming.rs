@@ -210,7 +210,8 @@ impl Arming {
             if self.files.role_at(tree, to) == Some(Role::Restart)
                 && self.finishers().any(|it| tree.at(from).is_some_and(|id| it.finished.contains(&id))));
         let is_unmarked = role == Role::Restart && !self.files.is_marked();
-        let doubt = if self.may_lag(rank, role) {
+        let may_lag = self.may_lag(rank, role);
+        let doubt = if may_lag {
             Some(Doubt::LateRank(rank))
         } else if is_unmarked && fires && self.evidence.may_be_header(intent) {
             Some(Doubt::Header)
@@ -224,7 +225,8 @@ impl Arming {
         if fires {
             self.evidence.begin_step();
         }
-        if role == Role::State {
+        // A late rank's second change may be as late as its first.
+        if role == Role::State && !may_lag {
             self.evidence.note_changer(rank);
         }
     }

@@ -18,7 +18,7 @@ use gridspan_rank::{
     protocol::{EACH_VARIABLE, ON_VARIABLE, Request},
 };
 
-use crate::{NODE, Word, answer, files::world_communicator, yielding};
+use crate::{NODE, Word, answer, files::world_communicator, full_disk, locks, moves, yielding};
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 
@@ -124,9 +124,9 @@ unsafe extern "C" fn close(descriptor: c_int) -> c_int {
 unsafe extern "C" fn fclose(file: *mut libc::FILE) -> c_int {
     // SAFETY: the caller passes an open stream, and the signature is the C function's.
     unsafe {
-        let watch = watch().filter(|watch| watch.is_written_through(libc::fileno(file)));
         // The program must still learn if this stream's own bytes cannot be written.
-        let has_failed = watch.is_some() && libc::fflush(file) != 0;
+        let has_failed = !full_disk::flush(file);
+        let watch = watch().filter(|watch| watch.is_written_through(libc::fileno(file)));
         watch.filter(|_| !has_failed).into_iter().for_each(Watch::prepare_to_finish);
         crate::streams::forget(libc::fileno(file));
         let code = next!("fclose", unsafe extern "C" fn(*mut libc::FILE) -> c_int)(file);
@@ -135,15 +135,21 @@ unsafe extern "C" fn fclose(file: *mut libc::FILE) -> c_int {
 }
 
 macro_rules! flush_before {
-    ($($name:ident($($argument:ident: $kind:ty),*) gives $to:ident;)*) => {$(
+    ($($name:ident($($argument:ident: $kind:ty),*) moves $from_in:expr, $from:ident => $to_in:expr, $to:ident;)*) => {$(
         /// # Safety
         /// As for the C function of this name.
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($($argument: $kind),*) -> c_int {
-            // SAFETY: the caller passes a C string.
-            let name = || Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr($to) }.to_bytes()));
-            if let Some(watch) = watch().filter(|watch| !$to.is_null() && watch.matches(name())) {
-                watch.prepare_to_finish();
+            if !$from.is_null() && !$to.is_null() {
+                // SAFETY: the caller passes C strings.
+                let names = [$from, $to].map(|name| unsafe { CStr::from_ptr(name) }.to_bytes());
+                let [old, new] = names.map(|name| Path::new(OsStr::from_bytes(name)));
+                if let Err(error) = moves::keep_original(($from_in, old), ($to_in, new)) {
+                    return locks::failure(error.raw_os_error().unwrap_or(libc::EIO));
+                }
+                if let Some(watch) = watch().filter(|watch| watch.matches(new)) {
+                    watch.prepare_to_finish();
+                }
             }
             // SAFETY: the signature is the C function's, and the arguments are the caller's.
             unsafe { next!(stringify!($name), unsafe extern "C" fn($($kind),*) -> c_int)($($argument),*) }
@@ -152,9 +158,11 @@ macro_rules! flush_before {
 }
 
 flush_before! {
-    rename(from: *const c_char, to: *const c_char) gives to;
-    renameat(from_in: c_int, from: *const c_char, to_in: c_int, to: *const c_char) gives to;
-    renameat2(from_in: c_int, from: *const c_char, to_in: c_int, to: *const c_char, how: c_uint) gives to;
+    rename(from: *const c_char, to: *const c_char) moves libc::AT_FDCWD, from => libc::AT_FDCWD, to;
+    renameat(from_in: c_int, from: *const c_char, to_in: c_int, to: *const c_char)
+        moves from_in, from => to_in, to;
+    renameat2(from_in: c_int, from: *const c_char, to_in: c_int, to: *const c_char, how: c_uint)
+        moves from_in, from => to_in, to;
 }
 
 /// Also found here, so that a program can declare it weak and need no library of Gridspan's.

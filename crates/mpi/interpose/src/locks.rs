@@ -130,7 +130,7 @@ fn last_error() -> c_int {
     io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)
 }
 
-fn failure(error: c_int) -> c_int {
+pub fn failure(error: c_int) -> c_int {
     // SAFETY: the address is that of this thread's `errno`.
     unsafe { *libc::__errno_location() = error };
     -1

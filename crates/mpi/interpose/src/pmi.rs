@@ -50,7 +50,7 @@ unsafe extern "C" fn write(descriptor: c_int, buffer: *const c_void, bytes: usiz
         return bytes as isize;
     }
     // SAFETY: the arguments are the caller's.
-    unsafe { raw_write(descriptor, buffer, bytes) }
+    crate::full_disk::checked(descriptor, bytes, unsafe { raw_write(descriptor, buffer, bytes) })
 }
 
 /// # Safety

@@ -44,6 +44,10 @@ macro_rules! count {
             ($($parameter: $type,)* on: Handle, request: *mut Handle), |vendor| {
             note_neighbours(vendor(), on, $sent, $expected)
         });
+        export!(["MPI_" "MPIX_"] concat!($name, "_init", $suffix),
+            ($($parameter: $type,)* on: Handle, info: Handle, request: *mut Handle), |vendor| {
+            note_neighbours(vendor(), on, $sent, $expected)
+        });
     };
 }
 

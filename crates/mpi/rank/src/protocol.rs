@@ -23,6 +23,12 @@ pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
 pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
 /// The rank's own copy of the user's folder, if the job shares none.
 pub const COPY_VARIABLE: &str = "GRIDSPAN_FOLDER_COPY";
+/// Under `--in-place`: the user's folders that ranks may change, one a line.
+pub const IN_PLACE_VARIABLE: &str = "GRIDSPAN_IN_PLACE";
+/// Under `--in-place`: the folders that go with the job, one a line.
+pub const SCRATCH_VARIABLE: &str = "GRIDSPAN_IN_PLACE_SCRATCH";
+/// The name, in each of the former, of the folder that keeps what is moved to the latter.
+pub const KEPT_VARIABLE: &str = "GRIDSPAN_IN_PLACE_KEPT";
 /// The site whose disks the shared folder shows.
 pub const FOLDER_SITE_VARIABLE: &str = "GRIDSPAN_FOLDER_SITE";
 /// The `ioctl` that asks a file in that folder or in an export for the stamp of the user's file whose
@@ -91,6 +97,8 @@ pub enum Request {
     Unflushed(Vec<UnflushedFile>),
     /// The rank has looked for the input of a job that it submits. Answered with `()`.
     Consulted(Consulted),
+    /// A write to a file on this device has lacked room. Answered with `()`.
+    LackedRoom { device: u64 },
 }
 
 /// A file for which a rank holds bytes that only the program itself can write out.

@@ -160,9 +160,8 @@ fn so_do_ranks_that_disagree_with_their_neighbours_or_another_group() {
     for mpi in MPIS {
         compile(&lab, &format!("mpicc.{mpi}"), "unbalanced.c");
         let (near, far) = ("--sites north", "--map-by round-robin");
-        for (place, how) in
-            [(near, "none"), (far, "none"), (near, "ring"), (far, "line"), (near, "groups")]
-        {
+        let wrong = [(near, "ring"), (far, "line"), (near, "groups"), (far, "persistent")];
+        for (place, how) in [(near, "none"), (far, "none")].into_iter().chain(wrong) {
             let job = format!("timeout 120 gridspan mpirun -n 3 {place} ./program {how}");
             let output = lab.attempt("north", &job);
             let said = String::from_utf8_lossy(&output.stderr);

@@ -2,6 +2,10 @@
 
 #include <mpi.h>
 #include <string.h>
+#if MPI_VERSION < 4
+#include <mpi-ext.h>
+#define MPI_Neighbor_allgather_init MPIX_Neighbor_allgather_init
+#endif
 
 int main(int count, char **arguments) {
     int rank, size, ones[64] = {0}, got[64], twos[] = {2, 2, 2}, places[] = {0, 2, 4};
@@ -14,6 +18,10 @@ int main(int count, char **arguments) {
     int before = (rank + size - 1) % size, after = (rank + 1) % size;
     MPI_Dist_graph_create_adjacent(world, 1, &before, ones, 1, &after, ones, MPI_INFO_NULL, 0, &ring);
     MPI_Neighbor_allgather(ones, 2 - IS_ODD("ring"), MPI_INT, got, 2, MPI_INT, ring);
+    MPI_Neighbor_allgather_init(ones, 2 - IS_ODD("persistent"), MPI_INT, got, 2, MPI_INT, ring, MPI_INFO_NULL, &request);
+    MPI_Start(&request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Request_free(&request);
     /* What the ends would send to nobody counts for nothing. */
     MPI_Cart_create(world, 1, &size, (int[]){0}, 0, &line);
     int sent[] = {rank == 0 ? 7 : 2 - IS_ODD("line"), 2};

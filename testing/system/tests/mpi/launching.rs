@@ -329,6 +329,16 @@ fn a_ranks_job_reads_no_older_model_than_the_rank_has_wherever_the_rank_runs() {
 }
 
 #[test]
+fn a_ranks_job_attaches_to_one_whose_input_is_gone_unless_the_ranks_have_made_that_anew() {
+    let user = User::at("north");
+    let job = "gridspan run --id image --input shots --split file --reduce concat -o image -- cat";
+    user.run(&format!("echo monday >shots; {job}; rm shots image"));
+    let rank = format!("{job} >&2 && cat image; echo tuesday >shots; {job} >&2 || echo refused");
+    fs::write(user.path("rank"), rank).unwrap();
+    assert_eq!(user.mpirun("-n 1 --sites north sh rank"), ["monday", "refused"]);
+}
+
+#[test]
 fn an_id_knows_the_inputs_of_the_jobs_that_its_ranks_have_submitted() {
     let user = User::at("north");
     user.lab.run("east", "mkdir shots; echo monday >shots/1");

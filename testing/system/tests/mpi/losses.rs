@@ -112,10 +112,15 @@ fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folde
     let user = User::at("north");
     let job = "timeout 300 gridspan mpirun --in-place --max-restarts 0 -n 1 sh -c";
     for (script, code, kept) in [
-        ("mv sur* /tmp", 5, "tmp/survey"),
-        ("mkdir ~/raw; mv sur* ~/raw", 1, "home/raw/survey"),
-        ("mv sur* /tmp; exit 3", 3, "tmp/survey"),
-        ("mv sur* /tmp; kill -9 $$", 1, "tmp/survey"),
+        ("cp sur* /tmp; rm sur*", 5, "tmp/survey"),
+        ("mkdir ~/raw; cp sur* ~/raw; rm sur*", 1, "home/raw/survey"),
+        ("cp sur* /tmp; rm sur*; exit 3", 3, "tmp/survey"),
+        ("cp sur* /tmp; rm sur*; kill -9 $$", 1, "tmp/survey"),
+        ("mv sur* /tmp", 5, "moved/survey"),
+        ("mkdir ~/raw; mv sur* ~/raw", 1, "moved/survey"),
+        ("mv sur* $TMPDIR", 0, "moved/survey"),
+        ("mv sur* /dev/shm; echo new >survey; exit 3", 3, "moved/survey"),
+        ("mv sur* $TMPDIR; gzip $TMPDIR/sur*; kill -9 $$", 1, "moved/survey"),
     ] {
         user.run("rm -rf run; mkdir run; echo shots >run/survey");
         let said = user.run(&format!("cd run; {job} '{script}' 2>&1; echo $?"));
@@ -129,6 +134,39 @@ fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folde
     assert_eq!(found, format!("700\n{}\n1\n", 99 << 20));
     let sound = "echo 1 | tee $TMPDIR/scratch ~/.lesshst >result; : >/tmp/lock";
     assert_eq!(user.run(&format!("mkdir sound; cd sound; {job} '{sound}' && ls")), "result\n");
+    // A job that succeeds has meant to bring a file back, or to remove its copy too.
+    for (then, left) in
+        [("echo 1 >$TMPDIR/log; mv $TMPDIR/result .", "result\n"), ("rm $TMPDIR/res*", "")]
+    {
+        let script = format!("cd sound; {job} 'mv res* $TMPDIR; {then}' && ls -A");
+        assert_eq!(user.run(&script), left);
+    }
+}
+
+#[test]
+fn a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel_or_the_node() {
+    let user = User::at("north");
+    let fill = "rm -rf left-by-job-*; mkdir shots; seq 300 | split -l 1 - shots/";
+    let count = |kept: &str| user.run(&format!("cat {kept}/shots/* 2>/dev/null | wc -l"));
+    let start = |id, script: &str| {
+        user.run(fill);
+        let job =
+            user.start(id, &format!("--in-place -n 1 sh -c '{script}; echo up; exec sleep 600'"));
+        job.wait_for_lines(1);
+        job
+    };
+    for (id, script, kept) in [
+        ("copied", "cp -r shot[s] /tmp; rm -r shot[s]", "left-by-job-*/tmp"),
+        ("moved", "mv shot[s] $TMPDIR", "left-by-job-*/moved"),
+    ] {
+        let mut job = start(id, script);
+        user.run(&format!("gridspan cancel {id}"));
+        job.expect_exit(1);
+        wait_until(id, || count(kept) == "300\n");
+    }
+    let _job = start("dead", "mv shot[s] /tmp");
+    user.lab.event(r#"{ do = "kill", what = "nodes", site = "north", fraction = 1.0 }"#);
+    assert_eq!(count(".left-by-job-*/moved"), "300\n");
 }
 
 #[test]
@@ -186,6 +224,38 @@ fn a_disk_that_has_been_full_costs_neither_a_checkpoint_nor_a_file() {
     let first = at_first(&format!("{}; exit", when_full(reverse)));
     user.mpirun(&format!("--no-shared-folder -n 1 sh -c '{first}; {reverse}'"));
     user.run("seq 9999 | tac | cmp - table");
+}
+
+#[test]
+fn a_disk_that_is_full_only_while_a_rank_writes_costs_no_file() {
+    let user = User::with_small_disks("north");
+    let script = r#"
+import ctypes, os, sys
+rows, libc = b"row\n" * 9999, ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
+stream = ctypes.c_void_p(libc.fopen(b"table", b"w"))
+def fill(name, spare):
+    with open(name, "wb") as file:
+        disk = os.statvfs(name)
+        os.posix_fallocate(file.fileno(), 0, disk.f_bavail * disk.f_frsize - spare)
+is_first = os.environ["GRIDSPAN_RESTARTS"] == "0"
+if is_first:
+    fill("most", 1200 << 10)
+    fill("rest", 8192)
+if sys.argv[1] == "write":
+    os.write(libc.fileno(stream), rows)
+else:
+    libc.fputs(rows, stream)
+libc.fclose(stream)
+if is_first:
+    os.remove("rest")
+    os.remove("most")
+"#;
+    fs::write(user.path("fill.py"), script).unwrap();
+    for way in ["write", "stream"] {
+        user.mpirun(&format!("--no-shared-folder -n 1 /usr/bin/python3 fill.py {way}"));
+        assert_eq!(user.run("wc -l <table; rm table"), "9999\n", "{way}");
+    }
 }
 
 #[test]
@@ -247,14 +317,20 @@ fn so_is_one_that_a_node_without_rank_0_had_there_at_a_checkpoint() {
 #[test]
 fn so_is_one_whose_unfinished_successor_is_as_long_in_the_last_checkpoint() {
     let user = User::at("north");
-    user.run("echo shots >survey");
     let take = user.lab.checkpoint();
-    let script = format!("mv survey $TMPDIR; truncate -s 6 survey; {take}; exec sleep 600");
-    let mut job = user.start("job", &format!("-n 1 --max-restarts 0 sh -c '{script}'"));
-    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
-    job.kill_rank(0);
-    job.expect_exit(1);
-    assert_eq!(user.read("survey.before-job"), "shots\n");
+    for (id, options, place) in [
+        ("job", "", "$TMPDIR"),
+        ("copy", "--no-shared-folder", "$TMPDIR"),
+        ("own", "--no-shared-folder", "$GRIDSPAN_CHECKPOINT"),
+    ] {
+        user.run("rm -f survey*; echo shots >survey");
+        let script = format!("mv survey {place}; truncate -s 6 survey; {take}; exec sleep 600");
+        let mut job = user.start(id, &format!("{options} -n 1 --max-restarts 0 sh -c '{script}'"));
+        wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+        job.kill_rank(0);
+        job.expect_exit(1);
+        assert_eq!(user.read(&format!("survey.before-{id}")), "shots\n", "{id}");
+    }
 }
 
 #[test]

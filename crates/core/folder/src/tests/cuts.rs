@@ -452,21 +452,24 @@ fn a_header_or_a_numbered_backup_is_not_taken_for_the_next_step() {
 }
 
 /// Rank 0 writes its field and then the restart file. Rank 1's field comes anywhere in each step.
+/// A new field is announced twice: when it is made, and when it is written.
 #[test]
 fn a_slower_ranks_field_is_never_saved_a_step_behind() {
-    sequences(&[0, 1, 2], 5, |places| {
+    let ways = [(0, 1), (1, 1), (2, 1), (0, 2), (1, 2), (2, 2)];
+    sequences(&ways, 5, |places| {
         let mut job = Job::watching(Trigger::On("restart".into()), &["a"]);
         let (mut steps, mut cuts) = ([0; 3], 0);
-        for &place in places {
+        for &(place, changes) in places {
             let mut order = vec![0, 2];
             order.insert(place, 1);
             for file in order {
                 let fired = match ["0/a", "1/a"].get(file) {
                     Some(path) => {
                         let field = Intent::Continue(job.find(path).unwrap().0);
-                        let fired = job.announce(file as Rank, Role::State, field);
+                        let change = |_| job.announce(file as Rank, Role::State, field.clone());
+                        let mut fired = Vec::from_iter((0..changes).filter_map(change));
                         job.perform(file as Rank, &write(path, None));
-                        fired
+                        fired.pop()
                     }
                     None => job.save(0, "restart", 0),
                 };
@@ -477,6 +480,6 @@ fn a_slower_ranks_field_is_never_saved_a_step_behind() {
                 steps[file] += 1;
             }
         }
-        assert!(cuts == 4 || places.contains(&2), "{places:?}");
+        assert!(cuts == 4 || places.iter().any(|&(place, _)| place == 2), "{places:?}");
     });
 }

@@ -10,6 +10,7 @@ mod folder;
 mod in_place;
 mod listing;
 mod node;
+mod originals;
 #[cfg(feature = "planted")]
 mod planted;
 mod printing;
@@ -80,7 +81,7 @@ struct RankLauncher {
     address: Ipv4Addr,
     mux: Mux,
     outbox: mpsc::Sender<FromRankLauncher>,
-    scratch: Scratch,
+    scratch: Arc<Scratch>,
     room: room::RoomWatch,
     directory: Mutex<Directory>,
     inboxes: BTreeMap<Rank, Inbox>,
@@ -238,7 +239,7 @@ impl RankLauncher {
         outbox: mpsc::Sender<FromRankLauncher>,
     ) -> Result<Self> {
         Ok(Self {
-            scratch: Scratch::new(&node, gang)?,
+            scratch: Scratch::new(&node, gang)?.into(),
             room: room::RoomWatch::start(&node.scratch)?,
             directory: Mutex::new(Directory::new(gang, &spec)),
             inboxes: spec.ranks.keys().map(|&rank| (rank, Inbox::new())).collect(),
@@ -291,8 +292,8 @@ impl RankLauncher {
     }
 
     /// Called when the ranks have ended.
-    async fn publish_files(&self) {
-        rescue::run(self).await;
+    async fn publish_files(&self, have_succeeded: bool) {
+        rescue::run(self, have_succeeded).await;
         if let Some(folder) = self.folder.get() {
             let is_cancelled = self.is_cancelled().await;
             // A file that was cut short in `$TMPDIR` may have been moved into the folder.

@@ -1,8 +1,8 @@
-//! Under `--in-place` nothing keeps the original of a file that a rank moves to its own `/tmp` or
-//! home. So whatever a job would be told that it has lost there is put in its working folder.
+//! Under `--in-place` a rank may have left the only copy of a file in its own `/tmp` or home. So
+//! whatever a job would be told that it has lost there is put in its working folder.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     fs::File,
     io::{self, Read},
     os::{fd::OwnedFd, unix::fs::MetadataExt},
@@ -11,64 +11,90 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridspan_executor::sandbox::View;
+use gridspan_executor::sandbox::{Isolation, Sandbox, TEMPORARY_FOLDERS, View};
+use gridspan_rank::protocol::{IN_PLACE_VARIABLE, KEPT_VARIABLE, SCRATCH_VARIABLE};
 use rustix::fs::{Mode, OFlags, SeekFrom, fsync, mkdirat, openat, seek};
 
-use super::{RankLauncher, private::PrivateFolders, snapshots::print_note};
+use super::{
+    RankLauncher,
+    originals::{self, End, likeness},
+    private::PrivateFolders,
+    scratch::Scratch,
+    snapshots::print_note,
+};
 use crate::{lock, tasks::blocking};
-
-/// So many files are opened before any is copied, and thus outlast a sandbox that is torn down.
-const OPENED_AHEAD: usize = 128;
 
 /// Where one node's ranks leave files, and where those go.
 pub struct Rescue {
-    /// The working directory, as it was opened when its mark was checked.
-    directory: File,
+    /// The working directory and the shares, as they were opened when their marks were checked.
+    folders: Vec<File>,
     name: PathBuf,
     private: Arc<PrivateFolders>,
     view: View,
-    /// The ranks' own names of the files that have been taken in hand.
+    /// The sandbox's folders lie in this, and would go with it.
+    _scratch: Arc<Scratch>,
+    /// The ranks' own names of the files that have been taken in hand. It is locked while any are.
     taken: Mutex<BTreeSet<PathBuf>>,
 }
 
-/// A file to be kept, with its path in the job's folder. It is open already, or yet to be opened.
-type Stray = (PathBuf, PathBuf, Option<io::Result<File>>);
-
-/// Keeps what is left when it is dropped, as when the job's gateway has died.
-pub struct LastRescue(pub Arc<Rescue>);
+/// Keeps what is left when it is dropped, as when the job's gateway has died. The sandbox lasts
+/// until all has been copied.
+pub struct LastRescue(pub Arc<Rescue>, pub Arc<Sandbox>);
 
 impl Rescue {
     pub fn new(
         launcher: &RankLauncher,
-        directory: File,
+        folders: Vec<File>,
         private: Arc<PrivateFolders>,
         view: View,
     ) -> Self {
         let (gang, rank) = (launcher.gang, launcher.spec.ranks.keys().next().unwrap_or(&0));
         let name = format!("left-by-job-{}.{}-rank-{rank}", gang.job.0, gang.incarnation.0).into();
-        Self { directory, name, private, view, taken: Mutex::default() }
+        let _scratch = launcher.scratch.clone();
+        Self { folders, name, private, view, _scratch, taken: Mutex::default() }
     }
 
-    fn find(&self) -> Vec<Stray> {
-        let is_file =
-            |path: &Path| path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
-        let files = self.private.files().filter(|(_, path)| is_file(path));
-        let new = files.filter(|(name, _)| lock(&self.taken).insert(name.clone()));
-        let stray = |(number, (name, path)): (usize, (PathBuf, PathBuf))| {
-            let opened = (number < OPENED_AHEAD).then(|| self.view.open(&path));
-            (self.name.join(kept_name(&name)), path, opened)
+    /// What the ranks' library needs to keep the originals of the files that they move to scratch.
+    pub fn variables(&self, launcher: &RankLauncher, sandbox: &Sandbox) -> [(String, String); 3] {
+        let lines = |folders: &[PathBuf]| {
+            Vec::from_iter(folders.iter().map(|folder| folder.to_string_lossy())).join("\n")
         };
-        new.enumerate().map(stray).collect()
+        let mut scratch = vec![launcher.scratch.root().into(), sandbox.home(), sandbox.temporary()];
+        if launcher.node.isolation == Isolation::Namespaces {
+            scratch.extend(TEMPORARY_FOLDERS.map(PathBuf::from));
+        }
+        let users = launcher.spec.work.in_place.as_ref().map(|terms| lines(&terms.writable));
+        [
+            (IN_PLACE_VARIABLE.into(), users.unwrap_or_default()),
+            (SCRATCH_VARIABLE.into(), lines(&scratch)),
+            (KEPT_VARIABLE.into(), originals::hidden(&self.name)),
+        ]
     }
 
-    /// One file that cannot be kept does not cost the others.
-    fn keep(&self, strays: Vec<Stray>) -> Result<()> {
-        let keep = |(name, path, opened): Stray| {
-            let from = opened.unwrap_or_else(|| self.view.open(&path));
-            from.and_then(|from| self.copy(from, &path, &name))
-                .with_context(|| name.display().to_string())
+    /// Returns whether anything has been kept. One file that cannot be does not cost the others.
+    fn keep(&self, have_succeeded: bool) -> Result<bool> {
+        let mut taken = lock(&self.taken);
+        let end = match have_succeeded {
+            true => End::Succeeded { has_emptied_scratch: self.private.sizes_left().is_empty() },
+            false => End::Unfinished,
         };
-        strays.into_iter().map(keep).fold(Ok(()), Result::and)
+        let (mut moved, mut outcome) = (HashSet::new(), Ok(()));
+        for folder in &self.folders {
+            let settled = originals::settle(folder, &self.name, end).map(|kept| moved.extend(kept));
+            outcome = outcome.and(settled.with_context(|| originals::hidden(&self.name)));
+        }
+        let mut has_kept = !moved.is_empty();
+        for (name, path) in self.private.files() {
+            let Ok(about) = path.symlink_metadata() else { continue };
+            let is_new = about.is_file() && about.len() > 0 && taken.insert(name.clone());
+            if is_new && likeness(&path, &about).is_none_or(|file| !moved.contains(&file)) {
+                let to = self.name.join(kept_name(&name));
+                let copied = self.view.open(&path).and_then(|from| self.copy(from, &path, &to));
+                outcome = outcome.and(copied.with_context(|| to.display().to_string()));
+                has_kept = true;
+            }
+        }
+        outcome.map(|()| has_kept)
     }
 
     /// Follows no link and replaces nothing, since the node may have rights that the user lacks.
@@ -77,7 +103,7 @@ impl Rescue {
         let enter = |folder: &OwnedFd, name: &Path| {
             openat(folder, name, flags | OFlags::DIRECTORY, Mode::empty())
         };
-        let mut folder = enter(&self.directory.try_clone()?.into(), ".".as_ref())?;
+        let mut folder = enter(&self.folders[0].try_clone()?.into(), ".".as_ref())?;
         let depth = to.iter().count() - 1;
         for (level, name) in to.iter().take(depth).enumerate() {
             // The first two levels are no folders that ranks have made.
@@ -104,10 +130,14 @@ impl Rescue {
 
 impl Drop for LastRescue {
     fn drop(&mut self) {
-        let (rescue, strays) = (self.0.clone(), self.0.find());
-        if !strays.is_empty() {
-            std::thread::spawn(move || rescue.keep(strays));
-        }
+        let (rescue, sandbox) = (self.0.clone(), self.1.clone());
+        sandbox.kill_all();
+        let _ = std::thread::Builder::new().spawn(move || {
+            sandbox.wait_until_empty();
+            if let Err(error) = rescue.keep(false) {
+                tracing::warn!("not all that ranks left in /tmp or at home is kept: {error:#}");
+            }
+        });
     }
 }
 
@@ -139,14 +169,13 @@ fn kept_name(name: &Path) -> PathBuf {
 }
 
 /// The ranks have ended.
-pub async fn run(launcher: &RankLauncher) {
+pub async fn run(launcher: &RankLauncher, have_succeeded: bool) {
     let Some(rescue) = launcher.rescue.get().cloned() else { return };
     let name = rescue.name.display().to_string();
-    let keep = move || Some(rescue.find()).filter(|it| !it.is_empty()).map(|it| rescue.keep(it));
-    let note = match blocking(keep).await {
-        None => return,
-        Some(Ok(())) => format!("what ranks left in their own /tmp or home is kept in {name}"),
-        Some(Err(why)) => format!("not all that ranks left in /tmp or at home is kept: {why:#}"),
+    let note = match blocking(move || rescue.keep(have_succeeded)).await {
+        Ok(false) => return,
+        Ok(true) => format!("what ranks left in folders that go with the job is kept in {name}"),
+        Err(why) => format!("not all that ranks left in /tmp or at home is kept: {why:#}"),
     };
     print_note(launcher, &note).await;
 }

@@ -2,10 +2,12 @@
 //!
 //! A write that fails for lack of room leaves a short file, and many programs do not check. Ranks
 //! write `$GRIDSPAN_CHECKPOINT` and their copies of the folder straight to that disk, and Linux
-//! tells nobody else of such a failure.
+//! tells nobody else of such a failure. So the ranks' library reports the failures that it sees, and
+//! the node looks at the disk for the rest, such as a static program's.
 
 use std::{
     io,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::{
         Arc,
@@ -21,12 +23,16 @@ use gridspan_executor::is_disk_full;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// Watches one disk until it is dropped.
-pub struct RoomWatch(Arc<AtomicBool>);
+pub struct RoomWatch {
+    has_been_full: Arc<AtomicBool>,
+    device: u64,
+}
 
 impl RoomWatch {
     pub fn start(folder: &Path) -> io::Result<Self> {
         let has_been_full = Arc::new(AtomicBool::new(false));
         let watched = Arc::downgrade(&has_been_full);
+        let device = folder.metadata()?.dev();
         let folder = folder.to_owned();
         thread::Builder::new().name("room".into()).spawn(move || {
             while let Some(has_been_full) = watched.upgrade() {
@@ -36,10 +42,14 @@ impl RoomWatch {
                 thread::sleep(LOOK_EVERY);
             }
         })?;
-        Ok(Self(has_been_full))
+        Ok(Self { has_been_full, device })
+    }
+
+    pub fn note_failed_write(&self, device: u64) {
+        self.has_been_full.fetch_or(device == self.device, Relaxed);
     }
 
     pub fn has_been_full(&self) -> bool {
-        self.0.load(Relaxed)
+        self.has_been_full.load(Relaxed)
     }
 }

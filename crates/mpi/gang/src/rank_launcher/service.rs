@@ -211,6 +211,10 @@ async fn serve(
             super::unflushed::note(launcher, from, files).await;
             wire::write(&mut stream, &()).await
         }
+        Request::LackedRoom { device } => {
+            launcher.room.note_failed_write(device);
+            wire::write(&mut stream, &()).await
+        }
         Request::Consulted(found) => {
             launcher.folder.get().inspect(|folder| folder.note_consulted(from, found));
             wire::write(&mut stream, &()).await

@@ -48,9 +48,8 @@ pub struct Workspace {
     pub programs: BTreeMap<usize, Program>,
     environment: Vec<(String, String)>,
     directory: PathBuf,
-    /// It must be dropped before the sandbox.
     _rescue: Option<LastRescue>,
-    pub sandbox: Sandbox,
+    pub sandbox: Arc<Sandbox>,
     /// The cores and GPUs of the ranks, once the chunks that had them have ended.
     pub slots: Vec<Slot>,
 }
@@ -133,9 +132,11 @@ impl Workspace {
             programs
                 .insert(program, Program::locate(launcher, words, search_path, &directory).await?);
         }
-        let _rescue = in_place.map(|directory| {
-            let rescue = Rescue::new(launcher, directory, private.clone(), sandbox.view().clone());
-            LastRescue(launcher.rescue.get_or_init(|| rescue.into()).clone())
+        let sandbox = Arc::new(sandbox);
+        let _rescue = in_place.map(|folders| {
+            let rescue = Rescue::new(launcher, folders, private.clone(), sandbox.view().clone());
+            environment.extend(rescue.variables(launcher, &sandbox));
+            LastRescue(launcher.rescue.get_or_init(|| rescue.into()).clone(), sandbox.clone())
         });
         Ok(Self { programs, environment, directory, _rescue, sandbox, slots: Vec::new() })
     }

@@ -59,7 +59,7 @@ use std::{
 };
 
 use gridspan_model::destination::Destination;
-use rustix::process::{Pid, WaitOptions, waitpid};
+use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::mishaps::{Mishaps, ProcessWatch};
@@ -472,6 +472,18 @@ impl Sandbox {
         protocol::is_silent(&self.control)
     }
 
+    /// Ends all that runs in it, for good. Its folder stays until it is dropped.
+    pub fn kill_all(&self) {
+        // Closing would not do while a process that is being forked shares the descriptor.
+        let _ = self.control.shutdown(std::net::Shutdown::Both);
+    }
+
+    /// Blocks until [`Self::kill_all`] has taken effect.
+    pub fn wait_until_empty(&self) {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let _ = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(self.subreaper), options));
+    }
+
     /// An empty folder that only this sandbox can see.
     pub fn home(&self) -> PathBuf {
         self.folder.home()
@@ -562,8 +574,7 @@ fn readiness(report: Result<(), String>) -> io::Result<()> {
 
 impl Drop for Sandbox {
     fn drop(&mut self) {
-        // Closing would not do while a process that is being forked shares the descriptor.
-        let _ = self.control.shutdown(std::net::Shutdown::Both);
+        self.kill_all();
         let (subreaper, folder, cgroup) = (self.subreaper, self.folder.clone(), self.cgroup.take());
         let gpu_memory = std::mem::take(&mut self.gpu_memory);
         let _ = thread::Builder::new().spawn(move || {

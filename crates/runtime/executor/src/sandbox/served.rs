@@ -53,6 +53,16 @@ impl Programs {
         self.processes().flat_map(links).filter_map(held).collect()
     }
 
+    /// Whether a thread has a descriptor of this inode of a served mount. No mount is asked anything.
+    pub fn has_open(&self, thread: u32, inode: u64, path: &Path) -> bool {
+        let is_same = |link: PathBuf| {
+            fs::read_link(&link).is_ok_and(|target| target == path)
+                && statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)
+                    .is_ok_and(|about| about.stx_ino == inode)
+        };
+        paths_in(PathBuf::from(path_of(&self.0)).join(format!("{thread}/fd"))).any(is_same)
+    }
+
     /// Starts a thread that looks up a path as the programs would, and returns the length that Linux
     /// then has for it.
     pub fn look_up(&self, path: PathBuf) -> io::Result<thread::JoinHandle<Option<u64>>> {

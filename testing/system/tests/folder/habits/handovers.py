@@ -73,10 +73,13 @@ def a_close_during_the_wait_for_a_lock() -> None:
             fcntl.lockf(shared, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def a_lock_that_must_not_wait() -> None:
-    with open("task", "a") as task:
+def a_lock_that_must_not_wait(name: str = "task", closes_duplicates: bool = False) -> None:
+    with open(name, "a") as task:
         if world.rank == 0:
             fcntl.flock(task, fcntl.LOCK_EX)
+        if world.rank == 0 and closes_duplicates:
+            os.close(os.dup(task.fileno()))
+            os.system("true")
         world.Barrier()
         began = time.monotonic()
         for _ in range(30 * world.rank):
@@ -84,6 +87,10 @@ def a_lock_that_must_not_wait() -> None:
                 fcntl.flock(task, fcntl.LOCK_EX | fcntl.LOCK_NB)
         assert time.monotonic() - began < 30, "each refusal has waited for a second"
         world.Barrier()
+
+
+def the_same_once_duplicates_are_closed() -> None:
+    a_lock_that_must_not_wait("second-task", closes_duplicates=True)
 
 
 def deadlocks() -> int:
@@ -124,6 +131,7 @@ for habit in (
     locks_refused_after_a_close,
     a_close_during_the_wait_for_a_lock,
     a_lock_that_must_not_wait,
+    the_same_once_duplicates_are_closed,
     deadlocks,
 ):
     try:

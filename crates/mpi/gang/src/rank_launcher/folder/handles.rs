@@ -112,6 +112,15 @@ impl Handles {
         numbers.any(|number| self.handles[number].flags & libc::O_ACCMODE != libc::O_RDONLY)
     }
 
+    /// The thread that has asked for a lock through this handle, if its rank has no other of the file.
+    pub fn locker_of_only(&self, number: u64) -> Option<u32> {
+        let handle = self.handles.get(&number)?;
+        let mut all = self.files.get(&handle.file.id)?.handles.iter();
+        handle
+            .locker
+            .filter(|_| all.all(|it| *it == number || self.handles[it].rank != handle.rank))
+    }
+
     pub fn note_locker(&mut self, number: u64, thread: u32) {
         self.handles.entry(number).and_modify(|handle| handle.locker = Some(thread));
     }

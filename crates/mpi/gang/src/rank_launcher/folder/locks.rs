@@ -3,9 +3,12 @@
 //! Any lock may guard any file. So all that this node has written is published before the call that
 //! ends a lock returns, and all its open files are refreshed before one that takes a lock returns.
 
+use std::time::Duration;
+
 use fuser::Errno;
 use futures::future::join_all;
 use gridspan_folder::{InodeId, Lock, LockOwner, Refusal};
+use tokio::{task::spawn_blocking, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Folder, Outcome};
@@ -13,6 +16,9 @@ use crate::{
     folder_protocol::{Request, Submission},
     lock,
 };
+
+/// Linux may show a process's descriptors only after its `exec`, which waits for a close.
+const LOOK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Folder {
     /// Takes, converts or ends a lock through the handle of this number.
@@ -87,6 +93,11 @@ impl Folder {
         if self.has_locker(inode, |owner, through| through == number || is_ended(owner, through)) {
             self.unlock_where(inode, is_ended).await;
         }
+        if !self.has_locker(inode, |_, through| through == number)
+            || self.is_still_open(inode, number).await == Some(true)
+        {
+            return;
+        }
         let notices = lock(&self.handles).lockers(inode).map(|lockers| {
             let own = lockers
                 .iter()
@@ -95,6 +106,17 @@ impl Folder {
             Vec::from_iter(notices.map(|notice| self.proxy.ask(Request::Submit(0, notice))))
         });
         join_all(notices.unwrap_or_default()).await;
+    }
+
+    /// Whether the locker still has a descriptor of this handle, so that only a duplicate was closed.
+    async fn is_still_open(&self, inode: InodeId, number: u64) -> Option<bool> {
+        let locker = || lock(&self.handles).locker_of_only(number);
+        let thread = locker()?;
+        let path = self.path_of(inode).await?;
+        let folder = self.launcher.upgrade()?.folder.get()?.clone();
+        let look = move || Some(folder.programs.get()?.has_open(thread, inode.0, &path));
+        let is_open = timeout(LOOK_PATIENCE, spawn_blocking(look)).await.ok()?.ok()??;
+        Some(is_open && locker().is_some())
     }
 
     pub(super) async fn unlock_at_release(&self, inode: InodeId, number: u64) {

@@ -166,7 +166,13 @@ pub async fn list(
     // Restart files come back, so a restart can finish an update that it is making from one of them.
     let is_lasting = may_be_in(&lost_sizes) || is_doubtful && tree.has_lost_an_original();
     *contents.has_strays = start.tells_of_strays() || is_lasting;
-    let has_strays = contents.tells_of_strays() || is_doubtful;
+    // In a copy, every file that has changed seems replaced. So a restart file that is as long
+    // keeps the originals only if this checkpoint becomes the result.
+    let is_checkpoint = matches!(file_set, FileSet::Checkpoint(_));
+    let may_be_restart_file =
+        is_checkpoint && is_copied && tree.has_replaced_one_of(&scratch_sizes);
+    *contents.has_strays |= may_be_restart_file && tree.has_replaced_one_of(&lost_sizes);
+    let has_strays = contents.tells_of_strays() || is_doubtful || may_be_restart_file;
     let part = |packed, is_last| Submission::Packed { file_set, packed, is_last, has_strays };
     for page in own.chunks(PAGE) {
         folder.submit(0, part(packed.of(page), false));
@@ -235,7 +241,6 @@ fn may_be_in_scratch(
     let lacks_one = || tree.lacks_an_original(sizes, is_copied);
     let is_likely = tree.may_have_moved_away(sizes);
     match file_set {
-        // In a copy, every file that has changed seems replaced.
         FileSet::Checkpoint(_) => {
             is_likely || !is_copied && tree.has_replaced_one_of(sizes) || may_be_any && lacks_one()
         }

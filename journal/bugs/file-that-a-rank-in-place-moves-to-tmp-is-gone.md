@@ -8,10 +8,8 @@
 
 **Fix.** When its ranks end, fail or are stopped, a node copies each file that the job would name as lost to `left-by-job-N.I-rank-R` in the working folder. It follows no link there, and replaces nothing.
 
-To put the ranks' `/tmp` on the user's file system was rejected: MPIs keep sockets and shared memory there. To refuse the removal is impossible, since the node does not see it.
-As with a cluster's local disks, a file is still lost if its node dies, or if it is left in `$TMPDIR`. To bring `$TMPDIR` back would copy every input that a script has staged there.
-
-What is left is a cancel, or the death of the gateway. The sandbox then goes while the copying runs, and only the first 128 files are sure to be kept. To hold the sandbox until the copying ends was tried. Its test failed in 5 of 12 runs on a busy machine, for a cause that was not found, and it was left out.
+To put the ranks' `/tmp` on the user's file system was rejected: MPIs keep sockets and shared memory there.
+[A later fix](folder-that-a-rank-in-place-moves-to-tmp-is-half-kept.md) covers `$TMPDIR`, cancels and faults.
 
 **Test.** `losses::what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folder`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only a failure or a cancel told a successor as long from the original by its date.
 
-**Fix.** A checkpoint does too. Under `--no-shared-folder` it does not: every changed file of a copy seems replaced, so any restart file as long as one would keep all the originals.
+**Fix.** A checkpoint does too. Under `--no-shared-folder` every changed file of a copy seems replaced. So there a restart file that is as long keeps the originals only if that checkpoint becomes the result, and costs a job that goes on nothing.
 
 **Test.** `losses::so_is_one_whose_unfinished_successor_is_as_long_in_the_last_checkpoint`.
 

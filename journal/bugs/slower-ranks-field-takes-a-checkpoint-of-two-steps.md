@@ -10,8 +10,8 @@
 
 To count the late field to the finished step would keep the checkpoint, but is wrong for a rank that had nothing to write and is first in the next step. If the late rank is the only one with such a file, nothing tells it from an early one.
 
-**What is left.** Its script still gave the wrong fields in five runs of five on real processes after this fix. The cause of that has not been found.
+At first the bug stayed on real processes. A new field is announced twice, as it is made and as it is written. The second change ended the doubted step, and counted as the late rank's part of the next, whose checkpoint was then trusted. A change that may be late now counts for neither step.
 
-**Test.** `a_slower_ranks_field_is_never_saved_a_step_behind` in `crates/core/folder/src/tests/cuts.rs` tries every order of five steps.
+**Test.** `a_slower_ranks_field_is_never_saved_a_step_behind` in `crates/core/folder/src/tests/cuts.rs` tries every order of five steps, with one or two changes a field.
 
 **Cost.** A program whose rank is late at every step gets no checkpoint, and its log says to add a barrier.
