@@ -6,8 +6,9 @@
 
 **Cause.** A host took a partial only with room for a second, into which to combine it. None was that large.
 
-**Fix.** A store host that could never have both takes the one, and leaves the combining to the others. **Left:** acceptance still goes by the hosts' room together, so a job waits if a partial fits on no single host, or if partials fill them all.
+**Fix.** A store host that could never have both takes the one, and leaves the combining to the others. Replicas also tell the room of their roomiest host, and a job whose partials fit no host at all is refused, with the sizes.
+To run it would take partials that are spread over hosts as they arrive. **Left:** a job waits, and says why, if its partials fill all the hosts.
 
-**Test.** None in the project: the script that showed it was run again.
+**Test.** `a_sum_is_refused_only_if_its_partials_fit_no_host_of_any_replica`. The first part has none: the script that showed it was run again.
 
-**Cost.** None.
+**Cost.** One more small message a second between replicas.

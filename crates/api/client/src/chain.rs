@@ -3,16 +3,19 @@
 use std::{fs, path::Path};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridspan_model::job::{
-    Division, Earlier, Lineage, Output, STAGE_PREFIX, Selection, Split, TraceFormat,
+use gridspan_model::{
+    SubmissionId,
+    job::{Division, Earlier, Lineage, Output, STAGE_PREFIX, Selection, Split, TraceFormat},
 };
 use gridspan_protocol::{
     chain::COMPUTED_AGAIN,
     client_api::{ApiRequest, Inspected},
+    stage_copies::loss_of,
 };
 
 use crate::{
-    Client, Error, JobStatus, Location, OutputFile, Splitter, ValidJob, survey::WantedInput,
+    Client, Error, JobStatus, Location, OutputFile, Splitter, ValidJob, identities::taken_id,
+    survey::WantedInput,
 };
 
 /// Each holds a connection.
@@ -33,7 +36,7 @@ impl Client {
     /// The job with the links of the one that has its id, if some of those have been removed since. This
     /// lets a retry attach.
     async fn linked_as_before(&self, job: &ValidJob) -> Result<Option<ValidJob>, Error> {
-        let own = self.find(&job.id).await?.filter(|_| job.crops.is_empty() && job.costs.is_none());
+        let own = self.find(&job.id).await?;
         let Some(work) = own.as_ref().and_then(|own| own.spec.work.divisible()) else {
             return Ok(None);
         };
@@ -58,6 +61,9 @@ impl Client {
             });
         let mut is_any_removed = false;
         for earlier in Vec::from_iter(work.earlier().filter(|_| is_same)) {
+            if !job.may_mean(&earlier.job, earlier.submission) {
+                return Ok(None);
+            }
             match self.find(&earlier.job).await? {
                 None => is_any_removed = true,
                 Some(now) if *now.spec.submission == earlier.submission => {}
@@ -71,7 +77,10 @@ impl Client {
         job.earlier.clone_from(&work.survey.earlier);
         job.chain.files.clone_from(&work.chain.files);
         job.chain.division = job.division();
+        // The replicas may have dropped what the files were cut from.
+        job.chain.files.values_mut().for_each(|earlier| earlier.made = None);
         job.chain.is_waiting = true;
+        job.as_before = Some(work.clone()).filter(|_| job.needs_chunks());
         Ok(is_any_removed.then_some(job))
     }
 
@@ -104,8 +113,7 @@ impl Client {
                 "--incremental compares files, so it cannot go with --input job:ID or stage:NAME";
             return Err(Error::Invalid(why.into()));
         }
-        // Boxes, costs and a series' keys are worked out here, chunk by chunk.
-        let needs_chunks = !job.crops.is_empty() || job.costs.is_some() || job.series.is_some();
+        let needs_chunks = job.needs_chunks() || job.series.is_some();
         let inputs =
             job.inputs[..made].iter().map(|input| self.earlier(&job.id, input, needs_chunks));
         let found: Vec<_> =
@@ -121,6 +129,7 @@ impl Client {
             require_saved(&earlier, &status)?;
             job.chain.files.insert(name.clone(), earlier);
         }
+        job.require_meant(job.earlier.iter().chain(job.chain.files.values()))?;
         job.chain.division = job.division();
         job.chain.is_waiting = !needs_chunks && job.is_left_to_the_replicas();
         Ok(job)
@@ -149,6 +158,9 @@ impl Client {
         })?;
         if waits && status.outcome.is_none() {
             status = self.watch(&id, |_| {}).await?;
+        }
+        if status.is_result_lost && id.starts_with(STAGE_PREFIX) {
+            return Err(Error::Invalid(loss_of(&id)));
         }
         let submission = *status.spec.submission;
         let mut earlier =
@@ -252,12 +264,29 @@ impl Client {
             let listed = self.list_held(&inputs, &job.split, false).await?;
             wanted.admit(&listed.listing, &listed.keys)?;
         }
+        job.require_meant(inputs.iter().chain(&files))?;
         Earlier::lineage(inputs.iter().chain(&files), lineage).map_err(Error::Invalid)?;
         Ok(job)
     }
 }
 
 impl ValidJob {
+    /// Boxes and costs are worked out by the client, chunk by chunk, as a series' keys are.
+    fn needs_chunks(&self) -> bool {
+        !self.crops.is_empty() || self.costs.is_some()
+    }
+
+    fn may_mean(&self, id: &str, found: Option<SubmissionId>) -> bool {
+        self.meant.iter().all(|(named, submission)| named != id || *submission == found)
+    }
+
+    fn require_meant<'a>(&self, found: impl IntoIterator<Item = &'a Earlier>) -> Result<(), Error> {
+        match found.into_iter().find(|earlier| !self.may_mean(&earlier.job, earlier.submission)) {
+            Some(later) => Err(Error::Invalid(taken_id(&later.job))),
+            None => Ok(()),
+        }
+    }
+
     fn division(&self) -> Option<Division> {
         (!self.earlier.is_empty() || self.expected_chunks.is_some()).then(|| Division {
             split: self.split.clone(),

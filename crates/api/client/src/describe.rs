@@ -95,7 +95,14 @@ impl Client {
                     uploaded(self.upload_path(&location.path).await?)
                 }
                 None if let Some(earlier) = job.chain.files.get(name) => {
-                    uploaded(self.place_result(earlier, job.chain.is_waiting).await?)
+                    let before = job
+                        .as_before
+                        .as_ref()
+                        .and_then(|own| Some(own.file(own.file_named(name)?)));
+                    match before {
+                        Some(file) => (file.origin.clone(), Rules::default()),
+                        None => uploaded(self.place_result(earlier, job.chain.is_waiting).await?),
+                    }
                 }
                 None => self.place(location).await?,
             };
@@ -109,6 +116,9 @@ impl Client {
         let survey = async {
             if !job.chain.is_waiting || job.earlier.is_empty() {
                 return self.survey(wanted, Some(&job.id)).await;
+            }
+            if let Some(own) = &job.as_before {
+                return Ok((own.whole_survey().clone(), Inspected::default()));
             }
             let (stand_in, _) = Survey::new(&Listing::of_tasks(self.site, 1), &wanted.selection)?;
             Ok((Survey { earlier: job.earlier.clone(), ..stand_in }, Inspected::default()))

@@ -9,7 +9,7 @@ use std::{
 use gridspan_model::{JobId, SubmissionId};
 use tokio::sync::watch;
 
-use crate::{Client, Error, JobStatus};
+use crate::{Client, Error, JobStatus, ValidJob};
 
 /// The job that each id meant when the client submitted it, resumed it or first heard of it.
 #[derive(Default)]
@@ -63,8 +63,7 @@ impl Identities {
         if meant.job == status.began_as || is_resumed {
             return Ok(status);
         }
-        let id = &status.spec.name;
-        Err(Error::Failed(format!("job {id} has been removed, and another job has its id now")))
+        Err(Error::Failed(taken_id(&status.spec.name)))
     }
 
     /// Refuses a resumption too.
@@ -89,7 +88,25 @@ impl Identities {
     }
 }
 
+pub fn taken_id(id: &str) -> String {
+    format!("job {id} has been removed, and another job has its id now")
+}
+
 impl Client {
+    /// Has the new job refused unless `id` leads it to the very job that this client means.
+    pub async fn pin(&self, id: &str, reader: &mut ValidJob) -> Result<(), Error> {
+        let known = self.identities.jobs.lock().unwrap().get(id).copied();
+        let submission = match known {
+            Some(known) => known.submission,
+            None => match self.find(id).await? {
+                Some(found) => *self.identities.require_same(found)?.spec.submission,
+                None => return Ok(()),
+            },
+        };
+        reader.meant.push((id.into(), submission));
+        Ok(())
+    }
+
     /// Makes each id mean whichever job has it at the time, as a page of all the user's jobs needs.
     pub fn by_name(mut self) -> Self {
         self.identities.are_ignored = true;

@@ -37,8 +37,8 @@ use crate::{
 impl Client {
     /// What each attempt at the chunk of this number has written to its standard error so far.
     pub async fn chunk_logs(&self, id: &str, number: u64) -> Result<ChunkLogs, Error> {
-        let (_, chunk) = self.chunk_of(id, number).await?;
-        let request = ApiRequest::ChunkLogs { job: id.into(), chunk };
+        self.chunk_of(id, number).await?;
+        let request = ApiRequest::ChunkLogs { job: id.into(), chunk: number };
         self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
     }
 

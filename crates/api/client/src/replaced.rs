@@ -165,6 +165,16 @@ impl Client {
         self.spare_chain(vec![status.clone()], &replaced).await
     }
 
+    /// As [`check_output_path`](Self::check_output_path), for a file that is to get the result's bare bytes.
+    pub async fn check_result_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
+        if let Some(Err(why)) =
+            status.spec.work.divisible().map(|work| work.require_users_byte_order())
+        {
+            return Err(Error::Invalid(format!("job {}: {why}", status.spec.name)));
+        }
+        self.check_output_path(status, path).await
+    }
+
     /// As [`check_output_path`](Self::check_output_path), for the jobs and stages that a new job reads.
     pub(crate) async fn spare_earlier_jobs(&self, job: &ValidJob) -> Result<(), Error> {
         let replaced = job.wanted_input(self.site).replaced;

@@ -115,7 +115,6 @@ class Future(concurrent.futures.Future[Any]):
         """How another job names this one's result."""
         self._layout.require_dtype_s_order()
         if not isinstance(self._job, _native.LocalJob):
-            self._require_its_id()
             return f"job:{self.id}"
         if self._layout.output is None:
             raise InvalidJob("a local job keeps nothing: give it an output=, so that another job can read it")
@@ -123,15 +122,6 @@ class Future(concurrent.futures.Future[Any]):
         if _stamp(self._layout.output) != self._output_stamp:
             raise InvalidJob(f"{self._layout.output} has changed since this future wrote it: give its path instead")
         return self._layout.output
-
-    def _require_its_id(self) -> None:
-        """Refuses once another job has taken the id. With none, a reader that is done can still be attached to."""
-        try:
-            self.progress()
-        except JobFailed as error:
-            raise InvalidJob(str(error)) from None
-        except InvalidJob:
-            pass
 
     def _client(self, done: str) -> _native.Client:
         if isinstance(self._job, _native.LocalJob | _native.Step):

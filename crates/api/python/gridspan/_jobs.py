@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack
 from contextvars import ContextVar
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy
 from numpy.typing import DTypeLike, NDArray
@@ -35,11 +35,17 @@ _UNSTEADY = (
 _MOST_NAMED = 20
 _OfTraces = Literal["concat:su", "concat:segy", "sum:su", "sum:segy", "min:su", "min:segy", "max:su", "max:segy"]
 
-# This program's jobs whose saved cells have another byte order than it asked for.
-_swapped: dict[str, Layout] = {}
-
 # Set while a lease submits a job that is not to be saved.
 unsaved_on: ContextVar[_native.Lease | None] = ContextVar("unsaved_on", default=None)
+
+
+class Description(NamedTuple):
+    """A job, as the native module takes it."""
+
+    options: list[str]
+    temporary: list[str]
+    futures: list[tuple[str, _native.Client]]
+    is_swapped: bool
 
 
 def submit(
@@ -136,7 +142,7 @@ def submit(
     if not _takes_bytes(reduce):
         wanted: list[Any] = list(results.values()) if results else [layout.dtype]
         cells = [value[0] if isinstance(value, tuple) else value for value in wanted]
-        layout = layout.of_reduction(cells, id is not None and not local)
+        layout = layout.of_reduction(cells)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
     optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
@@ -147,14 +153,13 @@ def submit(
     if optional["software"] not in (None, _NO_SOFTWARE) and python == sys.executable:
         python = "python3"
     with argument("input", "give a string, a future, or a list of strings and futures"):
-        several = [input] if isinstance(input, (str, os.PathLike, Future)) else input
+        several = [input] if isinstance(input, (str, os.PathLike, Future)) else list(input)
         inputs = [each._as_input() if isinstance(each, Future) else os.fsdecode(each) for each in several]
     with argument("broadcast", "give a dictionary of names, each with a path or an array"):
         given = (broadcast or {}).items()
         values = {name: value._as_input() if isinstance(value, Future) else value for name, value in given}
-    for path in *inputs, *values.values():
-        if isinstance(path, str) and (earlier := _swapped.get(path.partition("/")[0])):
-            earlier.require_dtype_s_order()
+    read = [each for each in (*several, *(value for _, value in given)) if isinstance(each, Future)]
+    futures = [(future.id, future._job) for future in read if isinstance(future._job, _native.Client)]
     options = [
         *(f"--{name}={value}" for name, value in optional.items() if value is not None),
         *(f"--input={path}" for path in inputs),
@@ -190,23 +195,22 @@ def submit(
         for option in options:
             with argument(ascii(option), "use names and values in UTF-8"):
                 option.encode()
+        description = Description(options, [] if local else list(temporary), futures, layout.is_swapped)
         if local:
             needs_client = any(path.startswith(("job:", "stage:")) for path in [*files.values(), *inputs])
-            job = _native.LocalJob(options, connect(home) if needs_client else None)
+            job = _native.LocalJob(description, connect(home) if needs_client else None)
             return Future(id or "local", job, layout, progress_bar, cleanup.pop_all().close)
         if lease := unsaved_on.get():
-            step = _native.Step(options, list(temporary), lease)
+            step = _native.Step(description, lease)
             return Future(step.id, step, layout, progress_bar)
         client = connect(home)
         try:
-            name = client.submit(options, list(temporary))
+            name = client.submit(description)
         except InvalidJob as refusal:
             if not any(f"the file `{name}` is new or has changed" in str(refusal) for name in (TASK, MODULES)):
                 raise
             sent = f". Of your modules' values, this job sends {', '.join(changed[:_MOST_NAMED])}" if changed else ""
             raise InvalidJob(f"{refusal}{sent}. {_UNSTEADY}") from None
-        if layout.is_swapped:
-            _swapped[f"job:{name}"] = layout
         return Future(name, client, layout, progress_bar)
 
 

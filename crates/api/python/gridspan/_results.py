@@ -60,10 +60,9 @@ class Layout:
                 raise OSError(f"{path} cannot be written")
         return Layout(cell, sizes, path)
 
-    def of_reduction(self, cells: Iterable[DTypeLike], has_id: bool) -> "Layout":
-        """Any program may read a job that it knows the id of."""
+    def of_reduction(self, cells: Iterable[DTypeLike]) -> "Layout":
         layout = replace(self, is_swapped=any(numpy.dtype(cell).str.startswith(">") for cell in cells))
-        if self.output or has_id:
+        if self.output:
             layout.require_dtype_s_order()
         return layout
 

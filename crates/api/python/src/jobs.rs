@@ -25,6 +25,29 @@ pub type Output = (Vec<ResultFile>, Shortfall);
 /// The chunks that are computed, all chunks, and why the job is waiting, if it is.
 pub type Snapshot = (u64, u64, Option<String>);
 
+/// A job, as Python hands it over.
+#[derive(FromPyObject)]
+pub struct Description {
+    options: Vec<String>,
+    /// The names of its files that are deleted after the submission.
+    temporary: Vec<String>,
+    /// The id and the handle of each future that it reads.
+    futures: Vec<(String, Py<Client>)>,
+    is_swapped: bool,
+}
+
+impl Description {
+    pub fn check(self, py: Python) -> PyResult<ValidJob> {
+        let mut job = ValidJob { temporary_files: self.temporary, ..job(self.options)? };
+        job.chain.is_swapped = self.is_swapped;
+        for (id, handle) in &self.futures {
+            let reader = &mut job;
+            block_on(py, async move || handle.get().client.pin(id, reader).await)?;
+        }
+        Ok(job)
+    }
+}
+
 /// A user's handle on the consortium. Each future has its own.
 #[pyclass(frozen, weakref)]
 pub struct Client {
@@ -48,8 +71,8 @@ impl Client {
         })
     }
 
-    fn submit(&self, py: Python, options: Vec<String>, temporary: Vec<String>) -> PyResult<String> {
-        let job = ValidJob { temporary_files: temporary, ..job(options)? };
+    fn submit(&self, py: Python, job: Description) -> PyResult<String> {
+        let job = job.check(py)?;
         pass_on(py, block_on(py, async || self.client.submit(&job).await)?.warnings)?;
         Ok(job.id)
     }
@@ -84,7 +107,7 @@ impl Client {
         warn(py, id, &status.job_record.progress)?;
         block_on(py, async || {
             if let Some(path) = &output {
-                self.client.check_output_path(&status, path).await?;
+                self.client.check_result_path(&status, path).await?;
             }
             let mut sink = Sink::create(output.as_deref(), output_kind(&status))?;
             self.unless_gone(sink.collect(&self.client, id, saved)).await?;
@@ -177,8 +200,8 @@ pub struct LocalJob {
 impl LocalJob {
     /// `client` is needed only to read the result of a job that ran on the consortium.
     #[new]
-    fn new(py: Python, options: Vec<String>, client: Option<&Client>) -> PyResult<Self> {
-        let mut job = job(options)?;
+    fn new(py: Python, job: Description, client: Option<&Client>) -> PyResult<Self> {
+        let mut job = job.check(py)?;
         block_on(py, async move || {
             let connect = || {
                 let why = "job:ID and stage:NAME need a home: set GRIDSPAN_HOME, or pass home=";

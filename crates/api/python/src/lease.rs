@@ -5,13 +5,13 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use gridspan_client::{Error, ValidJob};
+use gridspan_client::Error;
 use pyo3::prelude::*;
 use tokio::sync::Notify;
 
 use crate::{
     calls::{block_on, raise},
-    jobs::{Client, Output, Snapshot, job, pass_on, shortfall, warn},
+    jobs::{Client, Description, Output, Snapshot, job, pass_on, shortfall, warn},
     sink::Sink,
 };
 
@@ -68,13 +68,8 @@ impl Lease {
 #[pymethods]
 impl Step {
     #[new]
-    fn new(
-        py: Python,
-        options: Vec<String>,
-        temporary: Vec<String>,
-        lease: Py<Lease>,
-    ) -> PyResult<Self> {
-        let job = ValidJob { temporary_files: temporary, ..job(options)? };
+    fn new(py: Python, job: Description, lease: Py<Lease>) -> PyResult<Self> {
+        let job = job.check(py)?;
         let Lease { client, lease: held } = lease.get();
         let step = block_on(py, async || client.get().client.prepare_step(held, &job).await)?;
         pass_on(py, step.warnings.clone())?;

@@ -146,7 +146,16 @@ def test_a_big_endian_sum_is_not_passed_on_as_little_endian_bytes(tmp_path):
         gridspan.submit(lambda _: [1], broadcast={"sum": first}, **job)
     assert first.result() == 1
     named = gridspan.submit(lambda _: {"image": [1]}, tasks=1, results={"image": (">f4", 1)})
-    for options in {"id": "swapped"}, *({"broadcast": {"sum": f"job:{name}"}} for name in (first.id, f"{named.id}/image")):
+    for name in first.id, f"{named.id}/image":
         with pytest.raises(gridspan.InvalidJob, match="saved little-endian"):
-            gridspan.submit(lambda _: [1], **job, **options)
+            gridspan.submit(lambda _: [1], **job, broadcast={"sum": f"job:{name}"})
     assert named.result()["image"] == 1
+
+
+def test_another_program_gets_a_big_endian_sum_as_an_array_or_not_at_all(tmp_path):
+    for dtype, code in (">f4", 2), ("<f4", 0):
+        first = gridspan.submit(lambda _: [1], tasks=1, dtype=dtype, shape=1)
+        assert first.result() == 1 == gridspan.attach(first.id, dtype=dtype).result()
+        for words in f"fetch {first.id} -o sum", f"run -i job:{first.id} --split file --reduce concat -o copy -- cat":
+            ended = subprocess.run(["gridspan", *words.split()], cwd=tmp_path, capture_output=True, text=True, check=False)
+            assert (ended.returncode, "saved little-endian" in ended.stderr) == (code, code == 2), ended.stderr

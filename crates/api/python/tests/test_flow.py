@@ -67,3 +67,19 @@ def test_a_future_never_stands_for_a_later_job(local, tmp_path):
     assert read(tuesday).result() == 2
     with pytest.raises(gridspan.InvalidJob, match="has changed" if local else "another job has its id"):
         read(monday)
+
+
+@pytest.mark.parametrize("local", [False, True])
+def test_nor_for_one_that_takes_its_id_during_the_call(local):
+    options = {"tasks": 1, "dtype": "i8", "shape": 1}
+    monday = gridspan.submit(lambda chunk: [1], id=f"overtaken-{local}", **options)
+    assert monday.result() == 1
+
+    def overtaking():
+        """It is read once the call has looked at its futures."""
+        monday.remove()
+        assert gridspan.submit(lambda chunk: [2], id=monday.id, **options).result() == 2
+        yield from ()
+
+    with pytest.raises(gridspan.InvalidJob, match="another job has its id"):
+        gridspan.submit(lambda chunk: [0], broadcast={"model": monday}, modules=overtaking(), local=local, **options)

@@ -386,7 +386,7 @@ impl Call {
             (Self::Address | Self::StoreSession, Store, Replica) => is_same_site,
             (Self::StoreRequests, Replica | Store, Store)
             | (Self::StoreRequests, Store, Replica) => is_same_site,
-            (Self::GreatestHost, Gateway, Gateway) => true,
+            (Self::GreatestHost | Self::GreatestBudget, Gateway | Replica, Gateway) => true,
             (Self::GreatestBudget, Gateway, Node) => is_same_site,
             (Self::PlacePartial { .. }, Gateway, Replica) => true,
             (Self::ListPartials(_) | Self::Preview(_) | Self::Thumbnail(..), Gateway, Replica) => {
@@ -398,7 +398,7 @@ impl Call {
             (Self::Request { .. }, Gateway | Replica, Replica) => true,
             (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),
             (Self::Membership, Gateway | Replica | Store, Gateway) => true,
-            (Self::Enrolment | Self::SiteHealth | Self::GreatestBudget, Gateway, Gateway) => true,
+            (Self::Enrolment | Self::SiteHealth, Gateway, Gateway) => true,
             (
                 Self::Membership | Self::Enrolment | Self::Overview | Self::ClusterHealth,
                 _,

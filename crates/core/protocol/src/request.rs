@@ -245,13 +245,16 @@ pub struct JobStatus {
     pub exclusions: Vec<crate::reads::Exclusion>,
     /// Its first number. It gets another when it starts again with the right version of a file.
     pub began_as: JobId,
-    /// The jobs whose work it may have taken over, by `resume` or `--incremental`.
+    /// The jobs whose work it may have taken over, by `resume`, `--incremental` or a repair.
     pub forerunners: Vec<JobId>,
     /// Its result, if that is small and has only just been saved.
     pub carried: Carried,
     pub removed_sources: Arc<crate::removed_sources::RemovedSources>,
     /// How often it has been shared or taken back, under this number.
     pub sharings: u64,
+    /// No replica has what it saved.
+    #[serde(default)]
+    pub is_result_lost: bool,
 }
 
 /// The scheduler's view of the replicas, the sites, the links and the jobs.

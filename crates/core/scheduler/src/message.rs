@@ -33,4 +33,6 @@ pub enum Message {
     Present(roll_call::Answer),
     /// From a replica to the scheduler: a small result that it has made.
     Offer(Carried),
+    /// From a replica to the others: the most that one of its hosts can store.
+    HostRoom(u64),
 }

@@ -21,6 +21,7 @@ pub mod private;
 mod reading;
 pub mod records;
 pub mod replica;
+mod room;
 #[cfg(test)]
 mod schemas;
 mod scratch;

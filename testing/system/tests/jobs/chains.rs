@@ -3,6 +3,7 @@
 mod admission;
 mod random;
 mod repairs;
+mod retries;
 mod stages;
 
 use std::fs;

@@ -208,6 +208,13 @@ fn a_stage_whose_list_of_chunks_is_lost_holds_up_no_recovery() {
         world.start(replica);
     }
     world.run(AUTHORITY, "gridspan upgrade wait --timeout 90s");
+    let status = world.run(USER, "timeout 60 gridspan status stage:s --json");
+    assert_eq!(serde_json::from_str::<Value>(&status).unwrap()["state"], "lost");
+    for (command, code) in [("wait stage:s", 1), ("run -i stage:s --reduce concat -- cat", 2)] {
+        let said =
+            world.run(USER, &format!("timeout 60 gridspan {command} 2>&1 || test $? = {code}"));
+        assert!(said.contains("stage the survey again"), "{said}");
+    }
 }
 
 #[test]

@@ -71,6 +71,22 @@ fn a_model_that_no_gateway_could_ever_hold_is_refused_with_the_sizes() {
     assert!(why.contains("200000000 bytes at north") && why.contains("room for more"), "{why}");
 }
 
+#[test]
+fn a_model_that_another_job_has_yet_to_make_fails_its_job_if_it_fits_no_gateway() {
+    let world = with_small_disks();
+    let kernel = "until [ -e $OUTSIDE/gate ]; do sleep .05; done; head -c 10000000 /dev/zero";
+    world.submit("model", "--tasks 1 --reduce concat", kernel);
+    for (id, bytes) in [("large", 60_000_000), ("small", 2_000_000)] {
+        fs::File::create(world.exported(id)).unwrap().set_len(bytes).unwrap();
+        let options = format!("--tasks 1 -b model=job:model -b table={id} --reduce concat");
+        world.submit(id, &options, "cat {model} {table} | wc -c");
+    }
+    fs::write(world.outside("gate"), "").unwrap();
+    let why = world.failure("large");
+    assert!(why.contains("70000000 bytes at north") && why.contains("room for more"), "{why}");
+    assert_eq!(world.result("small"), b"12000000\n");
+}
+
 /// A chunk goes from its file straight to the nodes of its own site, and through a gateway to others.
 #[test]
 fn a_chunk_that_fits_no_gateway_runs_at_its_own_site_or_fails_with_the_sizes() {

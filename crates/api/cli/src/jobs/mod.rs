@@ -312,7 +312,7 @@ async fn overview(common: &CommonOptions) -> Result<(), Error> {
 async fn fetch(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
     let client = job.common.client()?;
     let status = client.status(&job.id).await?;
-    client.check_output_path(&status, &path).await?;
+    client.check_result_path(&status, &path).await?;
     let shares_folder = matches!(&status.spec.work, Work::Mpi(work) if work.folder.is_some());
     // Also for a program that has failed.
     if shares_folder && status.outcome.is_some() {
@@ -339,7 +339,7 @@ async fn fetch_partial(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
     if Client::output_of(&status).is_ok() {
         return fetch(job, path).await;
     }
-    client.check_output_path(&status, &path).await?;
+    client.check_result_path(&status, &path).await?;
     // A running job's preview cannot be carried on where it broke off, but a file can begin again.
     let mut restarts = 0..2;
     let (output, outcome) = loop {

@@ -32,7 +32,7 @@ impl Part {
     pub async fn fetch(self, job: &JobArguments, path: &Path) -> Result<(), Error> {
         let client = job.common.client()?;
         let status = client.status(&job.id).await?;
-        client.check_output_path(&status, path).await?;
+        client.check_result_path(&status, path).await?;
         let (start, end) = self.range.unwrap_or_default();
         let bytes = find_range(&status, self.result.as_deref(), start, end)?;
         let result = Client::output_of(&status)?;

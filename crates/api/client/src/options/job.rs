@@ -5,10 +5,11 @@ use std::{
     ops::RangeInclusive,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_model::{
-    ChunkSet, Digest, Needs, Site,
+    ChunkSet, Digest, Needs, Site, SubmissionId,
     cost::Costs,
     job::{
         Acceptance, Chain, Divisible, Earlier, Kernel, NamedFile, NamedResult, Output, Program,
@@ -69,6 +70,10 @@ pub struct ValidJob {
     /// The jobs that make its input. Known once they have been looked up.
     pub earlier: Vec<Earlier>,
     pub chain: Chain,
+    /// The very jobs that some of the ids among its inputs and files stand for.
+    pub meant: Vec<(String, Option<SubmissionId>)>,
+    /// The job that has its id, whose chunks and files stand in for those of jobs that have been removed.
+    pub as_before: Option<Arc<Divisible>>,
 }
 
 impl ValidJob {
@@ -116,6 +121,8 @@ impl ValidJob {
             has_split: options.split.is_some(),
             earlier: Vec::new(),
             chain: Chain { keeping, ..Chain::default() },
+            meant: Vec::new(),
+            as_before: None,
             is_named: options.id.is_some(),
             priority,
             keep: keep.map_err(|why| Error::Invalid(format!("--keep: {why}")))?,

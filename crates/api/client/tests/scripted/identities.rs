@@ -127,6 +127,7 @@ impl Scheduler {
                     removed_sources: <_>::default(),
                     sharings: 0,
                     forerunners: Vec::new(),
+                    is_result_lost: false,
                     job_record: Default::default(),
                 });
                 self.submitted.notify_one();

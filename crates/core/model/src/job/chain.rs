@@ -12,7 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Divisible, JobSpec, Malformed, Split, Survey, TraceFormat};
+use super::{Blob, Divisible, JobSpec, Malformed, Origin, Split, Survey, TraceFormat};
 use crate::{ChunkSet, Digest, JobId, Site, SubmissionId, export::Rules, status::Outcome};
 
 /// A named stage is a job, whose id is its name after this.
@@ -38,6 +38,9 @@ pub struct Chain {
     /// The sites that its user allowed, and whether it could be relayed, if exports' rules have narrowed that.
     #[serde(default)]
     pub unconfined: Option<(BTreeSet<Site>, bool)>,
+    /// Its user takes its cells for big-endian, and they are saved little-endian like all reduced cells.
+    #[serde(default)]
+    pub is_swapped: bool,
 }
 
 /// What the user has asked of an input that may be listed later.
@@ -198,6 +201,7 @@ impl Earlier {
         let Some(work) = spec.work.divisible() else {
             return Err(format!("{self}: the result of an MPI job is a folder: fetch it first"));
         };
+        work.require_users_byte_order().map_err(|why| format!("{self}: {why}"))?;
         let range = self.range_in(work).map_err(|why| format!("{self}: {why}"))?;
         let why = match outcome {
             None => return Ok(None),
@@ -317,6 +321,13 @@ impl Divisible {
         self.chain.division.as_ref()?.expected_chunks
     }
 
+    /// For a result that is to be passed on as bare bytes.
+    pub fn require_users_byte_order(&self) -> Result<(), &'static str> {
+        let why = "its dtype is big-endian, and reduced cells are saved little-endian: take them as an \
+                   array with `gridspan.attach`, or give that job a little-endian dtype";
+        if self.chain.is_swapped { Err(why) } else { Ok(()) }
+    }
+
     /// Whether its survey only stands in for an input that has yet to be listed.
     pub fn awaits_input(&self) -> bool {
         self.chain.is_waiting && self.chain.whole.is_none() && !self.survey.earlier.is_empty()
@@ -382,7 +393,10 @@ impl Divisible {
 
     /// What the replicas must keep of other jobs' results, and of its own earlier ones.
     pub(super) fn chained_blobs(&self) -> impl Iterator<Item = Blob> {
-        let files = self.chain.files.values().filter(|_| self.chain.is_waiting);
+        // Once a file has been cut out of another job's results, the rest of those may go.
+        let uncut =
+            self.files.iter().filter(|file| file.origin == Origin::Uploaded(Blob::STAND_IN));
+        let files = uncut.filter_map(|file| self.chain.files.get(&file.name));
         let made = self.survey.earlier.iter().chain(files).flat_map(|earlier| &earlier.made);
         let keepings = made.clone().flat_map(|made| &made.keeping).chain(&self.chain.keeping);
         let receipts =

@@ -15,7 +15,7 @@ use gridspan_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, Ending, Entry, chains::work_of};
+use super::{Catalog, Ending, Entry, MOST_FORERUNNERS, chains::work_of};
 
 /// Outputs that have been lost so often would be lost again, so their readers fail instead.
 const MOST_REPAIRS: usize = 32;
@@ -102,7 +102,10 @@ impl Catalog {
                 (spec, Record { inheritance: Some(inheritance), keys, ..kept })
             }
             Reopening::Repair(repair) => {
-                let Entry { mut spec, ending, kept, .. } = entry;
+                let Entry { mut spec, ending, mut kept, .. } = entry;
+                kept.forerunners.push(job);
+                kept.forerunners.drain(..kept.forerunners.len().saturating_sub(MOST_FORERUNNERS));
+                let forerunners = kept.forerunners.clone();
                 let work = work_of(&mut spec);
                 // With no site left, its exports refuse it and say why.
                 for rules in work.chain.keeping.iter().flat_map(|keeping| keeping.heard.values()) {
@@ -128,7 +131,7 @@ impl Catalog {
                 work.chain.keeping.as_mut().expect("it is kept").repair = Some(repair);
                 work.chain.whole.get_or_insert_with(|| work.survey.clone().into());
                 work.chain.is_waiting = true;
-                (spec, Record { began_as, ..evidence })
+                (spec, Record { began_as, forerunners, ..evidence })
             }
             Reopening::Overrule(winners) => {
                 let Record { reads, file_digests, keys, .. } = entry.kept;

@@ -36,6 +36,8 @@ pub enum Event {
     },
     /// The room for open jobs, with what their partials and tiles take. Due every second or so.
     Room(u64),
+    /// The same for the roomiest of its hosts alone.
+    HostRoom(u64),
     /// The latest membership, whenever it changes. Its signature has been checked.
     Membership(Arc<Membership>),
     Message {

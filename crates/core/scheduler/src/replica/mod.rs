@@ -92,6 +92,7 @@ struct Environment {
     members: Vec<Peer>,
     membership: Option<Arc<Membership>>,
     rooms: Rooms,
+    host_rooms: Rooms,
     draining: BTreeSet<Site>,
     wall_clock: Duration,
 }
@@ -173,7 +174,14 @@ impl Replica {
     fn take(&mut self, now: Time, event: Event) {
         match event {
             Event::Tick { network, wall_clock } => self.tick(now, network, wall_clock),
-            Event::Room(bytes) => self.announce_room(bytes),
+            Event::Room(bytes) => {
+                self.environment.rooms.insert(self.me, bytes);
+                self.tell_voters(Message::Room(bytes));
+            }
+            Event::HostRoom(bytes) => {
+                self.environment.host_rooms.insert(self.me, bytes);
+                self.tell_voters(Message::HostRoom(bytes));
+            }
             Event::Membership(membership) => {
                 self.environment.draining = membership.draining.clone();
                 self.environment.members = membership.members.iter().map(|it| it.peer).collect();
@@ -303,10 +311,9 @@ impl Replica {
         passage.inspect(|command| _ = self.log.propose(command));
     }
 
-    fn announce_room(&mut self, bytes: u64) {
-        self.environment.rooms.insert(self.me, bytes);
+    fn tell_voters(&mut self, message: Message) {
         let others = self.environment.voters.iter().filter(|&&voter| voter != self.me);
-        self.effects.extend(others.map(|&voter| Effect::Send(voter, Message::Room(bytes))));
+        self.effects.extend(others.map(|&voter| Effect::Send(voter, message.clone())));
     }
 
     fn receive(&mut self, now: Time, from: Peer, message: Message) {
@@ -323,6 +330,9 @@ impl Replica {
                 }
             }
             (Message::Room(bytes), Role::Replica) => _ = self.environment.rooms.insert(from, bytes),
+            (Message::HostRoom(bytes), Role::Replica) => {
+                _ = self.environment.host_rooms.insert(from, bytes)
+            }
             (Message::Stored(stored_through), Role::Replica)
                 if self.roll_calls.roll.is_older(from) =>
             {

@@ -484,7 +484,7 @@ impl Pass<'_> {
             Work::Divisible(work) => &work.needs,
             Work::Mpi(work) => &work.needs,
         };
-        let Environment { voters, rooms, .. } = self.environment;
+        let Environment { voters, rooms, host_rooms, .. } = self.environment;
         if let Err(why) = require_two_sites(voters) {
             return Step::End(Response::Rejected(why));
         }
@@ -516,6 +516,7 @@ impl Pass<'_> {
         let has_partials =
             matches!(&command, Command::Resume(it) if !it.inheritance.partials.is_empty());
         if let Err(why) = require_room(work, has_partials, voters, rooms).and_then(|()| {
+            room::require_a_host(work, voters, host_rooms)?;
             require_fair_share(self.catalog(), open.user, work, room::of_majority(voters, rooms))
         }) {
             return Step::End(Response::Rejected(why));

@@ -49,7 +49,8 @@ impl LeaderView<'_> {
         let (spec, is_salvaging) = (entry.spec.clone(), entry.kept.is_salvaging);
         let file_digests = entry.kept.file_digests.iter().copied().collect();
         let programs = entry.kept.programs.clone();
-        let carried = catalog.carried().only(outcome.as_ref().and_then(Outcome::result));
+        let result = outcome.as_ref().and_then(Outcome::result);
+        let carried = catalog.carried().only(result);
         Response::Job(Box::new(JobStatus {
             job,
             spec,
@@ -67,6 +68,7 @@ impl LeaderView<'_> {
             removed_sources: entry.removed_sources.clone(),
             sharings: entry.sharings,
             carried,
+            is_result_lost: result.is_some_and(|blob| self.scrubber.is_lost(&blob)),
         }))
     }
 

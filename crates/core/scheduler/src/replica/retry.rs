@@ -72,6 +72,8 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
     }
     now.chain.files.clone_from(&earlier.chain.files);
     now.chain.is_waiting = earlier.chain.is_waiting;
+    // Release 0.5 did not note it.
+    now.chain.is_swapped &= earlier.chain.is_swapped;
     if let Some((own, known)) = now.chain.keeping.as_mut().zip(earlier.chain.keeping.as_ref()) {
         own.dataset = known.dataset;
         own.split.clone_from(&known.split);

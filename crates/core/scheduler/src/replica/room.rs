@@ -160,3 +160,18 @@ pub fn require_room(
         full.join(", ")
     ))
 }
+
+/// A partial lies whole on one host of the replica that collects it, and without windows it is as large as the result.
+pub fn require_a_host(work: &Work, voters: &[Peer], host_rooms: &Rooms) -> Result<(), String> {
+    let is_dense = work.divisible().is_some_and(|work| !work.output.has_windows());
+    let rooms = voters.iter().map(|voter| host_rooms.get(voter).copied().unwrap_or(u64::MAX));
+    let (needed, room) = (result_bytes(work), rooms.max().unwrap_or(u64::MAX));
+    if !is_dense || needed <= room {
+        return Ok(());
+    }
+    Err(format!(
+        "without --windows each partial takes {needed} bytes on one host, and none of the replicas' \
+         hosts has room for more than {room}. Use --windows or fewer --cells, or have an operator add \
+         a larger store host"
+    ))
+}

@@ -185,6 +185,11 @@ impl Placement {
         self.rooms.free_bytes()
     }
 
+    /// The room of the store host that has most.
+    pub fn greatest_free_bytes(&self) -> u64 {
+        self.rooms.greatest_free_bytes()
+    }
+
     /// About how much the open jobs' partials and tiles take: on the log host, and on the others.
     pub fn working_bytes(&self) -> [u64; 2] {
         let mut sums = [0u64; 2];

@@ -36,6 +36,10 @@ impl Rooms {
         self.0.values().map(|room| room.free_bytes).fold(0, u64::saturating_add)
     }
 
+    pub fn greatest_free_bytes(&self) -> u64 {
+        self.0.values().map(|room| room.free_bytes).max().unwrap_or(0)
+    }
+
     pub fn has_room(&self, host: Peer, bytes: u64) -> bool {
         self.0.get(&host).is_some_and(|room| room.unreserved_bytes() >= bytes)
     }

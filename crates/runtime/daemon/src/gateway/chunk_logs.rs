@@ -81,9 +81,10 @@ pub async fn here(context: &Context, job: JobId, chunk: Chunk) -> ChunkLogs {
     blocking(read).await
 }
 
-pub async fn everywhere(context: &Context, job: JobId, chunk: Chunk) -> ChunkLogs {
-    let (fabric, call) = (&context.fabric, &Call::ChunkLogs { job, chunk });
-    let ask = |gateway: Peer| async move {
+pub async fn everywhere(context: &Context, jobs: &[JobId], chunk: Chunk) -> ChunkLogs {
+    let fabric = &context.fabric;
+    let ask = |(gateway, job): (Peer, JobId)| async move {
+        let call = &Call::ChunkLogs { job, chunk };
         if gateway == fabric.peer() {
             return here(context, job, chunk).await;
         }
@@ -94,12 +95,16 @@ pub async fn everywhere(context: &Context, job: JobId, chunk: Chunk) -> ChunkLog
         };
         asking.await.unwrap_or(ChunkLogs { attempts: Vec::new(), missing_at: vec![gateway] })
     };
-    let gateways = Vec::from_iter(fabric.config().gateways().map(|(gateway, _)| gateway));
+    let config = fabric.config();
+    let asked =
+        config.gateways().flat_map(|(gateway, _)| jobs.iter().map(move |&job| (gateway, job)));
+    let asked = Vec::from_iter(asked);
     let mut all = ChunkLogs::default();
-    for logs in join_all(gateways.into_iter().map(ask)).await {
+    for logs in join_all(asked.into_iter().map(ask)).await {
         all.attempts.extend(logs.attempts);
         all.missing_at.extend(logs.missing_at);
     }
+    all.missing_at.dedup();
     all.attempts.sort_by_key(|attempt| attempt.began);
     all
 }

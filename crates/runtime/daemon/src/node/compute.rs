@@ -53,7 +53,9 @@ pub async fn compute(
     metered.attempt = Some((job.id, attempt));
     let running =
         run(&context, &job, (chunk, input), node_set, (variables, printed.clone()), metered);
-    match chunk_log::send_during(running, &context, (job.id, chunk), &printed).await {
+    // A repair counts its own chunks, so only the kernel's number outlasts it.
+    let number = job.work.survey.number_of(chunk);
+    match chunk_log::send_during(running, &context, (job.id, number), &printed).await {
         Ok(computed) => Ok(Computed { stderr: label.mark(&computed.stderr), ..computed }),
         Err(ChunkFault::Kernel(why)) => Err(ChunkFault::Kernel(label.mark(why))),
         Err(fault) => Err(fault),

@@ -26,6 +26,7 @@ use super::Context;
 use crate::{
     blob_store, calls,
     held::{self, LOST_AFTER, Trouble},
+    room,
 };
 
 /// How soon a replica asks again if it does not lead, or if a job's input is out of reach.
@@ -33,6 +34,9 @@ const RETRY: Duration = Duration::from_millis(500);
 
 /// Each may have a site read a whole result.
 const JOBS_AT_ONCE: usize = 64;
+
+/// Files that are smaller together fit anywhere, and a loop of short jobs must not wait for every gateway.
+const WORTH_ASKING_BYTES: u64 = 8 << 20;
 
 pub async fn describe_due_jobs(context: Arc<Context>) {
     let mut taken = BTreeSet::new();
@@ -156,11 +160,13 @@ async fn describe(
         work.survey = Survey { earlier, lineage: listed.lineage, ..survey };
         work.obey(&listed.rules).map_err(ApiError::Forbidden)?;
     }
+    let mut cut_bytes = 0u64;
     for file in work.files.iter_mut().filter(|file| file.origin == Origin::Uploaded(Blob::STAND_IN))
     {
         let made = work.chain.files.get(&file.name).and_then(|earlier| earlier.made.clone());
         let Some(Made { blob, range, .. }) = made else { continue };
         let bytes = range.end.min(blob.bytes).saturating_sub(range.start);
+        cut_bytes = cut_bytes.saturating_add(bytes);
         // One of several results has no digest of its own, by which sites could check and cache it.
         file.origin = Origin::Uploaded(match bytes == blob.bytes {
             true => blob,
@@ -168,6 +174,12 @@ async fn describe(
                 save(context, || held::load(&context.fabric, blob, range.clone()), bytes).await?
             }
         });
+    }
+    // Empty stand-ins were all that could be judged at the submission.
+    if cut_bytes > WORTH_ASKING_BYTES
+        && let Some(why) = room::objection(&context.fabric, &work).await
+    {
+        return Err(ApiError::Invalid(why).into());
     }
     work.chain.is_waiting = false;
     Ok(work)

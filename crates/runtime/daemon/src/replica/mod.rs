@@ -260,12 +260,14 @@ async fn measure_room(context: Arc<Context>) {
         ticks.tick().await;
         let blob_store = context.blob_store.clone();
         if let Ok(bytes) = blocking(move || blob_store.room().free_bytes()).await {
-            let room = context.stores.placement(|placement| {
+            let [of_all, of_one] = context.stores.placement(|placement| {
                 placement.report_own_room(bytes);
                 let [here, on_stores] = placement.working_bytes();
-                bytes.saturating_add(here).max(placement.free_bytes().saturating_add(on_stores))
+                [placement.free_bytes(), placement.greatest_free_bytes()]
+                    .map(|free| bytes.saturating_add(here).max(free.saturating_add(on_stores)))
             });
-            context.tell(Event::Room(room)).await;
+            context.tell(Event::Room(of_all)).await;
+            context.tell(Event::HostRoom(of_one)).await;
         }
     }
 }

@@ -113,3 +113,19 @@ fn the_outputs_of_a_site_that_their_export_drops_are_computed_at_the_others() {
     sites.workstation.write("gridspan-export.toml", "sites = ['north', 'west']");
     read_after_a_loss(&sites.workstation, "old");
 }
+
+#[test]
+fn a_repaired_job_has_each_chunks_own_messages_and_figures() {
+    let sites = Sites::new();
+    let workstation = &sites.workstation;
+    keep_at_two_sites(&sites, "echo shot $GRIDSPAN_CHUNK >&2; echo old");
+    read_after_a_loss(workstation, "old");
+    for chunk in 0..8 {
+        let logs = workstation.run(&format!("gridspan logs a --chunk {chunk}"));
+        let mut shots = Vec::from_iter(logs.lines().filter(|line| line.starts_with("shot")));
+        shots.dedup();
+        assert_eq!(shots, [format!("shot {chunk}")], "{logs}");
+    }
+    // It exits with 5 if a chunk lacks its figures.
+    workstation.run("gridspan chunks a");
+}

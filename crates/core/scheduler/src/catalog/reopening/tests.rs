@@ -225,3 +225,22 @@ fn a_step_that_has_become_a_job_ends_with_its_lease() {
     end(&mut catalog, 1, Outcome::Cancelled);
     assert_eq!([2, 3].map(|job| outcome(&catalog, job)), [Some(Outcome::Cancelled), None]);
 }
+
+#[test]
+fn a_job_that_waits_again_needs_only_its_own_part_of_another_jobs_results() {
+    use gridspan_model::job::{Made, NamedFile, Origin};
+    let [whole, part] =
+        [8, 4].map(|bytes| Blob { digest: Digest([bytes; 32]), bytes: bytes.into() });
+    for (file, is_needed) in [(Blob::STAND_IN, true), (part, false)] {
+        let reader = spec("reader", |work| {
+            let (number, lineage) = (JobId(1), <_>::default());
+            let made = Some(Made { number, blob: whole, range: 0..4, keeping: None, lineage });
+            let result = Some("gradient".into());
+            let step = Earlier { job: "step".into(), result, submission: None, made };
+            work.chain.files.insert("model".into(), step);
+            work.files.push(NamedFile::new("model".into(), Origin::Uploaded(file)));
+            work.wait_again();
+        });
+        assert_eq!(reader.work.uploads().contains(&whole), is_needed);
+    }
+}

@@ -274,6 +274,32 @@ fn a_resumed_job_fails_if_it_reads_another_model_than_its_kept_work_was_computed
 }
 
 #[test]
+fn a_sum_is_refused_only_if_its_partials_fit_no_host_of_any_replica() {
+    for (windows, rooms, is_refused) in [
+        (false, &[799, 799, 799][..], true),
+        (false, &[799, 799, 800], false),
+        (false, &[799, 799], false),
+        (true, &[799, 799, 799], false),
+    ] {
+        let output =
+            Output::Cells { operator: Operator::Sum, cell: Cell::F64, cells: 100, windows };
+        let mut cluster = Cluster::new();
+        for (replica, &room) in rooms.iter().enumerate() {
+            cluster.handle(replica, Event::HostRoom(room));
+        }
+        cluster.run(Duration::from_secs(1));
+        let response =
+            cluster.call("ada", Request::Submit(spec("night", |work| work.output = output)));
+        match response {
+            Response::Rejected(why) => {
+                assert!(is_refused && why.contains("800 bytes on one host"), "{why}")
+            }
+            other => assert!(!is_refused && job(other) == (1, None), "{windows}, {rooms:?}"),
+        }
+    }
+}
+
+#[test]
 fn a_resumed_job_must_fit_as_a_new_one_must() {
     let (operator, cell) = (Operator::Sum, Cell::F64);
     let output = Output::Cells { operator, cell, cells: 100, windows: false };

@@ -17,7 +17,7 @@ use gridspan_scheduler::gateway::SourceFault;
 use gridspan_transport::{Fabric, heartbeat, wire};
 use tokio::io::{AsyncWrite, AsyncWriteExt, BufReader};
 
-use super::{Context, held::release, unavailable, unfinished::look_up};
+use super::{Context, held::release, unavailable, unfinished::status_of};
 use crate::{
     blob_store,
     gateway::{
@@ -41,8 +41,10 @@ pub async fn logs(
     name: String,
     chunk: Chunk,
 ) -> Result<ChunkLogs, ApiError> {
-    let (job, ..) = look_up(context, user, &name).await?;
-    Ok(chunk_logs::everywhere(context, job.job, chunk).await)
+    let status = status_of(context, user, &name).await?;
+    // Those from before it began are other jobs, whose chunks may have other numbers.
+    let repaired = status.forerunners.iter().copied().filter(|&job| job >= status.began_as);
+    Ok(chunk_logs::everywhere(context, &Vec::from_iter(repaired.chain([status.job])), chunk).await)
 }
 
 pub async fn attempts(context: &Context, user: Peer, name: String) -> Result<Attempts, ApiError> {

@@ -190,7 +190,11 @@ pub async fn look_up(
     describe(&*status_of(context, user, name).await?)
 }
 
-async fn status_of(context: &Context, user: Peer, name: &str) -> Result<Box<JobStatus>, ApiError> {
+pub async fn status_of(
+    context: &Context,
+    user: Peer,
+    name: &str,
+) -> Result<Box<JobStatus>, ApiError> {
     match relay::ask(context, user, Request::Status(name.into())).await {
         Response::Job(status) => Ok(status),
         other => Err(no_result(other, name)),

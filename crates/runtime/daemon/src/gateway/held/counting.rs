@@ -116,6 +116,18 @@ pub async fn count_stage(
     id: String,
 ) -> Result<StageCopies, ApiError> {
     let stage = match relay::ask(context, user, Request::Status(id.clone())).await {
+        // Without its receipts nobody can tell which chunks it had.
+        Response::Job(status) if status.is_result_lost => {
+            return Ok(StageCopies {
+                user: Some(user.user()),
+                id,
+                is_made: true,
+                outputs: 0,
+                holders: <_>::default(),
+                is_lost: true,
+                may_be_on_nodes: false,
+            });
+        }
         Response::Job(status) => NamedStage::of(status.job, &status.spec, status.outcome.as_ref()),
         Response::NoSuchJob => None,
         _ => return Err(ApiError::Unavailable("the scheduler did not answer".into())),

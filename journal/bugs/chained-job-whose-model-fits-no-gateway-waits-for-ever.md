@@ -1,0 +1,13 @@
+# A job waited for ever if the result that it broadcast fitted no gateway
+
+**Found by** an independent check of clients' records.
+
+**Seen.** The job was submitted before that result was made, and neither failed nor ended.
+
+**Cause.** Room was judged only at the submission, when an empty file stood in for the result.
+
+**Fix.** The replica that finishes the description asks the same question of the gateways and compute hosts, and fails the job with the sizes.
+
+**Test.** `a_model_that_another_job_has_yet_to_make_fails_its_job_if_it_fits_no_gateway`, with a sound job beside it.
+
+**Cost.** Two round trips to every site, for such a job with over 8 MiB of results. Replicas may make these two calls.
