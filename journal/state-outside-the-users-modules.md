@@ -18,7 +18,7 @@ A package's values differ from a fresh import's for two reasons: the program has
 | The same, but a setter may store nothing else, and may not ask for the value first | Chosen. It is still evidence and no proof: a setter that prepares compiled code, and whose note another function asks for, would mislead it. |
 
 **What has no fix.** A compiled library does not show its state. And an object that the program has put into a package looks like one that the package has made for this process, such as a handle.
-Devito's `autotuning` and scikit-learn's `set_config` were tried, and are still dropped. An `initializer=` gives the right answer.
+Devito's `autotuning` was tried, and is still dropped. An `initializer=` gives the right answer.
 
 ## Variables of a child process
 

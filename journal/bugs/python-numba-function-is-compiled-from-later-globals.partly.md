@@ -7,9 +7,11 @@
 **Cause.** Numba freezes globals as it compiles, and nodes compile afresh.
 
 **Fix.** The values in its compiled code are compared with the present ones, and a difference is refused.
+An array's old cells are only in the machine code. So a compiled function that names an array is compiled once more, and the constants of the two are compared (`_numba.py`).
+A third compilation rules out code that differs by itself. Numba 0.58 and 0.68 were tried.
 
-**What is left.** Numba keeps no record of an array's cells, of another module's attribute, or of anything for parallel code or code from its cache.
+**What is left.** Numba keeps no record of another module's attribute, of a number in parallel code, or of anything in code from its cache. Cells that only change places are missed if each has become a constant of its own.
 
-**Test.** `test_a_global_that_numba_has_frozen_is_refused_once_it_has_changed` in `crates/api/python/tests/test_exactness.py`, which needs Numba.
+**Test.** `test_a_global_that_numba_has_frozen_is_refused_once_it_has_changed` and `test_cells_that_numba_has_frozen_are_refused_once_they_have_changed` in `crates/api/python/tests/test_exactness.py`, which need Numba.
 
-**Cost.** None.
+**Cost.** One more compilation for each such function in a program: 0.07 to 0.5 s for five small ones, in one run on a busy machine.

@@ -194,12 +194,16 @@ async fn wait(client: &Client, id: &str, bytes: Option<&mut u64>) -> Result<JobS
     let status = client.watch(id, |_| {}).await?;
     let is_kept = status.job_record.progress.is_kept;
     let saved_bytes = if is_kept { 0 } else { Client::output_of(&status)?.bytes };
-    if let Some(text) = status.job_record.progress.warning() {
+    warn(id, status.job_record.progress.warning());
+    bytes.into_iter().for_each(|bytes| *bytes = saved_bytes);
+    Ok(status)
+}
+
+fn warn(id: &str, warning: Option<String>) {
+    if let Some(text) = warning {
         // `eprintln!` would abort the program if its standard error cannot be written.
         let _ = writeln!(io::stderr(), "gridspan: job {id}: {text}");
     }
-    bytes.into_iter().for_each(|bytes| *bytes = saved_bytes);
-    Ok(status)
 }
 
 /// # Safety
@@ -212,8 +216,11 @@ async unsafe fn collect(
 ) -> Result<(), Error> {
     let saved = Client::output_of(status)?;
     // SAFETY: the caller lends `capacity` bytes.
-    let mut sink = unsafe { buffer(result, capacity, saved.bytes) }?;
-    client.collect(&status.spec.name, saved, &mut sink).await?;
+    let sink = unsafe { buffer(result, capacity, saved.bytes) }?;
+    client.collect(&status.spec.name, saved, &mut &mut *sink).await?;
+    let output = gridspan_client::output_kind(status);
+    let warning = gridspan_client::overflow_warning(output, &status.job_record.progress, &*sink);
+    warn(&status.spec.name, warning);
     Client::result_of(status).map(drop)
 }
 

@@ -2,15 +2,16 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, Read, Write},
     ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use gridspan_model::job::{Output, Work};
 use gridspan_storage::create_synced_folder;
 
-use crate::{Error, JobStatus, OutputFile};
+use crate::{Error, JobStatus, OutputFile, Progress, overflow_warning};
 
 /// Writes each stretch of a job's saved bytes to a sink of its own, and drops the rest.
 pub struct Splitter<W> {
@@ -26,6 +27,13 @@ pub struct ResultFiles {
     folder: Option<PathBuf>,
     /// Dropped after the files' drafts.
     _made: Option<NewFolder>,
+}
+
+/// Reads files end to end, and leaves their positions as they are.
+struct Joined<'a> {
+    /// The last is read first.
+    files: Vec<&'a fs::File>,
+    offset: u64,
 }
 
 type Drafts = Vec<(Range<u64>, fs::File)>;
@@ -53,6 +61,32 @@ impl<W> Splitter<W> {
 
     pub fn into_sinks(self) -> impl Iterator<Item = W> {
         self.parts.into_iter().map(|(_, sink)| sink)
+    }
+
+    /// As [`overflow_warning`], once the `file` of each sink has been written.
+    pub fn overflow_warning(
+        &self,
+        output: &Output,
+        progress: &Progress,
+        file: impl Fn(&W) -> &fs::File,
+    ) -> Option<String> {
+        let files = self.parts.iter().rev().map(|(_, sink)| file(sink)).collect();
+        overflow_warning(output, progress, Joined { files, offset: 0 })
+    }
+}
+
+impl Read for Joined<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        while let Some(file) = self.files.last() {
+            let count = file.read_at(bytes, self.offset)?;
+            if count > 0 || bytes.is_empty() {
+                self.offset += count as u64;
+                return Ok(count);
+            }
+            self.files.pop();
+            self.offset = 0;
+        }
+        Ok(0)
     }
 }
 
@@ -93,6 +127,11 @@ impl ResultFiles {
 
     pub fn is_special(&self) -> bool {
         self.files.parts.iter().any(|(_, file)| file.is_special())
+    }
+
+    /// As [`overflow_warning`], once the whole result has been written.
+    pub fn overflow_warning(&self, output: &Output, progress: &Progress) -> Option<String> {
+        self.files.overflow_warning(output, progress, |file| file.draft().as_file())
     }
 
     /// The drafts, each with its part of the `wanted` bytes, and the first one's path.

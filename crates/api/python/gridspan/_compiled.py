@@ -11,8 +11,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-import numpy
-
 Parts = dict[Any, Any]
 
 
@@ -43,30 +41,6 @@ def is_closed_file(value: Any) -> bool:
             return not value.id.valid
         return issubclass(type(value), io.IOBase) and value.closed is True
     return False
-
-
-def changed_since_compiled(value: Any) -> str | None:
-    """For a function of Numba's, a global that has another value than the one that was compiled into it."""
-    if type(value).__name__ != "CPUDispatcher":
-        return None
-    present = value.py_func.__globals__
-    for compiled in value.overloads.values():
-        # One that was loaded from Numba's cache has none.
-        blocks = getattr(compiled.type_annotation, "blocks", {})
-        steps = (step for block in blocks.values() for step in block.body)
-        for read in (step.value for step in steps if type(step).__name__ == "Assign"):
-            if type(read).__name__ != "Global" or read.name not in present:
-                continue
-            # Code that was inlined from another module has that one's globals.
-            if read.loc.filename != value.py_func.__code__.co_filename:
-                continue
-            is_data = isinstance(read.value, (int, float, complex, str, tuple, numpy.generic, numpy.ndarray))
-            if is_data and present[read.name] is not read.value:
-                with suppress(Exception):
-                    if numpy.array_equal(present[read.name], read.value):
-                        continue
-                return str(read.name)
-    return None
 
 
 def _nothing(_: Any) -> Parts:

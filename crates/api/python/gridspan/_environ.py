@@ -7,7 +7,7 @@ import dis
 import fnmatch
 import functools
 import hashlib
-import importlib
+import importlib.util
 import os
 import re
 import sys
@@ -32,6 +32,8 @@ class Unsent(NamedTuple):
     named: list[str]
     """Those that it was started with, and that the user's code names."""
     others: list[str]
+    of_packages: list[str]
+    """Those that it was started with, and that begin with a package's name, as `DEVITO_OPT` does."""
 
 
 _READ = type(os.environ).__getitem__
@@ -56,6 +58,8 @@ _OF_THE_MACHINE = re.compile(
     r"PATH|HOME|LD_LIBRARY_PATH|PYTHONPATH|TE?MP|XDG_(CACHE_HOME|RUNTIME_DIR)|\w*(CACHE|TMP)_?DIR"
     r"|MPLCONFIGDIR|\w+_(LOGGING|LOG_?LEVEL)"
 )
+# These say where a package lies, or keeps its files.
+_OF_A_PLACE = re.compile(r"\w+_(HOME|PATH|ROOT|DIR|FOLDER|PREFIX)")
 _STANDARD = sys.stdlib_module_names
 _READERS = frozenset({"environ", "getenv"})
 _PICKERS = frozenset({"startswith", "endswith", "match", "fullmatch", "search", "find", "fnmatch", "filter"})
@@ -91,19 +95,32 @@ def may_read_any(code: object) -> bool:
     return any(map(may_read_any, code.co_consts))
 
 
-def picks_in(code: object) -> set[str]:
-    """The strings by which this code, or a function in it, may pick names from a listing of the environment."""
-    if type(code) is not CodeType or not may_read_any(code):
+def picks_in(code: Iterable[object]) -> set[str]:
+    """The strings by which any of this code may pick names from a listing of the environment.
+
+    They lie in a function that lists it, or in one that such a function names.
+    """
+    functions = [part for each in code if type(each) is CodeType for part in _with_inner(each, "")]
+    listers = [each for each in functions if _READERS.intersection(each.co_names) and may_read_any(each)]
+    named = {name for each in listers for part in _with_inner(each, "<") for name in (*part.co_names, *part.co_freevars)}
+    return set().union(*(_picks_of(each) for each in functions if each.co_name in named), *map(_picks_of, listers))
+
+
+def _with_inner(code: CodeType, start: str) -> Iterator[CodeType]:
+    """With the functions in it whose names have this start. Those of lambdas and comprehensions begin with `<`."""
+    yield code
+    for part in code.co_consts:
+        if type(part) is CodeType and part.co_name.startswith(start):
+            yield from _with_inner(part, start)
+
+
+def _picks_of(function: CodeType) -> set[str]:
+    own = list(_with_inner(function, "<"))
+    if not any(step.opname == "CONTAINS_OP" or _is_picker(step) for part in own for step in dis.get_instructions(part)):
         return set()
-    inner = [part for part in code.co_consts if type(part) is CodeType]
-    picks = set().union(*map(picks_in, inner))
-    own = [code, *(part for part in inner if part.co_name.startswith("<"))]
-    steps = (step for part in own for step in dis.get_instructions(part))
-    if _READERS.intersection(code.co_names) and any(step.opname == "CONTAINS_OP" or _is_picker(step) for step in steps):
-        held = [constant for part in own for constant in part.co_consts]
-        held += [member for group in held if type(group) in (tuple, frozenset) for member in group]
-        picks.update(text for text in held if type(text) is str and 2 < len(text) < _LONGEST_PICK)
-    return picks
+    held = [constant for part in own for constant in part.co_consts]
+    held += [member for group in held if type(group) in (tuple, frozenset) for member in group]
+    return {text for text in held if type(text) is str and 2 < len(text) < _LONGEST_PICK}
 
 
 def _is_picker(step: dis.Instruction) -> bool:
@@ -150,7 +167,22 @@ def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool, pic
         set_by_user=[name for name in settings if name in written and not _OF_THE_MACHINE.fullmatch(name)],
         named=named,
         others=[name for name in inherited if reads_any and name not in named and not _OF_A_LOGIN.fullmatch(name)],
+        of_packages=list(filter(_is_a_package_s, inherited)),
     )
+
+
+def _package_of(variable: str) -> str:
+    return variable.partition("_")[0].lower()
+
+
+def _is_a_package_s(variable: str) -> bool:
+    package = _package_of(variable)
+    if any(kind.fullmatch(variable) for kind in (_OF_THE_PROCESS, _OF_A_LOGIN, _OF_THE_MACHINE, _OF_A_PLACE)):
+        return False
+    if not ("_" in variable and package.isidentifier()) or package in _STANDARD:
+        return False
+    # A folder that merely has this name is no package. The function may import one that the program has not.
+    return package in sys.modules or getattr(importlib.util.find_spec(package), "origin", None) is not None
 
 
 def _script() -> str:
@@ -163,7 +195,8 @@ def guard(variables: Unsent, own: Collection[str]) -> None:
     """In a kernel. A variable such as `HOME`, which the node has and the program has left alone, is the node's."""
     _wrong.clear()
     _own.update(own)
-    held = {name: os.environ.get(name) for name in (*variables.changed, *variables.named, *variables.others)}
+    names = *variables.changed, *variables.named, *variables.others, *variables.of_packages
+    held = {name: os.environ.get(name) for name in names}
     for name, value in held.items():
         if variables.changed[name] != _digest(value) if name in variables.changed else value is None:
             _wrong[name] = value
@@ -199,10 +232,15 @@ def _read(environ: Any, name: str) -> Any:
     if name in _wrong:
         if type(name) is _Listed and os.fsencode(name) not in environ._data:
             return _absent.AbsentValue(_refusal([name]))
-        if name in _unsent[0].set_by_user:
+        unsent = _unsent[0]
+        if name in unsent.of_packages and _package_of(name) not in _own:
+            _check([name], environ._data, lambda: _asker() == _package_of(name))
+        if name in unsent.set_by_user:
             _check([name], environ._data, _is_asked_by_user_or_package)
-        else:
-            _check([name], environ._data, _is_asked_directly if name in _unsent[0].others else _is_asked_by_user)
+        elif name in unsent.changed or name in unsent.named:
+            _check([name], environ._data, _is_asked_by_user)
+        elif name in unsent.others:
+            _check([name], environ._data, _is_asked_directly)
     return _READ(environ, name)
 
 

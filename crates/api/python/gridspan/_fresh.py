@@ -43,6 +43,8 @@ class Import:
     """Whether they asked for a variable or a file that was hidden. Some kernels have it, as those of a local job do."""
     settings: _settings.Values
     """The plain values of installed packages. One that differs at every import is `None`."""
+    endangered: list[str]
+    """The files that compiled code has been kept from changing."""
     unsteady_arrays: Collection[Way] = ()
 
 
@@ -60,20 +62,27 @@ def imported(modules: Sequence[str], own: set[str], copies: Path, env: Mapping[s
 
 
 def _import(modules: Sequence[str], own: set[str], copies: Path, env: Mapping[str, str]) -> Import:
-    best = _import_twice(modules, own, copies, env, True)
+    endangered: list[str] = []
+
+    def attempt(is_like_a_node: bool, has_own_home: bool = False) -> Import | None:
+        made = _import_twice(modules, own, copies, env, is_like_a_node, has_own_home)
+        endangered.extend(made.endangered if made else ())
+        return made
+
+    best = attempt(True)
     if best is None or best.failures or best.has_missed:
-        other = _import_twice(modules, own, copies, env, False)
+        other = attempt(False)
         if best is None or other and len(other.failures) < len(best.failures):
             best = other
         elif other and best.has_missed:
             _mark_unsure(best.vertices, other.vertices)
     if best is None or best.failures:
-        other = _import_twice(modules, own, copies, env, False, has_own_home=True)
+        other = attempt(False, has_own_home=True)
         if best is None or other and len(other.failures) < len(best.failures):
             best = other
     if best is None:
         raise InvalidJob(f"Python ends when it imports {', '.join(sorted(own) or modules)} afresh, as a node would")
-    return best
+    return replace(best, endangered=endangered)
 
 
 def _import_twice(
@@ -82,7 +91,7 @@ def _import_twice(
     copies: Path,
     env: Mapping[str, str],
     is_like_a_node: bool,
-    has_own_home: bool = False,
+    has_own_home: bool,
 ) -> Import | None:
     variables = {name: it for name, it in os.environ.items() if name in _KEPT_VARIABLES or not is_like_a_node}
     variables.update({"PYTHONHASHSEED": "0", **{name: str(value) for name, value in env.items()}})
@@ -178,7 +187,7 @@ def _report(output: str) -> None:
     # With a temporary path in it, a retry would be another job.
     reasons = {name: it.replace(copies, ".").replace(os.getcwd(), ".") for name, it in reasons.items()}
     settings = _settings.held({name.partition(".")[0] for name in modules} - own)
-    report = Import(list(vertices.values()), reasons, is_like_a_node, bool(missed), settings)
+    report = Import(list(vertices.values()), reasons, is_like_a_node, bool(missed), settings, _read_only.endangered() if own else [])
     Path(output).write_bytes(pickle.dumps(report))
 
 

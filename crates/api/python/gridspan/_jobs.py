@@ -19,6 +19,7 @@ from ._future import Future
 from ._kernel import MODULES, TASK, Chunk, Task
 from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
+from ._words import LONE_INDEX, of_the_user
 
 # This very interpreter on the nodes that have it, and else the one on their PATH. With one seed for their
 # hashes, all kernels order a set alike.
@@ -181,8 +182,9 @@ def submit(
         crop_options, cropped = _crop.describe(crop or {}, values, folder)
         options += crop_options
         files, arrays, whole = _broadcast_files(values, cropped, folder)
-        task = Task(function, arrays_out, windows, whole, cropped, _takes_bytes(reduce), initializer)
-        code, changed = _code_files(task, _words("modules", modules), env, folder, bool(id or incremental))
+        has_lone_index = windows and LONE_INDEX in of_the_user()
+        task = Task(function, arrays_out, windows, whole, cropped, _takes_bytes(reduce), initializer, has_lone_index)
+        code, changed = _code_files(task, _words("modules", modules), env, folder, bool(id or incremental), local)
         temporary = {**arrays, **code}
         files.update(temporary)
         if costs is not None:
@@ -354,7 +356,7 @@ def _broadcast_files(
 
 
 def _code_files(
-    task: Task, modules: list[str], env: Mapping[str, str], folder: Path, may_be_retried: bool
+    task: Task, modules: list[str], env: Mapping[str, str], folder: Path, may_be_retried: bool, is_local: bool
 ) -> tuple[dict[str, str], list[str]]:
     """Writes the function and the user's own modules to `folder`. Returns those files, and what has changed."""
     if task.initializer is not None and not callable(task.initializer):
@@ -362,7 +364,7 @@ def _code_files(
     with argument("function", "give a function that refers to no open file, lock or connection"):
         if not callable(task.function):
             raise TypeError(f"{type(task.function).__name__} cannot be called")
-    changed = _pickling.write(task, modules, env, folder, may_be_retried)
+    changed = _pickling.write(task, modules, env, folder, may_be_retried, is_local)
     return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}, changed
 
 

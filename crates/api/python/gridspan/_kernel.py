@@ -168,6 +168,8 @@ class Task:
     """The names and the dtypes of those that are cropped."""
     is_concatenated: bool = False
     initializer: Callable[[], object] | None = None
+    has_lone_index: bool = False
+    """Whether the user's code has a box such as `numpy.s_[2]`, which is the same value as a first cell."""
     argv: tuple[str, ...] | None = None
     """The program's `sys.argv`, if the user's code can read it."""
     script_names: tuple[str, ...] = ()
@@ -241,7 +243,7 @@ class Task:
                 if _boxes.is_box(first):
                     boxes.append(_boxes.rows(first, chunk._converted(cells, dtype), shape, first_cell))
                     continue
-                _check_window(first, numpy.shape(cells), shape)
+                _check_window(first, numpy.shape(cells), shape, self.has_lone_index)
                 if boxes:
                     flat = chunk._converted(cells, dtype).reshape(-1)
                     boxes.append(_boxes.rows(slice(first, first + flat.size), flat, (math.prod(shape),), first_cell))
@@ -300,12 +302,17 @@ def _is_part_with_gaps(given: tuple[int, ...], shape: tuple[int, ...]) -> bool:
     return 0 not in given and given[after:] != shape[after:]
 
 
-def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...]) -> None:
+def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...], has_lone_index: bool) -> None:
     """A window's cells follow one another, so one with several axes must consist of whole rows."""
     if len(shape) > 1 and given == shape[1:] and 0 < first < shape[0] and first % math.prod(given):
         raise ValueError(
             f"a window at cell {first} would straddle two rows of {shape}: for the row write `numpy.s_[{first}, :]`, "
             "and otherwise return two windows"
+        )
+    if has_lone_index and _axes(shape) > 1 and given == shape[1:] and 0 < first < shape[0]:
+        raise ValueError(
+            f"{first} may be a first cell or a row of {shape}, since your code has `numpy.s_[N]`, which is the number "
+            "N: write `numpy.s_[N, :]` for a row, and N alone for a first cell"
         )
     is_cut = _is_part_with_gaps(given, shape)
     if _axes(given) > 1 and _axes(shape) > 1:

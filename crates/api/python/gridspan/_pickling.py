@@ -34,6 +34,8 @@ from . import (
     _fresh,
     _graph,
     _installed,
+    _numba,
+    _read_only,
     _reducers,
     _restore,
     _sets,
@@ -173,6 +175,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _reducers.of_array_with_gaps(value)
         if kind is numpy.void:
             return _reducers.of_record(value)
+        if _numba.is_function(value):
+            return _numba.reduced(value)
         if kind is io.TextIOWrapper:
             return _reducers.of_text_file(value, self.dispatch_table[kind](value))
         if not (self.is_users(kind) or _reducers.has_cause(value)) or kind in self.dispatch_table:
@@ -391,7 +395,9 @@ def _lacks_arguments(value: Any) -> bool:
     return False
 
 
-def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path, may_be_retried: bool) -> list[str]:
+def write(
+    task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path, may_be_retried: bool, is_local: bool
+) -> list[str]:
     """Writes the task and the user's own modules to `folder`. Returns the names of the changed values that it sends.
 
     The edits go beside the modules, so that kernels are not kept warm for a job with other values.
@@ -404,6 +410,7 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
     unknown: dict[str, str] = {}
     installed: _settings.Values = {}
     numbers: _changes.NamedAtoms = {}
+    endangered: list[str] = []
     # An edit may refer to further modules, which may have been changed too.
     while True:
         changes.named_atoms = {**numbers, **_atoms_of(filter(reader.is_own, loaded))}
@@ -423,6 +430,8 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
             fresh = _fresh.imported(loaded, copies.own, copies.folder, env)
             changes = _changes.find(reader, fresh, names, may_be_retried)
             unknown, installed = fresh.failures, fresh.settings
+            endangered = fresh.endangered if is_local else []
+    _read_only.require_landlock(endangered)
     if pair := _views.parted(pickler.arrays.values(), (value for value, _ in changes.ways.values())):
         one, other = (f"a {type(array).__name__} of the shape {array.shape}" for array in pair)
         raise InvalidJob(
@@ -436,13 +445,13 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
             stacklevel=4,
         )
     for value in *pickler.code, *(value for value, _ in changes.ways.values()):
-        if name := _compiled.changed_since_compiled(value):
+        if _numba.is_function(value) and (name := _numba.changed_since_compiled(value)):
             raise InvalidJob(
                 f"`{name}` has changed since Numba compiled {value.__name__}, which goes on using the old value here "
                 f"and would not on the nodes: call `{value.__name__}.recompile()`, or pass it as an argument"
             )
     reads_any = copies.reads_any_variable or any(map(_environ.may_read_any, pickler.code))
-    picks = copies.picks.union(*map(_environ.picks_in, pickler.code))
+    picks = _environ.picks_in([*copies.code, *pickler.code]) if reads_any else set()
     variables = _environ.unsent(copies.strings | pickler.strings, env, reads_any, picks)
     (folder / TASK).write_bytes(pickle.dumps(variables) + pickler.file.getvalue())
     if task.initializer is not None:
@@ -457,7 +466,7 @@ def write(task: Task, named: Iterable[str], env: Mapping[str, str], folder: Path
         copies.folder.mkdir(exist_ok=True)
         finds_files = copies.unsent or {"__file__", "__path__", "__spec__"} & (copies.names | pickler.names)
         unsent_files = sorted(copies.unsent) if finds_files else None
-        files = unsent_files, copies.nonexistent() if finds_files else []
+        files = unsent_files, copies.nonexistent() if finds_files else [], bool(endangered)
         modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected, settings, *files)
         _write_undated(copies.folder / CHANGES, pickle.dumps(modules))
     changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]

@@ -1,8 +1,8 @@
 """Keeps the imports that Gridspan repeats from changing the user's files.
 
-Linux's Landlock binds compiled code and child processes too. An audit hook covers what Landlock leaves out, such as
-modes and dates, and all that Python itself writes on a machine that has no Landlock. There it lets no module of
-the user's start a process.
+Linux's Landlock binds compiled code and child processes too. So does a seccomp filter, which needs no Landlock and
+tells what it has refused. An audit hook covers what those leave out, such as modes and dates, and all that Python
+itself writes on a machine that has neither. Without Landlock it lets no module of the user's start a process.
 """
 
 import builtins
@@ -17,9 +17,12 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from types import FrameType
 from typing import Any
+
+from . import _native
+from ._errors import InvalidJob
 
 # The site of a local job's kernels.
 _LOCAL = "local"
@@ -50,18 +53,41 @@ def outside(scratch: str, copies: str) -> None:
     """From now on this process changes no file but in these folders. It may still write to devices."""
     folders = scratch, copies
     _restrict(folders)
+    with suppress(OSError):
+        _native.write_only_in([*_prefixes(folders), "/dev"])
     _watch(folders, copies, lambda *_: True)
     _divert_writes(folders)
 
 
+def endangered() -> list[str]:
+    """What compiled code has tried to overwrite or remove since `outside`, and would reach in a local kernel too."""
+    # Such a kernel has a home of its own, and libraries keep their caches in its hidden folders.
+    caches = f"{os.path.realpath(os.path.expanduser('~'))}/."
+    return sorted({path for path in map(os.fspath, _native.spared_files()) if not path.startswith(caches)})
+
+
+def require_landlock(files: Sequence[str]) -> None:
+    """Nothing else can keep these from the compiled code of a local kernel."""
+    if files and not _rights():
+        raise InvalidJob(
+            f"compiled code opens {files[0]} for writing, or removes it, as your modules are imported, and without "
+            "Landlock a local kernel would do so again: do that in a function"
+        )
+
+
 @contextmanager
-def while_importing(copies: str) -> Iterator[None]:
-    """For a kernel's import of the user's modules. That of a local job has the user's files in its reach."""
+def while_importing(copies: str, endangers_files: bool) -> Iterator[None]:
+    """For a kernel's import of the user's modules. That of a local job has the user's files in its reach.
+
+    If compiled code `endangers_files`, the kernel can write only where a node's can, for as long as it lives.
+    """
     if os.environ.get("GRIDSPAN_SITE") != _LOCAL:
         yield
         return
     places = "HOME", "GRIDSPAN_CACHE", "NUMBA_CACHE_DIR", "XDG_CACHE_HOME"
     folders = [os.getcwd(), tempfile.gettempdir(), "/tmp", "/var/tmp", *filter(None, map(os.environ.get, places))]
+    if endangers_files:
+        _restrict(folders)
     is_importing = True
 
     def applies(event: str, arguments: tuple[Any, ...]) -> bool:

@@ -44,6 +44,8 @@ class Modules(NamedTuple):
     """Those that the user's packages lack. `None` if no code of theirs can look for any file among the modules."""
     nonexistent: list[str]
     """The paths that their code may ask for beside itself, and that the user's folders lack too."""
+    endangers_files: bool
+    """Whether the job is local, and compiled code would change the user's files as these are imported."""
 
 
 _METACLASS_HOOKS = "__prepare__", "__new__", "__init__"
@@ -79,7 +81,7 @@ class _Refuser(NamedTuple):
 def start(modules: Modules, folder: Path) -> None:
     """Notes where every object is before any is edited. A module that fails matters only if it is used."""
     sys.meta_path.insert(0, _Refuser(modules.unknown))
-    with _absent.unnoted(), _read_only.while_importing(str(folder)):
+    with _absent.unnoted(), _read_only.while_importing(str(folder), modules.endangers_files):
         _failures.update(import_all(modules.names))
     own.update(modules.own)
     for name, error in _failures.items():

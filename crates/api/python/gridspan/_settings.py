@@ -65,6 +65,8 @@ def changed(imported: Values, words: Collection[str] | None) -> Values:
             differs = _is_plain(part) and imported.get(place, "") not in (None, repr(part))
             if differs and _is_setting(place, words, imported.get(place)):
                 settings[place] = part
+            elif words is not None and imported.get(place, "None") == "None" and _is_later_table(place, part, words):
+                settings[place] = dict(part)
     return settings
 
 
@@ -159,11 +161,27 @@ def _is_setting(place: Place, words: Collection[str] | None, imported: object) -
     return all(store.setter for store in stores(modules))
 
 
+def _is_later_table(place: Place, table: Any, words: Collection[str]) -> bool:
+    """Whether these are settings in a table that the package makes at its first use, as scikit-learn does.
+
+    A node that is given the table skips what makes it, so that must do nothing else.
+    """
+    module, steps = place
+    if type(table) is not dict or len(table) > _LARGEST_TABLE or not all(map(_is_plain, table.values())):
+        return False
+    if not all(type(key) is str for key in table) or not any(key in words for key in table):
+        return False
+    stores = _stores(module, steps[-1][1])
+    return bool(stores) and all(store.is_default for store in stores)
+
+
 class _Store(NamedTuple):
     """An assignment within one of a package's functions."""
 
     setter: str | None
     """The function's name, if it only stores what it was given. A cache also asks for that, or returns something."""
+    is_default: bool
+    """Whether it stores a filled table or a copy of one, and the function stores and calls nothing else."""
 
 
 def _stores(module: str, target: str) -> list[_Store]:
@@ -193,9 +211,22 @@ def _stores_in(source: str) -> Mapping[str, list[_Store]]:
         asked = {name for parts in tests for part in parts for name in _names_stored(part, shared)}
         returns = any(isinstance(node, ast.Return) and node.value for node in nodes)
         is_setter = not returns and all(is_given and name not in asked for name, is_given in found)
+        is_default = len(found) == 1 and _only_makes_a_table(nodes)
         for name, _ in found:
-            stores[name].append(_Store(function.name if is_setter else None))
+            stores[name].append(_Store(function.name if is_setter else None, is_default))
     return stores
+
+
+def _only_makes_a_table(nodes: Collection[ast.AST]) -> bool:
+    """A cache begins empty."""
+    calls = [node.func for node in nodes if isinstance(node, ast.Call)]
+    names = {getattr(call, "id", None) or getattr(call, "attr", None) for call in calls}
+    values = [node.value for node in nodes if isinstance(node, ast.Assign)]
+    is_filled = any(
+        isinstance(value, ast.Dict) and value.keys or isinstance(value, ast.Call) and ast.unparse(value) != "dict()"
+        for value in values
+    )
+    return is_filled and names <= {"hasattr", "getattr", "dict", "copy", "deepcopy"}
 
 
 def _bare_name(value: ast.expr | None) -> str | None:

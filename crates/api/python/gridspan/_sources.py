@@ -15,7 +15,7 @@ from importlib.machinery import PathFinder
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 
-from ._environ import may_read_any, names_in, picks_in
+from ._environ import may_read_any, names_in
 from ._errors import InvalidJob
 
 # The date of a source file is part of its archive, and touching it must not make another job.
@@ -45,7 +45,8 @@ class Copies:
         self._asked_for: set[Path] = set()
         """The paths among the modules that the names in the user's own files may lead to."""
         self.reads_any_variable = False
-        self.picks: set[str] = set()
+        self.code: list[CodeType] = []
+        """That of the user's own files."""
         self.names: set[str] = set()
         """The attributes, imports and special names that the user's own files mention."""
         self.strings: set[str] = set()
@@ -120,9 +121,9 @@ class Copies:
                     within = [path / name for path in filter(self._exists, paths) if not path.suffix for name in names]
                     self._asked_for.update(paths, within)
                     with suppress(SyntaxError, ValueError):
-                        if nodes and may_read_any(code := _compiled(copy.read_bytes())):
-                            self.reads_any_variable = True
-                            self.picks |= picks_in(code)
+                        if nodes:
+                            self.code.append(_compiled(copy.read_bytes()))
+                            self.reads_any_variable |= may_read_any(self.code[-1])
                     constants = (node.value for node in nodes if isinstance(node, ast.Constant))
                     self.strings.update(names_in(constants))
                 yield from _imports(nodes)

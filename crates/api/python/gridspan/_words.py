@@ -8,6 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 from types import ModuleType
 
+# Among the words, it says that the code has a box of one index. `numpy.s_[2]` is the number 2, and leaves no other sign.
+LONE_INDEX = "s_[]"
 _STANDARD = {"gridspan", *sys.stdlib_module_names}
 
 
@@ -24,7 +26,8 @@ def of_the_user() -> frozenset[str]:
 
 @functools.lru_cache(4096)
 def _in_text(text: str) -> frozenset[str]:
-    return frozenset([*re.findall(r"\w+", text), *re.findall(r"\w[\w.-]*", text)])
+    lone = [LONE_INDEX] if re.search(r"\bs_\[(?!\s*(slice\b|tuple\b|\*))[^][,:]+(\[[^][]*\][^][,:]*)*\]", text) else []
+    return frozenset([*lone, *re.findall(r"\w+", text), *re.findall(r"\w[\w.-]*", text)])
 
 
 @functools.lru_cache(4096)

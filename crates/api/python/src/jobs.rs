@@ -104,15 +104,16 @@ impl Client {
             return Client::result_of(&status).map(|_| (Vec::new(), None)).map_err(raise);
         }
         let saved = Client::output_of(&status).map_err(raise)?;
-        warn(py, id, &status.job_record.progress)?;
-        block_on(py, async || {
+        warn(py, id, status.job_record.progress.warning())?;
+        let (sink, lack) = block_on(py, async || {
             if let Some(path) = &output {
                 self.client.check_result_path(&status, path).await?;
             }
             let mut sink = Sink::create(output.as_deref(), output_kind(&status))?;
             self.unless_gone(sink.collect(&self.client, id, saved)).await?;
-            shortfall(Client::result_of(&status)).and_then(|lack| Ok((sink.finish()?, lack)))
-        })
+            Ok((sink, shortfall(Client::result_of(&status))?))
+        })?;
+        Ok((hand_over(py, id, sink, &status.job_record.progress)?, lack))
     }
 
     fn partial(&self, py: Python, id: &str) -> PyResult<Output> {
@@ -237,8 +238,9 @@ impl LocalJob {
         let work = self.work.lock().expect("no holder panics").take();
         py.detach(|| drop((job, work)));
         let (sink, lack) = outcome?;
-        warn(py, &self.id, &Progress { first_nan, ..Progress::default() })?;
-        Ok((py.detach(|| sink.finish()).map_err(raise)?, lack))
+        let progress = Progress { first_nan, ..Progress::default() };
+        warn(py, &self.id, progress.warning())?;
+        Ok((hand_over(py, &self.id, sink, &progress)?, lack))
     }
 
     /// Makes `run` kill its kernels and fail.
@@ -252,9 +254,20 @@ pub fn pass_on(py: Python, warnings: Vec<String>) -> PyResult<()> {
     warnings.into_iter().try_for_each(|warning| PyErr::warn(py, &kind, &CString::new(warning)?, 1))
 }
 
+/// For a sink that has been given a whole result.
+pub fn hand_over(
+    py: Python,
+    id: &str,
+    sink: Sink,
+    progress: &Progress,
+) -> PyResult<Vec<ResultFile>> {
+    warn(py, id, py.detach(|| sink.overflow_warning(progress)))?;
+    py.detach(|| sink.finish()).map_err(raise)
+}
+
 /// Python shows each text only once, so it names the job.
-pub fn warn(py: Python, id: &str, progress: &Progress) -> PyResult<()> {
-    let Some(text) = progress.warning() else { return Ok(()) };
+pub fn warn(py: Python, id: &str, warning: Option<String>) -> PyResult<()> {
+    let Some(text) = warning else { return Ok(()) };
     PyErr::warn(
         py,
         &py.get_type::<PyRuntimeWarning>(),

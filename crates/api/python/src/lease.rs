@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use crate::{
     calls::{block_on, raise},
-    jobs::{Client, Description, Output, Snapshot, job, pass_on, shortfall, warn},
+    jobs::{Client, Description, Output, Snapshot, hand_over, job, pass_on, shortfall, warn},
     sink::Sink,
 };
 
@@ -99,12 +99,14 @@ impl Step {
                     return Err(Error::Failed("cancelled".into()));
                 }
             };
-            Ok((sink.finish()?, lack))
+            Ok((sink, lack))
         };
         let outcome = block_on(py, async || handle.get().unless_gone(run()).await);
         *self.ended.lock().expect("no holder panics") = self.latest();
         self.step.lock().expect("no holder panics").take();
-        warn(py, &self.id, &step.progress()).and(outcome)
+        warn(py, &self.id, step.progress().warning())?;
+        let (sink, lack) = outcome?;
+        Ok((hand_over(py, &self.id, sink, &step.progress())?, lack))
     }
 
     /// Makes `run` stop the step and fail.

@@ -6,6 +6,7 @@ mod calls;
 mod jobs;
 mod kernel;
 mod lease;
+mod read_only;
 mod sink;
 
 #[pyo3::pymodule]
@@ -15,5 +16,6 @@ mod _native {
         jobs::{Client, LocalJob},
         kernel::{Chunks, checkpoint},
         lease::{Lease, Step},
+        read_only::{spared_files, write_only_in},
     };
 }

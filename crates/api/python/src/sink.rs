@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use gridspan_client::{Blob, Client, Error, Output, ResultFiles, Splitter};
+use gridspan_client::{Blob, Client, Error, Output, Progress, ResultFiles, Splitter};
 
 /// A result's file, which the caller must close; the type of its cells, if it has cells; and for a
 /// named result its name and shape.
@@ -47,6 +47,14 @@ impl Sink {
         match &mut self.files {
             Files::Named(files) => client.collect_files(id, result, files).await,
             _ => client.collect(id, result, self).await,
+        }
+    }
+
+    /// For a sink that has been given a whole result.
+    pub fn overflow_warning(&self, progress: &Progress) -> Option<String> {
+        match &self.files {
+            Files::Named(files) => files.overflow_warning(&self.output, progress),
+            Files::Temporary(files) => files.overflow_warning(&self.output, progress, |file| file),
         }
     }
 

@@ -137,6 +137,14 @@ def test_boxes_and_windows_mix_and_an_index_is_not_taken_for_a_first_cell():
         image(numpy.s_[1])
 
 
+@pytest.mark.parametrize(("place", "rows"), [("s_[%s]", None), ("s_[%s, :]", [0, 0, 2]), ("%s", [0, 2, 0])])
+def test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that(place, rows):
+    job = f"gridspan.submit(lambda _: [({place % 2}, [1, 1])], tasks=1, dtype='i8', shape=(3, 2), windows=True, local=True)"
+    script = f"import gridspan; from numpy import s_; print({job}.result().sum(axis=1).tolist())"
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=False)
+    assert done.stdout == f"{rows}\n" if rows else "may be a first cell or a row" in done.stderr, done.stderr
+
+
 def test_a_big_endian_sum_is_not_passed_on_as_little_endian_bytes(tmp_path):
     job = {"tasks": 1, "dtype": ">f4", "shape": 1}
     with pytest.raises(gridspan.InvalidJob, match="saved little-endian"):

@@ -264,6 +264,32 @@ PROGRAMS = {
         )
         for test in ["'i_ord' in name.lower()", "re.match('(?i)fwi_.+', name)", "fnmatch.fnmatch(name.lower(), 'fwi*der')"]
     },
+    "variables that another function picks": (
+        UNSET + "def is_ours(name): return 'i_ord' in name.lower()\n"
+        "look = lambda: [int(value) for name, value in os.environ.items() if is_ours(name)]",
+        {},
+        "FWI_ORDER is not sent",
+    ),
+    "an inherited variable that bears a package's name": (
+        UNSET + "from fwi import look",
+        {"site-packages/fwi.py": "import os\n_ORDER = os.getenv('FWI_ORDER')\ndef look(): return _ORDER"},
+        "FWI_ORDER is not sent",
+    ),
+    "such a variable, which the package does not read": (
+        UNSET + "from fwi import look",
+        {"site-packages/fwi.py": "import os\n_ALL = os.environ.copy()\ndef look(): return os.getenv('FWI_STEPS')"},
+        None,
+    ),
+    "a table of settings that a package makes at its first use": (
+        "import rocks\nrocks.settings().update(order=8), rocks.prepared()\nlook = lambda: rocks.describe()",
+        {
+            "site-packages/rocks.py": "import threading\n_local, _weights, _prepared = threading.local(), set(), None\n"
+            "def settings():\n    if not hasattr(_local, 'table'): _local.table = {'order': 2}\n    return _local.table\n"
+            "def prepared():\n    global _prepared\n    if not _prepared: _prepared = {'order': 2}; _weights.add(1)\n"
+            "def describe(): return settings(), prepared(), _weights"
+        },
+        None,
+    ),
     "a variable that names a package's settings": (
         "import os\nos.environ['ROCKS_CONFIG_DIR'] = '/a'\nos.unsetenv('ROCKS_CONFIG_DIR')\nfrom rocks import look",
         {"site-packages/rocks.py": "import os\ndef look(): return os.getenv('ROCKS_CONFIG_DIR')"},
@@ -445,6 +471,25 @@ def test_a_global_that_numba_has_frozen_is_refused_once_it_has_changed(tmp_path)
     assert (done := run(tmp_path, script + "look = lambda: (step(), total(), inlining())", files)).returncode == 0, done.stderr
 
 
+@pytest.mark.parametrize("kind", ["f8", "i8"])
+def test_cells_that_numba_has_frozen_are_refused_once_they_have_changed(kind, tmp_path):
+    pytest.importorskip("numba")
+    script = f"import numba, numpy\nGAINS = numpy.full(2, 77, '{kind}')\ngain = numba.njit(lambda: GAINS[0])\ngain()\n"
+    assert (done := run(tmp_path, f"{script}GAINS[1] = 33\nlook = lambda: gain()", {})).returncode == 0, done.stderr
+    assert "`GAINS` has changed" in run(tmp_path, f"{script}GAINS[0] = 33\nlook = lambda: gain()", {}).stderr
+
+
+def test_a_script_with_functions_of_numba_s_attaches_when_it_is_run_again(tmp_path):
+    pytest.importorskip("numba")
+    script = (
+        "import gridspan, numba\n@numba.njit\ndef fall(n): return 1 if n < 2 else n * fall(n - 1)\n"
+        "@numba.njit('i8(i8)')\ndef twice(n): return 2 * fall(n)\nlook = int\n"
+        "assert gridspan.submit(lambda _: [twice(3)], tasks=1, dtype='i8', shape=1, id='numba', software=False).result() == 12"
+    )
+    for _ in range(2):
+        assert (done := run(tmp_path, script, {})).returncode == 0, done.stderr
+
+
 @pytest.mark.parametrize(
     "start",
     [
@@ -471,14 +516,31 @@ def test_kernels_do_not_share_the_numbers_of_a_generator_that_was_given_none_to_
     assert "and the call" in run(tmp_path, script, {}).stderr
 
 
-@pytest.mark.parametrize("wipe", ["os.truncate({!r}, 0)", "os.system(': > {}')", "os.popen(': > {}').read()"])
+COMPILED_WIPES = ["ctypes.CDLL(None).fopen(b{!r}, b'w')", "ctypes.CDLL(None).system(b'rm {0}; touch {0}')"]
+
+
+@pytest.mark.parametrize("wipe", ["os.truncate({!r}, 0)", "os.system(': > {}')", "os.popen(': > {}').read()", *COMPILED_WIPES])
 def test_a_local_kernel_s_import_spares_the_user_s_files(wipe, tmp_path):
     # Local kernels have a /tmp of their own.
     with tempfile.NamedTemporaryFile(dir=Path.home()) as log:
-        project = f"import contextlib, os\nwith contextlib.suppress(OSError): {wipe.format(log.name)}"
+        project = f"import contextlib, ctypes, os\nwith contextlib.suppress(OSError): {wipe.format(log.name)}"
         script = f"import pathlib, project\npathlib.Path({log.name!r}).write_text('work')\nlook = lambda: bool(project)"
         done = run(tmp_path, script, {"project.py": project})
-        assert (done.returncode, log.read()) == (0, b"work"), done.stderr
+        assert (done.returncode, Path(log.name).read_text()) == (0, "work"), done.stderr
+
+
+@pytest.mark.parametrize("wipe", COMPILED_WIPES)
+def test_compiled_code_spares_the_user_s_files_without_landlock(wipe, tmp_path):
+    no_landlock = "import gridspan._read_only\ngridspan._read_only._rights = lambda: 0"
+    with tempfile.NamedTemporaryFile(dir=Path.home()) as log:
+        files = {"project.py": f"import ctypes\n{wipe.format(log.name)}", "site/sitecustomize.py": no_landlock}
+        script = (
+            f"import gridspan, pathlib, project\npathlib.Path({log.name!r}).write_text('work')\nlook = lambda: bool(project)\n"
+            "assert gridspan.submit(lambda _: [look()], tasks=1, dtype='i8', shape=1, software=False).result() == 1"
+        )
+        done = run(tmp_path, script, files, PYTHONPATH=str(tmp_path / "site"))
+        assert Path(log.name).read_text() == "work"
+        assert f"compiled code opens {log.name}" in done.stderr
 
 
 def test_a_method_named_eval_does_not_tie_a_job_to_the_script_s_names(tmp_path):

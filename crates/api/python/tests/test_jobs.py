@@ -154,6 +154,13 @@ def test_a_nan_is_a_warning(survey, local):
 
 
 @pytest.mark.parametrize("local", [False, True])
+def test_a_sum_that_overflows_is_a_warning(local):
+    results = {"count": "i4", "image": ("f4", 2)}
+    with pytest.warns(RuntimeWarning, match="overflowed"):
+        gridspan.submit(lambda _: {"count": 1, "image": [1, 3e38]}, tasks=2, results=results, local=local).result()
+
+
+@pytest.mark.parametrize("local", [False, True])
 def test_a_skipped_chunk_raises_an_error_that_holds_the_rest(local):
     numpy.array([0, 1, -2, 3]).tofile("skipped.bin")
     job = dict(input="skipped.bin", split="bytes:8", dtype="i8", shape=4, windows=True, local=local)

@@ -15,6 +15,11 @@ const PLACES: [&str; 4] = ["bins", "receivers", "sources", "offsets"];
 
 const UNLESS_STATED: &str = " samples unless they say otherwise";
 
+/// What ends the words for a file whose binary header leaves a figure to the traces' own. It cannot
+/// stand before traces that may leave that figure to theirs.
+const UNSTATED: [&str; 2] =
+    [", with no length in the binary header", ", with no interval in the binary header"];
+
 /// One of [`PLACES`], over a file's traces.
 ///
 /// A migration leaves its shot's receiver, source and offset in the whole image, where they mean
@@ -165,6 +170,10 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
         } else if spans[0][0] != spans[0][1] && !shape.is_su() {
             words += &format!(", of {}{UNLESS_STATED}", shape.samples);
         }
+        // The greatest interval is zero if no trace states one either.
+        let lacks = [shape.samples == 0, shape.interval == 0.0 && spans[1][1] != 0.0];
+        let lacking = UNSTATED.into_iter().zip(lacks).filter(|&(_, lacks)| lacks && !shape.is_su());
+        words.extend(lacking.map(|(figure, _)| figure));
         words
     });
     Ok(body)
@@ -174,8 +183,15 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
 /// Descriptions that releases up to 0.5 stored have a word for the flag of a fixed length, which does
 /// not keep traces apart.
 pub fn are_alike(other: &str, leading: &str) -> bool {
-    let other = other.replace("exactly ", "");
-    other == leading.replace("exactly ", "") || Some(other) == of_usual_traces(leading)
+    if UNSTATED.iter().any(|figure| leading.contains(figure) && !other.contains(figure)) {
+        return false;
+    }
+    let [other, leading] = [other, leading].map(|words| {
+        UNSTATED
+            .iter()
+            .fold(words.replace("exactly ", ""), |words, figure| words.replace(figure, ""))
+    });
+    other == leading || Some(other) == of_usual_traces(&leading)
 }
 
 /// For a file whose traces vary in length, the words for some that all have its usual length.

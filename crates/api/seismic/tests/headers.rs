@@ -262,6 +262,19 @@ fn outputs_are_alike_by_all_of_their_traces_and_not_by_their_writer() {
 }
 
 #[test]
+fn a_binary_header_that_lacks_a_figure_does_not_stand_before_traces_that_may_need_it() {
+    let encoding =
+        |file: File| body(Cursor::new(file.bytes), Format::Segy).unwrap().encoding.unwrap();
+    let needing = encoding(shots(leading(&[(3221, 2, 100), REVISION_1]), 1, 100, &[(115, 4, 0)]));
+    for lacking in [&[REVISION_1][..], &[(3221, 2, 100), (3217, 2, 0), REVISION_1]] {
+        let lacking = encoding(shots(leading(lacking), 1, 100, &[]));
+        assert!(!gridspan_seismic::are_alike(&needing, &lacking), "{lacking}");
+        assert!(gridspan_seismic::are_alike(&lacking, &needing), "{lacking}");
+        assert!(gridspan_seismic::are_alike(&lacking, &lacking));
+    }
+}
+
+#[test]
 fn a_stray_control_code_does_not_make_traces_of_an_extended_header() {
     let text = leading(&[(3221, 2, 100), (3505, 2, 1)]).text(b"12.5 \x66\x08 25 m");
     let file = shots(text, 2, 100, &[(115, 4, 0)]).bytes;

@@ -18,7 +18,7 @@ int main() {
 }"#;
 
 /// Each way's command, and the file of the installation that it leads to.
-const WAYS: [(&str, &str); 14] = [
+const WAYS: [(&str, &str); 15] = [
     ("launch data/table", "env/data/table"),
     ("launch at-the-top", "env/at-the-top"),
     ("launch etc/namesake", "env/etc/namesake"),
@@ -30,6 +30,7 @@ const WAYS: [(&str, &str); 14] = [
     ("launch lib/libpsmig.so", "env/lib/libpsmig.so"),
     ("launch share/solver/optional", "env/share/solver/optional"),
     ("command -v optional >/dev/null && optional || echo old", "env/bin/optional"),
+    ("from-pip", "env/bin/from-pip"),
     ("echo old | tac", "env/bin/tac"),
     ("$apps/apps/current/bin/finder", "release/lib/wave"),
     ("$apps/apps/linked", "tool/core"),
@@ -43,6 +44,12 @@ fn install(sites: &Sites, site: &str, top: &str) -> String {
     for file in ["env/libexec/solver/core", "tool/core"] {
         sites.install(&format!("{own}/{file}"), &format!("{NEW}PREFIX={}\n", prefix.display()));
     }
+    let interpreter = prefix.join("env/bin/shell");
+    sites.install(
+        &format!("{own}/env/bin/from-pip"),
+        &NEW.replace("/bin/sh", interpreter.to_str().unwrap()),
+    );
+    symlink("/bin/sh", sites.path(&own).join("env/bin/shell")).unwrap();
     let launch = "#!/bin/sh\npart=${0%/bin/*}/$1\n[ -e $part ] && exec $part; echo old\n";
     sites.install(&format!("{own}/env/bin/launch"), launch);
     sites.install(&format!("{own}/env/bin/prefix"), "#!/bin/sh\necho ${0%/bin/*}\n");

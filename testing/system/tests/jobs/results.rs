@@ -197,3 +197,20 @@ fn the_first_chunk_that_wrote_a_nan_is_named() {
     let as_integers = format!("gridspan run {}", job.replace("f32", "u32"));
     assert!(!workstation.fails(&as_integers, 0, &[]).contains("NaN"));
 }
+
+#[test]
+fn a_sum_of_finite_cells_that_overflows_gets_a_warning() {
+    let workstation = Workstation::new();
+    workstation.write("cells", 3e38_f32.to_le_bytes().repeat(2));
+    let job = "--input cells --split bytes:4 --reduce sum:f32 --cells 1 -o out -- cat";
+    for command in
+        [&format!("run --local {job}"), &format!("run --id night {job}"), "fetch night -o again"]
+    {
+        workstation.fails(&format!("gridspan {command}"), 0, &["seems to have overflowed"]);
+    }
+    let sound = format!(
+        "gridspan run --local {}",
+        job.replace("bytes:4", "bytes:8").replace("cells 1", "cells 2")
+    );
+    assert!(!workstation.fails(&sound, 0, &[]).contains("overflowed"));
+}

@@ -107,7 +107,15 @@ async fn write_output(client: &Client, job: &ValidJob, status: &JobStatus) -> Re
     let result = Client::output_of(status)?;
     eprintln!("Fetching {}.", DecimalBytes(result.bytes));
     client.collect_files(&job.id, result, &mut output).await?;
-    output.keep()
+    keep_whole(output, &job.output, &status.job_record.progress)
+}
+
+/// For files that hold all of a job's result.
+pub fn keep_whole(files: ResultFiles, output: &Output, progress: &Progress) -> Result<(), Error> {
+    let warning = files.overflow_warning(output, progress);
+    files.keep()?;
+    warning.into_iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(())
 }
 
 /// Exit codes 2 and 3 would say that nothing was submitted, and 5 that there is an output to read.
@@ -170,7 +178,7 @@ pub async fn locally(
      result = work => result?,
      never = show_forever(progress) => match never {},
     };
-    output.map(ResultFiles::keep).transpose()?;
+    output.map(|files| keep_whole(files, &job.output, &progress())).transpose()?;
     if let Some(path) = &job.output_path {
         warn_of_segy_headers(path, &job.output, local.chunks());
     }

@@ -25,6 +25,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
+pub use gridspan_executor::sandbox::write_only_in;
 use gridspan_executor::{
     Setup, Slots, Task,
     host::Hardware,

@@ -40,6 +40,21 @@ pub fn without_prefixes(text: &[u8], own: &[&Path], exists: impl Fn(&Path) -> bo
     Digest(hasher.finalize().into())
 }
 
+/// For a script whose interpreter lies in one of its own `folders`, as pip writes one: its digest without
+/// that folder. All other paths count, since a script in `bin` may choose a solver's release by one.
+pub fn without_own_interpreter<'a>(
+    text: &[u8],
+    mut folders: impl Iterator<Item = &'a Path>,
+) -> Option<Digest> {
+    // The last is pip's way round the limit on a first line's length.
+    const STARTS: [&[u8]; 3] = [b"#!", b"#! ", b"#!/bin/sh\n'''exec' "];
+    let rest = folders.find_map(|folder| {
+        let mut lines = STARTS.iter().filter_map(|start| text.strip_prefix(*start));
+        lines.find_map(|line| line.strip_prefix(folder.as_os_str().as_bytes())?.strip_prefix(b"/"))
+    })?;
+    Some(Digest(blake3::Hasher::new().update(b"#!\0").update(rest).finalize().into()))
+}
+
 /// The end of a path that this installation has too, or else the place of another installation's code.
 fn after_prefix<'a>(
     path: &'a Path,

@@ -21,7 +21,7 @@ use gridspan_protocol::reads::{Depth, State, Use};
 
 use super::{
     Context,
-    relocated::without_prefixes,
+    relocated::{without_own_interpreter, without_prefixes},
     scope::{Scope, depth_below_prefix, may_hold_its_prefix},
 };
 
@@ -167,9 +167,10 @@ pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) ->
         let contents = state.contents.map(|_| Digest(blake3::hash(kind).into()));
         return Ok(State { contents, ..state });
     }
+    let is_program = used.path().parent() == Some(Path::new(""));
     if sighted.sight != Sight::Opened
         || state.contents.is_none()
-        || !may_hold_its_prefix(used.path())
+        || !(is_program || may_hold_its_prefix(used.path()))
     {
         return Ok(state);
     }
@@ -178,8 +179,13 @@ pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) ->
     match file.and_then(|file| file.take(MOST_TEXT_BYTES).read_to_end(&mut text)) {
         Err(error) if is_owners_trouble(&error) => Err(error),
         Ok(bytes) if (bytes as u64) < MOST_TEXT_BYTES && !text.contains(&0) => {
-            let below_prefix = depth_below_prefix(used.path());
             let places = [scope.view.resolve(&sighted.path)?, sighted.path.to_path_buf()];
+            if is_program {
+                let folders = places.iter().flat_map(|place| place.parent());
+                let contents = without_own_interpreter(&text, folders).or(state.contents);
+                return Ok(State { contents, ..state });
+            }
+            let below_prefix = depth_below_prefix(used.path());
             let own =
                 Vec::from_iter(places.iter().flat_map(|place| place.ancestors().nth(below_prefix)));
             let exists = |path: &Path| scope.has(path);

@@ -28,6 +28,7 @@ mod mounts;
 mod pinned;
 mod pipelines;
 mod protocol;
+mod read_only;
 mod reaped;
 mod root;
 mod seccomp;
@@ -73,6 +74,7 @@ pub use self::{
     isolation::Isolation,
     pinned::Pinned,
     protocol::{Command, Ending},
+    read_only::write_only_in,
     reaped::Descendant,
     served::{HeldFolder, Programs, why_none_is_served},
     shield::can_shield,

@@ -32,7 +32,7 @@ use seccompiler::{
 use super::{Isolation, account, mishaps, modes, spared, trace};
 
 /// Which calls come to the owner.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Filter {
     /// Those that change who may use a file, or reach a socket by its path.
     pub(super) guards: bool,

@@ -34,6 +34,48 @@ pub(super) enum Change {
     Makes,
 }
 
+impl Change {
+    /// Nothing is lost by a write to a device or a pipe, or by an unnamed file in a folder.
+    pub(super) fn cannot_harm(self, there: &fs::Metadata) -> bool {
+        self == Self::Makes || matches!(self, Self::Writes | Self::Updates) && !there.is_file()
+    }
+}
+
+/// One of the paths that a call may change.
+pub(super) struct Target {
+    pub(super) path: Result<PathBuf, Errno>,
+    pub(super) change: Change,
+    /// As `open` takes them.
+    flags: c_int,
+}
+
+impl Target {
+    pub(super) fn appends(&self) -> bool {
+        self.flags & (libc::O_APPEND | libc::O_TRUNC) == libc::O_APPEND
+    }
+}
+
+pub(super) fn targets(call: &Call) -> impl Iterator<Item = Target> {
+    let argument = |place: u8| call.arguments[usize::from(place)];
+    let rows = CALLS.iter().filter(|row| call.is_native && row.0 == call.number);
+    rows.map(move |&(_, folder, path, change)| {
+        let flags = match change {
+            Change::Opens(flags) => argument(flags) as c_int,
+            _ => libc::O_WRONLY,
+        };
+        let change = match change {
+            Change::Opens(_) if flags & libc::O_EXCL != 0 => Change::Makes,
+            Change::Opens(_) if flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDWR => {
+                Change::Updates
+            }
+            Change::Opens(_) => Change::Writes,
+            other => other,
+        };
+        let folder = folder.map_or(libc::AT_FDCWD, |place| argument(place) as c_int);
+        Target { path: call.full_path(folder, argument(path)), change, flags }
+    })
+}
+
 /// Which argument has the folder that a path starts from, and which the path.
 pub(super) const CALLS: &[(c_long, Option<u8>, u8, Change)] = &[
     (libc::SYS_openat, Some(0), 1, Change::Opens(2)),
@@ -109,25 +151,13 @@ impl Spared {
         call: &Call,
         processes: &ProcessWatch,
     ) -> Option<Result<Answer, Errno>> {
-        let mut rows = CALLS.iter().filter(|row| call.is_native && row.0 == call.number).peekable();
-        rows.peek()?;
-        let argument = |place: u8| call.arguments[usize::from(place)];
-        let judge = |&(_, folder, path, change): &(c_long, Option<u8>, u8, Change)| {
-            let flags = match change {
-                Change::Opens(flags) => argument(flags) as c_int,
-                _ => libc::O_WRONLY,
-            };
+        let mut targets = targets(call).peekable();
+        targets.peek()?;
+        let judge = |target: Target| {
+            let Target { flags, change, .. } = target;
+            let appends = target.appends();
             let only_reads = flags & libc::O_ACCMODE == libc::O_RDONLY;
-            let change = match change {
-                Change::Opens(_) if flags & libc::O_EXCL != 0 => Change::Makes,
-                Change::Opens(_) if flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDWR => {
-                    Change::Updates
-                }
-                Change::Opens(_) => Change::Writes,
-                other => other,
-            };
-            let folder = folder.map_or(libc::AT_FDCWD, |place| argument(place) as c_int);
-            let path = match call.full_path(folder, argument(path)) {
+            let path = match target.path {
                 Err(Errno::NOENT | Errno::FAULT) => return Ok(()),
                 Err(_) if only_reads => return Ok(()),
                 outcome => outcome?,
@@ -140,11 +170,10 @@ impl Spared {
             if only_reads {
                 return Ok(());
             }
-            let appends = flags & (libc::O_APPEND | libc::O_TRUNC) == libc::O_APPEND;
             real_path(&path, change)
                 .map_or(Ok(()), |real| self.judge(real, change, appends, processes))
         };
-        Some(rows.try_for_each(judge).map(|()| Answer::Proceeds))
+        Some(targets.try_for_each(judge).map(|()| Answer::Proceeds))
     }
 
     /// On a node, a kernel would find nothing that another has left in a temporary folder.
@@ -171,12 +200,7 @@ impl Spared {
     ) -> Result<(), Errno> {
         let is_in = |folders: &[PathBuf]| folders.iter().any(|folder| path.starts_with(folder));
         let there = path.symlink_metadata().ok();
-        // Nothing is lost by a write to a device or a pipe, or by an unnamed file in a folder.
-        let is_harmless = |about: &fs::Metadata| {
-            change == Change::Makes
-                || matches!(change, Change::Writes | Change::Updates) && !about.is_file()
-        };
-        if there.as_ref().is_some_and(is_harmless) {
+        if there.as_ref().is_some_and(|about| change.cannot_harm(about)) {
             return Ok(());
         } else if is_in(&self.files) && !(change == Change::Removes && is_in(&self.temporary)) {
             return Err(Errno::ROFS);
@@ -218,7 +242,7 @@ impl Spared {
 }
 
 /// `None` if the call will fail by itself, or is for one of the caller's own descriptors.
-fn real_path(path: &Path, change: Change) -> Option<PathBuf> {
+pub(super) fn real_path(path: &Path, change: Change) -> Option<PathBuf> {
     let is_own = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/proc"];
     if is_own.iter().any(|own| path.starts_with(own)) {
         return None;

@@ -46,6 +46,7 @@ use self::{
 };
 pub use self::{
     guard::Guard,
+    nan::spoils,
     output::{KernelOutput, Outputs},
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},

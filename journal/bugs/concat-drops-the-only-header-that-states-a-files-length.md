@@ -1,0 +1,13 @@
+# `concat:segy` dropped the only header that stated the traces' length
+
+**Found by** an independent test of the clients.
+
+**Seen.** The joined file could not be read, if the first chunk stated its length only in its traces and a later one only in its binary header.
+
+**Cause.** The two were described alike, so the first one's headers led.
+
+**Fix.** The description says if the binary header lacks the length or the interval. Headers that have it then lead.
+
+**Test.** `a_binary_header_that_lacks_a_figure_does_not_stand_before_traces_that_may_need_it` in `crates/api/seismic/tests/headers.rs`.
+
+**Cost.** Two outputs are refused if each one's binary header lacks a figure that the other's has.
