@@ -234,7 +234,7 @@ impl Client {
             }
             if input::is_glob(pattern) && !listing.is_empty() {
                 let matched = Matched { site: *site, pattern: pattern.clone(), listing };
-                let plain = matched.spelt_plainly(*site == self.site);
+                let plain = matched.spelt_plainly(answer.real_folder);
                 wanted.globs.lock().unwrap().extend([matched].into_iter().chain(plain));
             }
         }

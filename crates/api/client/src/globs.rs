@@ -14,7 +14,7 @@ use gridspan_model::{
     job::{Glob, Listing, ListingWriter},
 };
 use gridspan_protocol::request::{Request, Response};
-use gridspan_storage::input::is_glob;
+use gridspan_storage::input::first_folder;
 
 use crate::{Client, Error, client::unexpected};
 
@@ -32,18 +32,19 @@ pub(crate) struct Matched {
 }
 
 impl Matched {
-    /// The same under the name that all spellings of its folder share, if that is another. Links can be
-    /// followed only on this machine's site.
-    pub fn spelt_plainly(&self, is_here: bool) -> Option<Self> {
-        let folder = self.pattern.ancestors().find(|folder| !is_glob(folder))?;
-        let real = Some(folder)
-            .filter(|folder| is_here && folder.is_absolute())
-            .and_then(|folder| folder.canonicalize().ok());
-        let respell = |path: &Path| match (&real, path.strip_prefix(folder)) {
-            (Some(real), Ok(rest)) => without_dots(&real.join(rest)),
-            _ => without_dots(path),
+    /// The same under the name that all spellings of its folder share, if that is another. Its site says
+    /// which folder that is, as the matches name it and without links.
+    pub fn spelt_plainly(&self, real_folder: Option<(PathBuf, PathBuf)>) -> Option<Self> {
+        let respell_below = |folder: Option<&Path>, path: &Path| {
+            let rest = folder.and_then(|folder| path.strip_prefix(folder).ok());
+            match real_folder.as_ref().zip(rest) {
+                Some(((_, real), rest)) => without_dots(&real.join(rest)),
+                None => without_dots(path),
+            }
         };
-        let pattern = respell(&self.pattern);
+        let named = real_folder.as_ref().map(|(named, _)| named.as_path());
+        let respell = |path: &Path| respell_below(named, path);
+        let pattern = respell_below(first_folder(&self.pattern), &self.pattern);
         if pattern.as_os_str() == self.pattern.as_os_str() {
             return None;
         }

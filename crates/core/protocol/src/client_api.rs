@@ -139,6 +139,9 @@ pub struct Inspected {
     pub keys: Vec<(PathBuf, GatherKeys)>,
     /// Of the intermediate jobs whose outputs these are.
     pub lineage: gridspan_model::job::Lineage,
+    /// The folder in which a glob's search began, as its matches name it and without links.
+    #[serde(default)]
+    pub real_folder: Option<(PathBuf, PathBuf)>,
 }
 
 /// One file's chunks. It begins like an [`Input`], which is what older builds send and read.
@@ -215,7 +218,7 @@ pub enum HostQuery {
 }
 
 /// The files that match a pattern on one host.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HostListing {
     /// Links on the pattern's way that lead nowhere on this host, named like the files.
     pub dead_links: Vec<PathBuf>,
@@ -231,6 +234,9 @@ pub struct HostListing {
     /// The folders that links on the pattern's way lead to on this host.
     #[serde(default)]
     pub linked: Vec<PathBuf>,
+    /// See [`Inspected::real_folder`]. A relative pattern has one for each export with a match.
+    #[serde(default)]
+    pub real_folders: Vec<(PathBuf, PathBuf)>,
 }
 
 /// Storage that a pattern has been matched in: the folder that it was relative to, and the volume.

@@ -18,7 +18,7 @@ use gridspan_storage::passing::is_passing;
 use gridspan_storage::{
     base::{Secrets, Server, Working},
     exports,
-    input::{FileSource, may_lead_into},
+    input::{FileSource, first_folder, may_lead_into},
     volumes,
 };
 use gridspan_transport::{Fabric, Home, heartbeat};
@@ -134,31 +134,36 @@ impl FileLister {
         let exports = || self.exports().map_err(|error| ApiError::Unavailable(error.to_string()));
         let (file_source, before) = (self.file_source.clone(), exports().await?);
         let search = move || {
-            let (mut files, mut rules, mut done) = (Vec::new(), Rules::default(), Searched::new());
-            let mut dead_links = Vec::new();
-            let mut linked = Vec::new();
+            let mut answer = HostListing::default();
             if !file_source.covers(&pattern) {
-                return Ok((None, rules, done, dead_links, linked));
+                return Ok(answer);
             }
+            let files = answer.files.insert(Vec::new());
             for root in file_source.roots(&pattern) {
                 let absolute = root.join(&pattern);
                 let reached = before.iter().filter(|(it, _)| may_lead_into(&absolute, &it.folder));
                 let volumes: Searched = reached.map(|(_, it)| (root.into(), it.identity)).collect();
                 if volumes.is_empty() || !volumes.is_subset(&searched) {
                     let found = file_source.list(root, &pattern)?;
+                    if let Some(folder) = first_folder(&pattern).map(|folder| root.join(folder))
+                        && !found.listing.is_empty()
+                    {
+                        answer
+                            .real_folders
+                            .extend(folder.canonicalize().map(|real| (folder, real)));
+                    }
                     files.push((root.to_owned(), found.listing));
-                    rules = rules.and(found.rules);
-                    dead_links.extend(found.dead_links);
-                    linked.extend(found.linked);
-                    done.extend(volumes.into_iter().filter(|_| found.spares_others));
+                    answer.rules = answer.rules.and(found.rules);
+                    answer.dead_links.extend(found.dead_links);
+                    answer.linked.extend(found.linked);
+                    answer.searched.extend(volumes.into_iter().filter(|_| found.spares_others));
                 }
             }
-            Ok((Some(files), rules, done, dead_links, linked))
+            Ok(answer)
         };
-        let (files, rules, searched, dead_links, linked) =
-            blocking(search).await.map_err(api_error)?;
+        let answer = blocking(search).await.map_err(api_error)?;
         // A disk may have been lost during the search.
-        Ok(HostListing { dead_links, files, rules, exports: exports().await?, searched, linked })
+        Ok(HostListing { exports: exports().await?, ..answer })
     }
 
     /// A directory with another inode than the user's only has the same path, and is not served.

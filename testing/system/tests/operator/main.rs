@@ -6,6 +6,7 @@ mod changes;
 mod clocks;
 mod doctor;
 mod earlier_releases;
+mod exports;
 mod guide;
 mod hostile;
 mod hosts;

@@ -495,10 +495,16 @@ impl Pass<'_> {
             )));
         }
         let view = self.environment.view(self.log).expect("a leader has caught up");
-        // An export's rules, or a job that is resumed, may name a site that has left since.
+        // An export's rules, or a job that is resumed, may name a site that has left since. Rules may
+        // also name one that has yet to join.
+        let is_of_rules = work.divisible().is_some_and(|work| work.unconfined().0.is_empty());
+        let is_excused = |site| {
+            view.is_dismissed(site)
+                || is_of_rules && view.membership.is_some_and(|known| known.site(site).is_none())
+        };
         let mut needs = needs.clone();
-        if needs.sites.iter().any(|&site| !view.is_dismissed(site)) {
-            needs.sites.retain(|&site| !view.is_dismissed(site));
+        if needs.sites.iter().any(|&site| !is_excused(site)) {
+            needs.sites.retain(|&site| !is_excused(site));
         }
         let bar = || self.known.scheduler.standing_bar(view, open.user.user(), &needs);
         if let Some(Refusal { why, restarting }) =

@@ -28,7 +28,7 @@ pub use self::admission::{Asked, cut_gather};
 pub use self::bytes::{divide_bytes, hash_bytes};
 pub use self::label::Label;
 use self::pattern::expand;
-pub use self::pattern::{climbs, is_glob, may_lead_into, no_match};
+pub use self::pattern::{climbs, first_folder, is_glob, may_lead_into, no_match};
 use crate::{exports, hidden::Hidden};
 
 /// Bounds a host's answer. One is enough to refuse a glob.

@@ -43,6 +43,11 @@ pub fn is_glob(pattern: &Path) -> bool {
     pattern.to_string_lossy().contains(['*', '?', '['])
 }
 
+/// The part of a glob before its first wildcard. `None` for a plain path.
+pub fn first_folder(pattern: &Path) -> Option<&Path> {
+    pattern.ancestors().find(|folder| !is_glob(folder)).filter(|folder| *folder != pattern)
+}
+
 /// Whether the pattern could match a file in that folder, judged by their names alone.
 pub fn may_lead_into(pattern: &Path, folder: &Path) -> bool {
     if pattern.is_relative() || climbs(pattern) {

@@ -98,6 +98,7 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
     duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
     let mut rules = listing_merge.rules.clone();
+    let real_folder = listing_merge.real_folder();
     let (outer_exports, files) =
         blocking(|| (listing_merge.outer_exports(), listing_merge.into_files())).await;
     for (folder, host) in outer_exports {
@@ -133,7 +134,14 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     }
     // Those of only some files would be taken for other chunks'.
     let digests = if are_too_many() { Vec::new() } else { digests };
-    Ok(Inspected { listing: listing.finish(), digests, rules, keys, ..Inspected::default() })
+    Ok(Inspected {
+        listing: listing.finish(),
+        digests,
+        rules,
+        keys,
+        real_folder,
+        ..Inspected::default()
+    })
 }
 
 /// Refuses if a host that is down or silent, or a folder that has lost its files, could have had

@@ -45,6 +45,7 @@ pub struct ListingMerge {
     dead_links: BTreeSet<PathBuf>,
     /// What it becomes behind the other links on its way.
     pub linked: BTreeSet<PathBuf>,
+    real_folders: BTreeSet<(PathBuf, PathBuf)>,
     pub is_exported: bool,
     /// What all the exports with a match allow.
     pub rules: Rules,
@@ -81,6 +82,7 @@ impl ListingMerge {
             dead_links,
             exporters: Vec::new(),
             linked: BTreeSet::new(),
+            real_folders: BTreeSet::new(),
             is_exported: false,
         }
     }
@@ -88,11 +90,12 @@ impl ListingMerge {
     pub fn note(
         &mut self,
         host: Host,
-        HostListing { files, rules, exports, dead_links, linked, .. }: HostListing,
+        HostListing { files, rules, exports, dead_links, linked, real_folders, .. }: HostListing,
     ) -> Result<(), Malformed> {
         self.rules = std::mem::take(&mut self.rules).and(rules);
         self.dead_links.extend(dead_links);
         self.linked.extend(linked);
+        self.real_folders.extend(real_folders);
         if files.is_some() {
             self.is_exported = true;
             self.searched.extend(exports.clone());
@@ -157,6 +160,12 @@ impl ListingMerge {
             })
         });
         all
+    }
+
+    /// `None` if the matches lie under several exports. Where hosts' links differ, the first counts.
+    pub fn real_folder(&self) -> Option<(PathBuf, PathBuf)> {
+        let first = self.real_folders.first()?;
+        self.real_folders.iter().all(|(named, _)| *named == first.0).then(|| first.clone())
     }
 
     /// One of the matches so far.
@@ -272,17 +281,7 @@ mod tests {
             let exports = [(place, volume)].into();
             let files = files.map(|files| vec![("/".into(), files.iter().map(input).collect())]);
             listing_merge
-                .note(
-                    None,
-                    HostListing {
-                        dead_links: Vec::new(),
-                        files,
-                        rules: Rules::default(),
-                        exports,
-                        searched: [].into(),
-                        linked: Vec::new(),
-                    },
-                )
+                .note(None, HostListing { files, exports, ..HostListing::default() })
                 .unwrap();
         }
         listing_merge
