@@ -57,6 +57,14 @@ What was copied meanwhile is then dropped.
 | The log chooses a new holder | It knows neither the membership nor the user's `--sites`, and every open job has a copy of the old list, by which it would call the stage lost |
 | **The stage notes its reserves in order, and everybody takes the first that are not dismissed** | A site that joins later is never chosen, and a reserve's room is not looked at beforehand |
 
+## A reserve without room
+
+| option | against |
+| --- | --- |
+| Look at the reserves' room when the stage is made | It may be a year until one is needed |
+| Take it off the list | It may have chunks that a holder has lost since, and would clear them |
+| **It says so in the log, stays listed, and fills no place** | If it finds room later, the stage has a copy too many |
+
 ## Not done
 
 A holder reads 16 MiB of each stage every 10 s, so rot in a terabyte can go unseen for a week. No rate has been measured.

@@ -6,7 +6,7 @@
 
 **Cause.** A successor shuts the old host out as it joins, and `invite` asked nothing about stages.
 
-**Fix.** `invite` refuses to replace a running gateway of a site that may have a stage's last copy, and says to add one and dismiss the other, or to bring the cache along. If the gateway is down, or the stages cannot be counted, it warns: an invitation may be what ends that outage. `upgrade wait` names every stage that lacks a copy.
+**Fix.** `invite` refuses to replace a running gateway of a site that may have a stage's last copy, and says to add one and dismiss the other, or to bring the cache along. [So it does for one that is down](replacing-a-gateway-that-is-down-loses-a-stage.md). `upgrade wait` names every stage that lacks a copy.
 
 **Test.** `a_stages_only_copy_is_not_left_behind_by_a_new_host_or_a_new_cache_folder`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `nobody_waits_for_a_reserve_that_has_no_room`.
 
-**Cost.** The stage has one copy fewer until that site has room: the next reserve is not tried.
+**Cost.** None, since [the next reserve is tried](stage-stays-a-copy-short.md).

@@ -295,13 +295,23 @@ impl Membership {
 
     /// A drain that a gateway ordered before its revocation stands until another gateway undoes it.
     fn has_drained_itself(&self, records: &[(Member, &SiteRecord)], site: Site) -> bool {
-        let of_site = records.iter().filter(|(gateway, _)| gateway.peer.site == site);
+        let of_site = records
+            .iter()
+            .filter(|(gateway, _)| gateway.peer.site == site && !self.is_of_a_namesake(*gateway));
         let orders = of_site.filter_map(|(gateway, record)| {
             let order = record.draining.as_ref().filter(|order| order.version <= record.version)?;
             let mut revocations = self.revocations.iter().filter(|it| it.voids(*gateway));
             revocations.all(|it| order.value && order.version < it.before).then_some(order)
         });
         orders.max_by_key(|order| order.version).is_some_and(|order| order.value)
+    }
+
+    /// Whether the gateway's site was dismissed and revoked, which frees its name for another.
+    fn is_of_a_namesake(&self, gateway: Member) -> bool {
+        let mut of_sites =
+            self.revocations.iter().filter(|revocation| revocation.whom.role.is_none());
+        of_sites.any(|revocation| revocation.voids(gateway))
+            && self.retirements.iter().any(|retirement| retirement.voids(gateway))
     }
 
     /// Those whom a gateway has certified on a word that no longer holds: that of a revoked invitation

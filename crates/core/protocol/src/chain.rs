@@ -50,6 +50,10 @@ impl NamedStage {
         self.receipts.is_some()
     }
 
+    pub fn has_passed_over(&self, site: Site) -> bool {
+        self.keeping.stage.as_ref().is_some_and(|stage| stage.passed_over.contains(&site))
+    }
+
     pub fn may_be_on_nodes_at(&self, site: Site) -> bool {
         self.keeping.stage.as_ref().is_some_and(|stage| stage.may_be_on_nodes_at(site))
     }
@@ -71,4 +75,6 @@ pub enum ChainStep {
     Hear { job: JobId, exporter: Site, rules: Rules },
     /// The site's gateways have had all of a stage that release 0.5 made.
     LeaveNodes { job: JobId, site: Site },
+    /// A stage's reserve lacks the room for it, so the next one is to hold it.
+    PassOver { job: JobId, site: Site },
 }

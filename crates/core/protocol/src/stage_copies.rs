@@ -84,6 +84,15 @@ impl StageCopies {
         self.whole_copies() == self.holders.len()
     }
 
+    /// Leaves out the reserves that have no room, if others have their places and they have nothing unique.
+    pub fn leave_out_replaced(&mut self, wanted_copies: usize) {
+        let stays = |holder: &Holder| holder.holding().is_none_or(|holding| !holding.is_too_small);
+        let staying = self.holders.values().filter(|holder| stays(holder)).count();
+        if staying >= wanted_copies && self.whole_copies() > 0 {
+            self.holders.retain(|_, holder| stays(holder));
+        }
+    }
+
     /// Whether no wait would make another copy whole.
     pub fn is_settled(&self) -> bool {
         let is_settled = |holder: &Holder| {

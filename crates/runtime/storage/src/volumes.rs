@@ -34,7 +34,7 @@ pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf,
     if exports.is_empty() {
         return Ok(BTreeMap::new());
     }
-    let mounts = Process::myself().and_then(|me| me.mountinfo()).map_err(io::Error::other)?.0;
+    let mounts = mounts()?;
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
     let real: Vec<_> = exports.iter().flat_map(fs::canonicalize).collect();
     let points = mounts.iter().map(|mount| &mount.mount_point);
@@ -52,6 +52,17 @@ pub fn identify(host: &str, exports: &[PathBuf]) -> io::Result<BTreeMap<PathBuf,
         )
     });
     Ok(identified.collect())
+}
+
+/// Where the disk is mounted on which this folder lies, or would lie if it were made.
+pub fn mount_point_of(folder: &Path) -> Option<PathBuf> {
+    let real = folder.ancestors().find_map(|above| above.canonicalize().ok())?;
+    let points = mounts().ok()?.into_iter().map(|mount| mount.mount_point);
+    points.filter(|point| real.starts_with(point)).max()
+}
+
+fn mounts() -> io::Result<Vec<MountInfo>> {
+    Ok(Process::myself().and_then(|me| me.mountinfo()).map_err(io::Error::other)?.0)
 }
 
 /// Stops at the first file. What cannot be read counts as one, and a mount inside is a volume of

@@ -125,6 +125,28 @@ fn a_dismissed_site_keeps_a_user_of_whom_the_others_had_not_heard() {
     assert_eq!(world.credentials(AUTHORITY).check_holder(&holder), Ok(peer(dora)));
 }
 
+#[test]
+fn a_site_does_not_inherit_the_drain_of_a_dismissed_namesake() {
+    let mut world = World::founded("");
+    let gateway = "d/gateway/g0";
+    let known = |world: &World| world.credentials(AUTHORITY).membership().unwrap();
+    let is_drained = |world: &World| known(world).draining.contains(&peer(gateway).site);
+    world.add(gateway);
+    world.run(gateway, "gridspan drain d --no-wait");
+    wait_until("a has heard of the drain", || is_drained(&world));
+    world.run(AUTHORITY, "gridspan dismiss d; gridspan revoke d");
+    world.kill(gateway);
+    world.run(gateway, "rm -r $GRIDSPAN_HOME $GRIDSPAN_HOME.data");
+    let address = world.address(gateway);
+    world.join(gateway, &world.invite(&format!("{gateway}={address}")));
+    world.start(gateway);
+    wait_until("a has heard of the new site", || {
+        let known = known(&world);
+        known.site(peer(gateway).site).is_some() && known.member(peer(gateway)).is_some()
+    });
+    assert!(!is_drained(&world));
+}
+
 /// The gateway of d is never told of its dismissal, as that of a thief would not be.
 #[test]
 fn a_dismissed_sites_keys_admit_nobody_revoke_nobody_and_serve_no_later_site() {

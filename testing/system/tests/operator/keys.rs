@@ -40,7 +40,8 @@ impl Hosts {
 
     /// Gives the site's gateway a new key, as on a new host.
     fn replace_gateway(&self, site: &str, options: &str) {
-        let (host, invite) = (self.host(site), format!("invite {site}/gateway/g0 {options}"));
+        let host = self.host(site);
+        let invite = format!("invite {site}/gateway/g0 --risk-stages {options}");
         let join = format!("gridspan join --again --home {host}/gateway -");
         let script =
             format!("gridspan down --folder {host}; {} | {join}", self.order("a", &invite));

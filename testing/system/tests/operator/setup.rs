@@ -177,7 +177,7 @@ fn a_rebuilt_site_founds_no_log_although_its_gateway_has_heard_from_no_other() {
 #[test]
 fn a_site_that_is_rebuilt_by_invitation_founds_no_log_with_its_first_secret() {
     assert_rebuilt_site_founds_no_log(|hosts| {
-        let invite = hosts.order("a", "invite c/gateway/g0 --root offline/root");
+        let invite = hosts.order("a", "invite c/gateway/g0 --risk-stages --root offline/root");
         hosts.0.run("", &format!("{invite} | gridspan join --home {}/gateway -", hosts.host("c")));
     });
 }
@@ -197,7 +197,7 @@ fn a_log_that_was_founded_by_a_site_rebuilt_while_cut_off_is_dropped_when_it_joi
         &format!("rm -r {lost}; {}; gridspan down --folder {lost}", hosts.command("c", lost)),
     );
     world.run("", &format!("gridspan up --folder {}", hosts.host("a")));
-    let invite = hosts.order("a", "invite c/gateway/g0 --root offline/root");
+    let invite = hosts.order("a", "invite c/gateway/g0 --risk-stages --root offline/root");
     world.run("", &format!("{invite} | gridspan join --again --home {lost}/gateway -"));
     world.run("", &format!("mv {lost}/replica aside; gridspan up --folder {lost}"));
     let invite = hosts.order("c", "invite c/replica/r0");
@@ -229,6 +229,18 @@ fn assert_rebuilt_site_founds_no_log(make_place: impl FnOnce(&Hosts)) {
         log().contains("as a new one") || log().contains("read the log")
     });
     assert!(log().contains("will join as a new one"), "{}", log());
+}
+
+#[test]
+fn a_cache_folder_goes_to_the_gateway_of_a_host_that_computes_too() {
+    let hosts = Hosts::whole("");
+    let (world, host) = (&hosts.0, hosts.host("b"));
+    world.run("", &format!("gridspan up --folder {host} --cache $PWD/disk"));
+    let has_it = |role| {
+        let home = gridspan_transport::Home::load(&world.path(host).join(role)).unwrap();
+        home.config.cache.iter().flatten().any(|disk| disk.folder == Some(world.path("disk")))
+    };
+    assert_eq!(["gateway", "node"].map(has_it), [true, false]);
 }
 
 #[test]

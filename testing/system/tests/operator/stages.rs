@@ -1,6 +1,6 @@
 //! A named stage may be the only copy of a survey.
 
-use std::{fs, thread, time::Duration};
+use std::{fs, process::Stdio, thread, time::Duration};
 
 use gridspan_lab::testing::wait_until;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -36,6 +36,14 @@ impl World {
     fn wipe(&mut self, who: &str) {
         self.kill(who);
         self.run(who, "rm -r $GRIDSPAN_HOME.data/cache");
+    }
+
+    fn name_cache(&self, who: &str, folder: &str, more: &str) {
+        let path = self.home(who).join("gridspan.toml");
+        let settings = fs::read_to_string(&path).unwrap();
+        let others = settings.lines().filter(|line| !line.starts_with("cache = "));
+        let cache = format!("cache = [{{ folder = {:?}{more} }}]", self.path(folder));
+        fs::write(path, Vec::from_iter([&*cache].into_iter().chain(others)).join("\n")).unwrap();
     }
 
     fn objects(&self, who: &str) -> usize {
@@ -127,16 +135,73 @@ fn a_stages_only_copy_is_not_left_behind_by_a_new_host_or_a_new_cache_folder() {
     assert!(!said.contains("named stage"), "{said}");
     for folder in ["larger", "largest"] {
         world.kill(holder);
-        let name = format!(
-            "sed -i '1i cache = [{{ folder = \"'$PWD/{folder}'\" }}]' $GRIDSPAN_HOME/gridspan.toml"
-        );
-        world.run(holder, &format!("sed -i '/^cache = /d' $GRIDSPAN_HOME/gridspan.toml; {name}"));
+        world.name_cache(holder, folder, "");
         world.start(holder);
         world.run(USER, &format!("{READ}; gridspan remove stage:s"));
         world.wait_for_nodes(3);
         world.stage("--sites b --copies 1");
     }
-    world.fails(AUTHORITY, "gridspan invite b/gateway/g0", "last copy of a named stage");
+    let refusal = "last copy of a named stage";
+    world.fails(AUTHORITY, "gridspan invite b/gateway/g0", refusal);
+    world.kill(holder);
+    world.fails(AUTHORITY, "gridspan invite b/gateway/g0", refusal);
+    world.invite("b/gateway/g0 --risk-stages");
+}
+
+#[test]
+fn a_stage_is_neither_called_lost_nor_forgotten_while_its_disk_is_not_mounted() {
+    let mut world = World::whole("");
+    let holder = "b/gateway/g0";
+    let restart = |world: &mut World, cache: &str, is_mounted: bool| {
+        world.kill(holder);
+        world.name_cache(holder, cache, "");
+        let mount = if is_mounted { "mount --bind device disk" } else { "true" };
+        let start = format!(
+            "mkdir -p device disk
+             exec unshare -rm sh -ec '{mount}; exec gridspan gateway --data $GRIDSPAN_HOME.data'"
+        );
+        let gateway = world.shell(holder, &start).stderr(Stdio::null()).spawn().unwrap();
+        world.adopt(holder, gateway);
+    };
+    world.kill("b/node/n0");
+    world.wait_for_nodes(2);
+    restart(&mut world, "disk", true);
+    world.start("b/node/n0");
+    world.wait_for_nodes(3);
+    world.stage("--sites b --copies 1");
+    for cache in ["disk", "larger"] {
+        restart(&mut world, cache, false);
+        wait_until("the holder answers", || {
+            let status = said(&world.shell(USER, "gridspan status stage:s").output().unwrap());
+            assert!(!status.contains("gridspan remove"), "{status}");
+            status.contains("b has 16 chunks to copy") && !status.contains("out of touch")
+        });
+    }
+    restart(&mut world, "larger", true);
+    world.run(USER, READ);
+}
+
+#[test]
+fn a_reserve_that_has_no_room_is_passed_over() {
+    let mut world = World::whole("");
+    world.add_sites(&["d", "e"]);
+    world.run(USER, "head -c 3000000 /dev/urandom >export/survey; cp export/survey .");
+    world
+        .run(USER, "gridspan stage --name s -i export/survey --split bytes:500000 --sites a,b,d,e");
+    // The exporting site is the last reserve, so the first is the other one that has nothing.
+    let gateway = |site: &str| format!("{site}/gateway/g0");
+    let mut sites = ["d", "e", "b"];
+    sites.sort_by_key(|site| world.objects(&gateway(site)) == 0);
+    let [leaving, staying, small] = sites;
+    world.kill(&gateway(small));
+    world.name_cache(&gateway(small), "small", ", quota_mib = 1");
+    world.start(&gateway(small));
+    world.run(AUTHORITY, &format!("timeout 120 gridspan dismiss {leaving}"));
+    world.wipe(&gateway(leaving));
+    world.run(USER, "timeout 120 gridspan wait stage:s");
+    assert_eq!(world.status("stage:s")["copies"], 2);
+    world.wipe(&gateway(staying));
+    world.run(USER, READ);
 }
 
 #[test]

@@ -303,6 +303,7 @@ impl Up {
         }
         if daemon.role == Role::Node {
             self.hide_secrets(daemon, &home.config, &mut config)?;
+            daemon.leave_cache_to_gateway(&mut config)?;
         }
         if let Some(names) = &names {
             // Whichever settings a crash leaves, the file names them.
@@ -350,6 +351,17 @@ impl Daemon {
         if is_of_up && daemon.process()?.is_some() {
             daemon.stop().await?;
             println!("`gridspan up` starts it with its new key.");
+        }
+        Ok(())
+    }
+
+    /// One daemon has a cache folder at a time, and only a gateway can hold a stage in it.
+    fn leave_cache_to_gateway(&self, config: &mut Config) -> Result<()> {
+        let gateway = self.home.with_file_name(Role::Gateway.as_str());
+        if let Some(own) = config.cache.as_mut().filter(|_| Credentials::is_in(&gateway)) {
+            let taken = Home::load(&gateway)?.config.cache_disks(Role::Gateway);
+            let is_taken = |folder| taken.iter().any(|disk| disk.folder.as_ref() == Some(&folder));
+            own.retain(|disk| !disk.folder.clone().is_some_and(is_taken));
         }
         Ok(())
     }

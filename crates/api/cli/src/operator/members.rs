@@ -55,6 +55,10 @@ pub struct Invite {
     /// The user has had this name before, as with a lost key, and gets its jobs
     #[arg(long)]
     existing: bool,
+    /// Replace a gateway even if it may have a named stage's last copy, which is lost unless its cache
+    /// goes to the new host
+    #[arg(long)]
+    risk_stages: bool,
 }
 
 /// The arguments of `gridspan revoke`.
@@ -185,7 +189,9 @@ impl Invite {
                 "write SITE/gateway/NAME, SITE/replica/NAME, SITE/store/NAME, SITE/node or SITE/user/NAME"
             ),
         };
-        if let Some(gateway) = whom.peer().filter(|peer| peer.role == Role::Gateway) {
+        if let Some(gateway) = whom.peer().filter(|peer| peer.role == Role::Gateway)
+            && !self.risk_stages
+        {
             let home = self.at.load()?;
             self.at.root(&home)?;
             super::stages::check_replacement(&home, gateway).await?;

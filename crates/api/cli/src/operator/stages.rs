@@ -45,32 +45,31 @@ pub async fn short(home: &Home) -> Result<Vec<StageCopies>> {
     Ok(stages.into_iter().filter(|stage| !stage.is_whole()).collect())
 }
 
-/// A gateway's successor shuts it out as it joins, and has an empty disk. An invitation may be what brings
-/// the scheduler back, so it does not wait for one.
+/// A gateway's successor shuts it out as it joins, and has an empty disk.
 pub async fn check_replacement(home: &Home, gateway: Peer) -> Result<()> {
     if home.credentials.membership().is_none_or(|known| !known.has_joined(gateway)) {
         return Ok(());
     }
     let site = MemberPattern { site: gateway.site, role: None, name: None };
-    let counting = timeout(TIME_TO_COUNT, needy(home, site, Scrutiny::Listed)).await;
-    let mut at_risk =
-        counting.unwrap_or_else(|_| Err(anyhow!("the named stages were not counted in time")));
-    if let Ok(stages) = &mut at_risk {
-        let own = |stage: &StageCopies| stage.holders.get(&gateway.site)?.holding().cloned();
-        stages.retain(|stage| !stage.is_lost && !stage.can_spare(gateway.into()));
-        if stages.is_empty() {
-            return Ok(());
+    let mut at_risk = Err(anyhow!("the named stages were not counted in time"));
+    // The gateway may just have been stopped, and the scheduler with it.
+    let counting = async {
+        while {
+            at_risk = needy(home, site, Scrutiny::Listed).await;
+            at_risk.is_err()
+        } {
+            sleep(REST).await;
         }
-        ensure!(
-            !stages.iter().filter_map(own).any(|own| own.counted.contains(&gateway)),
-            "{gateway} may have the last copy of a named stage. Add its successor under a new name and \
-             `dismiss` it, or stop it first and bring its cache to the new host.\n  {}",
-            describe(at_risk)
-        );
+    };
+    _ = timeout(TIME_TO_COUNT, counting).await;
+    if let Ok(stages) = &mut at_risk {
+        stages.retain(|stage| !stage.is_lost && !stage.can_spare(gateway.into()));
     }
-    eprintln!(
-        "warning: {gateway} may have the last copy of a named stage. If its disk is left, bring its \
-         cache to the new host.\n  {}",
+    ensure!(
+        at_risk.as_ref().is_ok_and(Vec::is_empty),
+        "{gateway} may have the last copy of a named stage. Add its successor under a new name, and \
+         `dismiss` it while it runs. If the successor gets its cache, or that is gone for good, give \
+         --risk-stages.\n  {}",
         describe(at_risk)
     );
     Ok(())

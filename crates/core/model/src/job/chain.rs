@@ -123,11 +123,36 @@ pub struct Stage {
     /// The holders that are known to need no node for it. Release 0.5 kept chunks on nodes too.
     #[serde(default)]
     pub on_gateways: BTreeSet<Site>,
+    /// The reserves that lacked the room when their turn came.
+    #[serde(default)]
+    pub passed_over: BTreeSet<Site>,
 }
 
 impl Stage {
     pub fn new(holders: BTreeSet<Site>, reserves: Vec<Site>, split: Split) -> Self {
-        Self { copies: holders.len(), on_gateways: holders.clone(), holders, split, reserves }
+        Self {
+            copies: holders.len(),
+            on_gateways: holders.clone(),
+            passed_over: BTreeSet::new(),
+            holders,
+            split,
+            reserves,
+        }
+    }
+
+    pub fn wanted_copies(&self) -> usize {
+        self.copies.max(self.holders.len())
+    }
+
+    /// Release 0.5 noted neither reserves nor the sites that the user allowed. A site that exports the
+    /// whole survey has its bytes already, so it can be one.
+    pub fn give_reserve_if_of_0_5(&mut self, exporters: BTreeSet<Site>) {
+        if self.copies == 0 {
+            self.copies = self.holders.len();
+            if exporters.len() == 1 {
+                self.reserves.extend(exporters.difference(&self.holders));
+            }
+        }
     }
 
     /// All that hold it, or may come to.
@@ -137,17 +162,19 @@ impl Stage {
 
     /// Those that should have it now, once it is made. A dismissed one is listed only if no reserve is left.
     /// One that `may_be_namesake` of a dismissed site holds it too, but puts no reserve out of its place.
+    /// Nor does one that was passed over, which may have chunks.
     pub fn present_holders(
         &self,
         is_dismissed: impl Fn(Site) -> bool,
         may_be_namesake: impl Fn(Site) -> bool,
     ) -> BTreeSet<Site> {
-        let copies = self.copies.max(self.holders.len());
+        let copies = self.wanted_copies();
+        let fills_place = |site: Site| !may_be_namesake(site) && !self.passed_over.contains(&site);
         let (dismissed, members): (Vec<_>, Vec<_>) =
             self.sites().partition(|&site| is_dismissed(site));
         let mut present = BTreeSet::new();
         for site in members {
-            if present.iter().filter(|&&site| !may_be_namesake(site)).count() < copies {
+            if present.iter().filter(|&&site| fills_place(site)).count() < copies {
                 present.insert(site);
             }
         }

@@ -114,6 +114,11 @@ impl Index {
         entries.filter(|(_, it)| it.bytes == bytes).map(|(key, it)| (key, it.version)).collect()
     }
 
+    pub fn kept_datasets(&self) -> impl Iterator<Item = DatasetId> {
+        let all = self.datasets.values().map(|members| &members.dataset);
+        all.filter(|dataset| dataset.kind == Kind::Kept).map(|dataset| dataset.id)
+    }
+
     /// The latest other surveys of this one's size, each with a few of its entries.
     pub fn alike(&self, dataset: &Dataset) -> Vec<(Dataset, Vec<CachedChunk>)> {
         let latest = self.oldest_first().into_iter().rev().map(|it| &it.dataset);

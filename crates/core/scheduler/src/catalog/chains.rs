@@ -91,6 +91,12 @@ impl Catalog {
                 let stage = self.job(job).and_then(Entry::stage);
                 stage.is_some_and(|stage| stage.may_be_on_nodes_at(site))
             }
+            ChainStep::PassOver { job, site } => {
+                let stage = self.job(*job).and_then(Entry::stage);
+                stage.is_some_and(|stage| {
+                    stage.reserves.contains(site) && !stage.passed_over.contains(site)
+                })
+            }
         }
     }
 
@@ -120,10 +126,14 @@ impl Catalog {
             ChainStep::StartAgain(job) => self.reopen(job, Reopening::WaitAgain),
             ChainStep::Hear { job, exporter, rules } => self.hear(job, exporter, rules),
             ChainStep::LeaveNodes { job, site } => self.change(job, |entry| {
-                let keeping = work_of(&mut entry.spec).chain.keeping.as_mut();
-                let stage = keeping.and_then(|keeping| keeping.stage.as_mut());
-                stage.expect("the step is needed").on_gateways.insert(site);
+                let exporters = work_of(&mut entry.spec).whole_survey().holders().collect();
+                let stage = stage_of(entry);
+                stage.on_gateways.insert(site);
+                stage.give_reserve_if_of_0_5(exporters);
             }),
+            ChainStep::PassOver { job, site } => {
+                self.change(job, |entry| _ = stage_of(entry).passed_over.insert(site))
+            }
         }
     }
 
@@ -197,6 +207,11 @@ impl Catalog {
         let job_record = Arc::new(JobRecord::default());
         self.end(job, Ending { outcome: Outcome::Failed(why), job_record });
     }
+}
+
+fn stage_of(entry: &mut Entry) -> &mut Stage {
+    let keeping = work_of(&mut entry.spec).chain.keeping.as_mut();
+    keeping.and_then(|keeping| keeping.stage.as_mut()).expect("the step is needed")
 }
 
 pub(super) fn work_of(spec: &mut Arc<JobSpec>) -> &mut Divisible {

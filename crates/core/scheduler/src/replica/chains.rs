@@ -51,7 +51,8 @@ pub(super) fn advance(
                 step @ (ChainStep::Repair { .. }
                 | ChainStep::StartAgain(_)
                 | ChainStep::Hear { .. }
-                | ChainStep::LeaveNodes { .. }),
+                | ChainStep::LeaveNodes { .. }
+                | ChainStep::PassOver { .. }),
             ),
             Role::Replica | Role::Gateway,
         ) => step.clone(),

@@ -12,12 +12,15 @@ use std::{
 };
 
 use gridspan_model::Digest;
-use gridspan_protocol::cache::{Change, DiskUsage, FileKey, Key, Kind, Put, Version};
+use gridspan_protocol::cache::{Change, DatasetId, DiskUsage, FileKey, Key, Kind, Put, Version};
 use gridspan_scheduler::cache::Index;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 
-use super::log::{self, Log};
+use super::{
+    folder_note::Place,
+    log::{self, Log},
+};
 use crate::{claims, health};
 
 pub const OBJECTS: &str = "objects";
@@ -39,6 +42,7 @@ const STEP_BYTES: u64 = 1 << 20;
 /// An open cache folder.
 pub struct Disk {
     folder: PathBuf,
+    place: Place,
     lock: File,
     state: Mutex<(Index, Option<Log>)>,
     /// A kept output is synced here before the index has it. This lock comes before `state`'s.
@@ -78,8 +82,7 @@ fn replay(folder: &Path, index: &mut Index) -> io::Result<()> {
 pub fn keeps_outputs(folder: &Path) -> bool {
     let mut index = Index::new(u64::MAX, usize::MAX);
     folder.join(OBJECTS).is_dir()
-        && (replay(folder, &mut index).is_err()
-            || index.usage().iter().any(|usage| usage.dataset.kind == Kind::Kept))
+        && (replay(folder, &mut index).is_err() || index.kept_datasets().next().is_some())
 }
 
 impl Disk {
@@ -100,6 +103,7 @@ impl Disk {
         index.set_quota(quota_bytes.unwrap_or(room / PARTS_OF_FREE_DISK));
         let disk = Self {
             folder: folder.into(),
+            place: Place::of(folder),
             lock,
             state: Mutex::new((index, None)),
             kept_log: Mutex::default(),
@@ -112,6 +116,14 @@ impl Disk {
 
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    pub fn place(&self) -> &Place {
+        &self.place
+    }
+
+    pub fn kept_datasets(&self) -> BTreeSet<DatasetId> {
+        self.with(|index| index.kept_datasets().collect())
     }
 
     /// False once the folder has been removed or replaced.

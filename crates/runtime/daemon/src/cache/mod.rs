@@ -3,10 +3,11 @@
 //! [`gridspan_protocol::cache`] says how the cache works.
 
 mod disk;
-mod former;
+mod folder_note;
 mod log;
 
 use std::{
+    collections::BTreeMap,
     io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -18,7 +19,7 @@ use gridspan_model::{
     Digest,
     config::{CacheDisk, Config},
 };
-use gridspan_protocol::cache::{Change, Key, Put, Request, Room, Version};
+use gridspan_protocol::cache::{Change, DatasetId, FileKey, Key, Put, Request, Room, Version};
 use gridspan_transport::{Stream, heartbeat, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -28,7 +29,7 @@ use tokio::{
 };
 
 use self::disk::Disk;
-pub use self::{disk::Writer, former::former_folders};
+pub use self::{disk::Writer, folder_note::FolderNote};
 use crate::{
     claims,
     get::{self, Refusal},
@@ -54,12 +55,30 @@ pub struct Cache {
     /// `None` until they have first been opened.
     disks: watch::Receiver<Option<Vec<Arc<Disk>>>>,
     folders: Vec<PathBuf>,
-    /// Why one of them is not open, and so may hold anything.
-    trouble: Arc<Mutex<Option<String>>>,
+    trouble: Arc<Mutex<Trouble>>,
+    note: Option<Arc<Mutex<FolderNote>>>,
     /// Asks for the next round of maintenance at once.
     maintenance_due: Arc<Notify>,
     /// Told just before entries are cleared on request.
     pub cleared: Arc<Notify>,
+}
+
+/// Why the folders that are open may not be all that the host has.
+#[derive(Default)]
+struct Trouble {
+    /// Why a folder is not open, and so may hold anything.
+    failure: Option<String>,
+    /// What is kept on disks that are not mounted, and in which folder.
+    unmounted: BTreeMap<DatasetId, PathBuf>,
+}
+
+impl Trouble {
+    fn doubt_of(&self, file: FileKey) -> Option<String> {
+        let folder = self.unmounted.get(&DatasetId::of_file(*file.keys().start()));
+        let unmounted =
+            folder.map(|folder| format!("{}: its disk is not mounted", folder.display()));
+        self.failure.clone().or(unmounted)
+    }
 }
 
 impl Cache {
@@ -94,10 +113,10 @@ impl Cache {
         budget.reserve(budget.total_bytes() / PARTS_OF_BUDGET)
     }
 
-    /// The `former` folders take nothing new.
+    /// Only a gateway has a `note`. Its former folders take nothing new.
     pub fn start(
         disks: &[CacheDisk],
-        former: Vec<PathBuf>,
+        note: Option<FolderNote>,
         data: &Path,
         memory_bytes: u64,
     ) -> Self {
@@ -108,15 +127,16 @@ impl Cache {
         let (sender, disks) = watch::channel(None);
         let maintenance_due = Arc::<Notify>::default();
         let trouble = Arc::<Mutex<_>>::default();
+        let note = note.map(|note| Arc::new(Mutex::new(note)));
         tokio::spawn(maintain(
             wanted,
-            former,
+            note.clone(),
             most_entries,
             sender,
             trouble.clone(),
             maintenance_due.clone(),
         ));
-        Self { disks, folders, trouble, maintenance_due, cleared: Arc::default() }
+        Self { disks, folders, trouble, note, maintenance_due, cleared: Arc::default() }
     }
 
     pub fn folders(&self) -> &[PathBuf] {
@@ -147,7 +167,10 @@ impl Cache {
         match request {
             Request::List { files, in_use } => {
                 self.remake_removed_folders().await;
+                let note = self.note.clone();
                 let listing = self.with_disks(move |disks| {
+                    // A stage is confirmed by a listing, and must be noted by then.
+                    note.iter().for_each(|note| note.lock().unwrap().record(disks));
                     let room: Room = disks.iter().map(|it| it.with(|it| it.room(&in_use))).sum();
                     let lists = disks.iter().flat_map(|it| it.list(files.as_deref()));
                     (room, lists.collect::<Vec<(Key, Version)>>())
@@ -158,12 +181,13 @@ impl Cache {
             }
             Request::Outputs(file) => {
                 let trouble = self.trouble.clone();
-                let outputs = self.with_disks(move |disks| match trouble.lock().unwrap().clone() {
-                    Some(trouble) => Err(io::Error::other(trouble)),
-                    None => Ok(Vec::from_iter(
-                        disks.iter().flat_map(|disk| disk.with(|index| index.blobs(file))),
-                    )),
-                });
+                let outputs =
+                    self.with_disks(move |disks| match trouble.lock().unwrap().doubt_of(file) {
+                        Some(trouble) => Err(io::Error::other(trouble)),
+                        None => Ok(Vec::from_iter(
+                            disks.iter().flat_map(|disk| disk.with(|index| index.blobs(file))),
+                        )),
+                    });
                 send_list(stream, &outputs.await?).await
             }
             Request::Files { bytes } => {
@@ -202,7 +226,7 @@ impl Cache {
             Request::Check(key) => {
                 let trouble = self.trouble.clone();
                 let check = self.with_disks(move |disks| {
-                    let mut doubt = trouble.lock().unwrap().clone();
+                    let mut doubt = trouble.lock().unwrap().doubt_of(key.file);
                     for disk in disks {
                         match disk.check(key) {
                             Ok(None) => {}
@@ -308,17 +332,19 @@ fn folder_of(disk: &CacheDisk, data: &Path) -> PathBuf {
 /// to the first that locks it.
 async fn maintain(
     wanted: Vec<(PathBuf, Option<u64>)>,
-    former: Vec<PathBuf>,
+    note: Option<Arc<Mutex<FolderNote>>>,
     most_entries: usize,
     sender: watch::Sender<Option<Vec<Arc<Disk>>>>,
-    trouble: Arc<Mutex<Option<String>>>,
+    trouble: Arc<Mutex<Trouble>>,
     due: Arc<Notify>,
 ) {
+    let former = Vec::from_iter(note.iter().flat_map(|note| note.lock().unwrap().former.clone()));
     loop {
         let (wanted, before) = (wanted.clone(), sender.borrow().clone());
         let is_off = wanted.is_empty() && former.is_empty();
         let former = former.clone();
         let trouble = trouble.clone();
+        let note = note.clone();
         let round = move || {
             let mut disks = before.unwrap_or_default();
             let mut failure = None;
@@ -330,15 +356,26 @@ async fn maintain(
                 if disks.iter().all(|disk| disk.folder() != folder) {
                     match Disk::open(&folder, quota, most_entries) {
                         Ok(disk) => disks.push(Arc::new(disk)),
-                        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                            let why = format!("{}: another daemon has it", folder.display());
+                            failure = failure.or(Some(why).filter(|_| note.is_some()));
+                        }
                         Err(error) => failure = Some(format!("{}: {error}", folder.display())),
                     }
                 }
             }
-            let known = std::mem::replace(&mut *trouble.lock().unwrap(), failure.clone());
-            if let (None, Some(error)) = (known, failure) {
+            let unmounted = note.iter().flat_map(|note| note.lock().unwrap().update(&disks));
+            let now = Trouble { failure, unmounted: unmounted.collect() };
+            let mut known = trouble.lock().unwrap();
+            if let (None, Some(error)) = (&known.failure, &now.failure) {
                 tracing::warn!(error, "cannot open a cache folder");
             }
+            if let Some(folder) =
+                now.unmounted.values().next().filter(|_| known.unmounted.is_empty())
+            {
+                tracing::warn!(?folder, "a disk with kept outputs is not mounted");
+            }
+            *known = now;
             disks
         };
         sender.send_replace(Some(blocking(round).await));

@@ -116,8 +116,8 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE) as u64;
     let store = scratch::open_store(&home.config, &data, memory.chunks_bytes())?;
     let _cache_room = Cache::reserve_room(&mut cache_disks, &home.config, &store.disk)?;
-    let former = crate::cache::former_folders(&cache_disks, &folder)?;
-    let cache = Cache::start(&cache_disks, former, &folder, memory.bytes);
+    let note = crate::cache::FolderNote::open(&cache_disks, &folder)?;
+    let cache = Cache::start(&cache_disks, Some(note), &folder, memory.bytes);
     let disk_bytes = (store.disk.free_bytes() as f64 * BUFFER_SHARE) as u64;
     let gateway = Gateway::new(fabric.peer(), buffer_bytes + disk_bytes);
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);

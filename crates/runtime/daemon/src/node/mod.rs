@@ -200,7 +200,7 @@ pub async fn run(
     *started_lister = Some(file_lister.clone());
     let disks = home.config.cache_disks(Role::Node);
     let context = Arc::new(Context {
-        cache: Cache::start(&disks, Vec::new(), &options.host_data, home.config.memory().bytes),
+        cache: Cache::start(&disks, None, &options.host_data, home.config.memory().bytes),
         vitals: Vitals::new(&scratch, &home.config, Role::Node),
         work: Handle::current(),
         meter: meter::Meter::new(health::host_name()),

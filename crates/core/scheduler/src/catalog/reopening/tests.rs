@@ -120,6 +120,31 @@ fn a_log_of_release_0_5_gives_its_jobs_the_numbers_that_they_had() {
 }
 
 #[test]
+fn the_exporting_site_becomes_the_reserve_of_a_stage_of_release_0_5() {
+    use gridspan_model::job::{Split, Stage};
+
+    let [staying, leaving] = ["stays", "leaves"].map(|name| name.parse().unwrap());
+    let stage = Stage::new([staying, leaving].into(), Vec::new(), Split::File);
+    let mut spec = kept_job();
+    let work = crate::catalog::chains::work_of(&mut spec);
+    let exporter = work.survey.holders().next().unwrap();
+    work.chain.keeping.as_mut().unwrap().stage =
+        Some(Stage { copies: 0, on_gateways: [].into(), ..stage });
+    let mut catalog = Catalog::default();
+    catalog.apply(Command::Submit(spec));
+    end(&mut catalog, 1, SAVED);
+    for site in [staying, leaving] {
+        catalog.apply(Command::Chain(ChainStep::LeaveNodes { job: JobId(1), site }));
+    }
+    let stage = catalog.jobs[&JobId(1)].stage().unwrap();
+    assert_eq!(stage.present_holders(|_| false, |_| false), [staying, leaving].into());
+    assert_eq!(
+        stage.present_holders(|site| site == leaving, |_| false),
+        [staying, exporter].into()
+    );
+}
+
+#[test]
 fn a_series_keeps_its_keys_only_while_its_job_allows_no_more() {
     for allows_more in [false, true] {
         let mut catalog = Catalog::default();

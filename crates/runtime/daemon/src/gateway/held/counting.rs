@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, time::Duration};
 
 use futures::future::join_all;
-use gridspan_model::{ChunkSet, Peer, Priority, Role, Site};
+use gridspan_model::{ChunkSet, Peer, Priority, Role, Site, job::Stage};
 use gridspan_protocol::{
     call::Call,
     chain::NamedStage,
@@ -44,6 +44,8 @@ pub async fn holding(
     }
     Ok(Holding {
         obstacle: holding.obstacle.clone().or_else(|| context.upkeep.obstacle(stage.job)),
+        // Until the log has it, the count lacks the next reserve, for which a wait is not in vain.
+        is_too_small: holding.is_too_small && stage.has_passed_over(context.fabric.peer().site),
         ..holding
     })
 }
@@ -157,7 +159,7 @@ async fn count(
         }
         None => false,
     };
-    Ok(StageCopies {
+    let mut copies = StageCopies {
         user: Some(stage.user),
         is_made: stage.is_made(),
         id: stage.keeping.job.clone(),
@@ -166,7 +168,9 @@ async fn count(
             && holders.iter().any(|&site| stage.may_be_on_nodes_at(site)),
         holders: holders.into_iter().zip(answers).collect(),
         is_lost,
-    })
+    };
+    copies.leave_out_replaced(stage.keeping.stage.as_ref().map_or(0, Stage::wanted_copies));
+    Ok(copies)
 }
 
 async fn ask(context: &Context, site: Site, call: &Call) -> Holder {

@@ -4,7 +4,7 @@
 //! its old digest, the job reads it at its new site. If it has another, the job starts again.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -28,7 +28,7 @@ use tokio::sync::OnceCell;
 use super::{fault_of, present_keeping, require_released, until_gone};
 use crate::{
     gateway::{Context, job::GatewayJob, peers::gateway_of, relay},
-    held::{HeldFile, LOST_AFTER, Place, files_of, whole_at},
+    held::{HeldFile, LOST_AFTER, Place, files_of, holders_of, whole_at},
     reading::out_of_reach,
 };
 
@@ -55,6 +55,8 @@ struct Source {
     recovering: tokio::sync::Mutex<()>,
     /// When the job was last let read it.
     released_at: tokio::sync::Mutex<Option<Instant>>,
+    /// A stage's holders at that time. The job's description may not have them all.
+    later_holders: Mutex<BTreeSet<Site>>,
 }
 
 /// The chunks of a held input that this site has, besides those that its survey places here.
@@ -74,6 +76,7 @@ impl HeldInputs {
             again: Mutex::default(),
             recovering: tokio::sync::Mutex::default(),
             released_at: tokio::sync::Mutex::default(),
+            later_holders: Mutex::default(),
         };
         Self { sources: all.iter().map(source).collect(), ..Self::default() }
     }
@@ -91,7 +94,9 @@ impl HeldInputs {
         let file = file.filter(|file| file.bytes() == read.file.bytes).ok_or_else(malformed)?;
         let sites = match source.earlier.is_intermediate() {
             true => source.new_sites_of(place.file).unwrap_or_else(|| file.sites.clone()),
-            false => Vec::from_iter(whole_at(fabric, &source.earlier)),
+            false => Vec::from_iter(
+                &whole_at(fabric, &source.earlier) | &source.later_holders.lock().unwrap(),
+            ),
         }
         .into_iter();
         read.chunk.file.site = self.best_of(fabric, sites, read.file.site).ok_or_else(malformed)?;
@@ -227,9 +232,13 @@ impl Source {
         let mut released_at = self.released_at.lock().await;
         if released_at.is_none_or(|at| at.elapsed() >= RELEASE_LASTS) {
             match Box::pin(require_released(context, &self.earlier, reader)).await {
-                Ok(()) | Err(ApiError::Unavailable(_)) => *released_at = Some(Instant::now()),
+                Ok(Some(keeping)) => {
+                    *self.later_holders.lock().unwrap() = holders_of(&context.fabric, &keeping)
+                }
+                Ok(None) | Err(ApiError::Unavailable(_)) => {}
                 Err(refusal) => return Err(fault_of(refusal)),
             }
+            *released_at = Some(Instant::now());
         }
         Ok(())
     }

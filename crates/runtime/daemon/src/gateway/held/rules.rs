@@ -27,15 +27,15 @@ use crate::{
 /// A stage is to outlast its export, whose disk may hang.
 const EXPORT_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The one check before kept bytes go to a job or to a user's machine.
+/// The one check before kept bytes go to a job or to a user's machine. Returns how they are kept now.
 pub async fn require_released(
     context: &Context,
     earlier: &Earlier,
     reader: &Access,
-) -> Result<(), ApiError> {
+) -> Result<Option<Keeping>, ApiError> {
     let keeping = present_keeping(context, reader.user, earlier).await?;
-    let refusal = keeping.and_then(|keeping| keeping.refusal(reader));
-    refusal.map_or(Ok(()), |why| Err(ApiError::Forbidden(format!("{earlier}: {why}"))))
+    let refusal = keeping.as_ref().and_then(|keeping| keeping.refusal(reader));
+    refusal.map_or(Ok(keeping), |why| Err(ApiError::Forbidden(format!("{earlier}: {why}"))))
 }
 
 /// How the job that a reader names is kept now. A client has written the reader's own copy of that.

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_model::{
     JobId, Needs, Peer, Priority, Route, Site,
     export::Access,
-    job::{Blob, ChunkLocation, Held, Keeping, SiteFile, Stage},
+    job::{Blob, ChunkLocation, Held, Keeping, SiteFile},
 };
 use gridspan_protocol::{
     call::Read,
@@ -139,14 +139,13 @@ impl Holding<'_> {
             .collect()
     }
 
-    /// Returns once the stage is removed or withdrawn, or its export's rules have changed its holders.
+    /// Returns once the stage is removed or withdrawn, or the log has changed its holders.
     async fn until_changed(&self) {
         let NamedStage { user, keeping, .. } = self.stage;
-        let sites = |keeping: &Keeping| Vec::from_iter(keeping.stage.iter().flat_map(Stage::sites));
         let is_same = |now: Keeping| {
             now.dataset == keeping.dataset
                 && now.may_lie_at(self.context.fabric.peer().site)
-                && sites(&now) == sites(keeping)
+                && now.stage == keeping.stage
         };
         while keeping_of(self.context, *user, &keeping.job)
             .await
@@ -154,6 +153,13 @@ impl Holding<'_> {
         {
             sleep(LEAST_PAUSE).await;
         }
+    }
+
+    /// Whether the log has taken the step.
+    async fn record(&self, step: ChainStep) -> bool {
+        let request = Request::Chain(ChainRequest::Take(step));
+        let answer = relay::ask(self.context, self.context.fabric.peer(), request).await;
+        matches!(answer, Response::Confirmed)
     }
 
     async fn keep_whole(&self) {
@@ -195,9 +201,11 @@ impl Holding<'_> {
                 lacking.map(|number| (outputs[number as usize], holding.found.contains(number))),
             );
             if may_be_on_nodes && lacking.is_empty() {
-                let step = ChainRequest::Take(ChainStep::LeaveNodes { job: stage.job, site });
-                let answer = relay::ask(context, context.fabric.peer(), Request::Chain(step)).await;
-                may_be_on_nodes = !matches!(answer, Response::Confirmed);
+                may_be_on_nodes =
+                    !self.record(ChainStep::LeaveNodes { job: stage.job, site }).await;
+            }
+            if holding.is_too_small && !stage.has_passed_over(site) {
+                self.record(ChainStep::PassOver { job: stage.job, site }).await;
             }
             let may_be_restarting =
                 !holding.away.is_empty() && now - all_present_at < 2 * LEAST_PAUSE;
