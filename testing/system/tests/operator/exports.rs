@@ -26,3 +26,18 @@ fn an_export_may_allow_a_site_that_has_yet_to_join_but_a_user_may_not_ask_for_on
     world.run(USER, &format!("{}; cmp out export/shot", run("b:shot")));
     world.fails(USER, &run("b:shot --sites b,d"), "no site");
 }
+
+#[test]
+fn the_advice_for_an_export_that_was_emptied_on_purpose_leaves_it_open() {
+    let (mut world, node) = (World::whole(""), "b/node/n1");
+    world.run(USER, "mkdir own; echo 1 >export/shot1; echo 2 >own/shot2");
+    world.join(node, &format!("--export own {}", world.invite("b/node")));
+    world.start(node);
+    world.wait_for_nodes(4);
+    let job = run("'b:shot*' --accept-lost-files");
+    world.run(USER, &format!("{job}; grep 2 out; rm own/shot2"));
+    let refusal = said(&world.shell(USER, &job).output().unwrap());
+    let (_, advice) = refusal.split_once("on purpose, run `").expect(&refusal);
+    world.run(USER, advice.split('`').next().unwrap());
+    world.run(USER, &format!("echo 3 >own/shot3; {job}; grep 3 out"));
+}

@@ -71,7 +71,7 @@ pub fn explain(
     if is_emptied(place, registered, seen) {
         return Some(format!(
             "{site}:{}: {folder} on {host} has held files and is now empty, so part of the input \
-             may be lost. If it was emptied on purpose, run `touch {folder}/{MARKER}` on that host",
+             may be lost. If it was emptied on purpose, run `echo '#' >>{folder}/{MARKER}` on that host",
             pattern.display(),
             folder = folder.display(),
         ));
