@@ -272,6 +272,8 @@ impl Partials {
                 DEFAULT_WAIT.saturating_mul(held.deliveries)
             }
             Err(UploadFault::Unreadable) if from == held.node => {
+                // If it has a mirror, that is sent in its place.
+                held.state = State::Idle;
                 return self.discard_copy(cx, id.first_chunk());
             }
             Err(UploadFault::Undelivered | UploadFault::Unreadable) => RETRY_DELAY,
@@ -418,5 +420,33 @@ impl Partials {
         (held.state, held.uploads) = (State::Uploading { from: held.node, to }, held.uploads + 1);
         self.leaving.insert(self.tree.span(held.id));
         cx.site.upload(cx.job, held.id, node.hello.address, to);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::{JobId, Role};
+
+    use super::*;
+    use crate::gateway::{context::SiteContext, node_table::NodeTable};
+
+    #[test]
+    fn a_mirror_is_sent_in_the_place_of_a_partial_that_cannot_be_read() {
+        let (site, name) = ("north".parse().unwrap(), "first".parse().unwrap());
+        let to = Peer { site, role: Role::Replica, name };
+        let mut site = SiteContext::new(Peer { role: Role::Gateway, ..to }, 0);
+        let cx =
+            &mut Context { job: JobId(1), site: &mut site, node_table: &mut NodeTable::default() };
+        let (id, [from, second]) = (PartialId::leaf(0), [1, 2].map(NodeId));
+        let mut partials = Partials::new(Tree::new(2), None, Growth::UNLIMITED);
+        partials.accept(cx, from, id, Extent::default());
+        partials.by_node.insert((second, 0));
+        let held = partials.held.get_mut(&0).unwrap();
+        held.mirror = Some(Mirror { node: second, is_made: true });
+        held.state = State::Uploading { from, to };
+
+        partials.uploaded(cx, id, Err(UploadFault::Unreadable));
+        assert_eq!(partials.held[&0].node, second);
+        assert!(partials.held[&0].state == State::Idle, "no upload is under way");
     }
 }
