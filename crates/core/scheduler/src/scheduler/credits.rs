@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{JobId, Time};
+use gridspan_model::{ChunkSet, JobId, Time};
 
 use super::{job::ScheduledJob, share::Share};
 use crate::{
@@ -32,10 +32,47 @@ impl ScheduledJob {
         self
     }
 
+    /// A chunk that two sites have computed counts for the later. A site's first report to a scheduler
+    /// does not say when it computed each, so it takes nothing from the others.
+    pub(super) fn credit(&mut self, share: &mut Share, computed: &ChunkSet) {
+        let mut new = computed.clone().without(&share.report.computed);
+        for other in self.shares.values_mut() {
+            if share.has_reported {
+                other.computed = std::mem::take(&mut other.computed).without(&new);
+            } else {
+                new = new.without(&other.computed);
+            }
+        }
+        share.computed.extend(new.ranges());
+    }
+
     fn credits_beyond(&self, logged: &Credits) -> Credits {
         let news = self.shares.iter().map(|(&site, share)| {
             (site, logged.get(&site).into_iter().fold(share.computed.clone(), |a, b| a.without(b)))
         });
         news.filter(|(_, chunks)| !chunks.is_empty()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::tests::spec;
+
+    #[test]
+    fn a_new_scheduler_leaves_a_site_the_chunks_that_another_had_computed_before_it() {
+        let (spec, now) = (spec("job", |_| {}), Time::default());
+        let drained = "drained".parse().unwrap();
+        let mut job =
+            ScheduledJob::new(now, JobId(1), &spec, spec.work.divisible().unwrap(), None, true)
+                .with_credits(now, &[(drained, (0..4).into())].into());
+        let mut other = Share::default();
+        job.credit(&mut other, &(3..6).into());
+        assert_eq!(job.shares[&drained].computed, (0..4).into());
+        assert_eq!(other.computed, (4..6).into());
+
+        (other.has_reported, other.report.computed) = (true, (3..6).into());
+        job.credit(&mut other, &(2..6).into());
+        assert_eq!([&job.shares[&drained], &other].map(|share| share.computed.count()), [3, 3]);
     }
 }

@@ -297,11 +297,7 @@ impl ScheduledJob {
         if share.present {
             report.buffered = report.buffered.shared_with(&self.ledger.share(site));
         }
-        let newly_computed = report.computed.clone().without(&share.report.computed);
-        for other in self.shares.values_mut() {
-            other.computed = std::mem::take(&mut other.computed).without(&newly_computed);
-        }
-        share.computed.extend(newly_computed.ranges());
+        self.credit(&mut share, &report.computed);
         (share.report, share.reported_at, share.has_reported, share.present) =
             (report, now, true, true);
         let has_run_dry = had_chunks && self.ledger.waiting(site).is_empty();
