@@ -211,9 +211,10 @@ impl Visit {
         let mut visit = Self { handle, inner: Vec::new(), closed_mode: was_closed.then_some(mode) };
         let listing =
             fs::read_dir(path).map_err(|it| Errno::from_io_error(&it).unwrap_or(Errno::IO));
-        for entry in listing?.flatten() {
+        // A job's folder would ask its gateway for its attributes, and that may be frozen.
+        for entry in listing?.flatten().filter(|entry| !is_mount(&entry.path())) {
             let Ok(about) = entry.metadata() else { continue };
-            if about.dev() == device && !is_mount(&entry.path()) {
+            if about.dev() == device {
                 files.insert(about.ino(), about.blocks());
                 visit.inner.extend(about.is_dir().then(|| entry.file_name()));
             }
@@ -255,7 +256,8 @@ fn count_blocks(top: &Path, device: u64, files: &mut BTreeMap<u64, u64>) -> bool
 /// What the sandbox was given to read may lie within its `/tmp`.
 fn is_mount(path: &Path) -> bool {
     use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statvfs, statx};
-    match statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty()) {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
+    match statx(CWD, path, flags, StatxFlags::empty()) {
         Ok(about) if about.stx_attributes_mask.contains(StatxAttributes::MOUNT_ROOT) => {
             about.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
         }
