@@ -8,6 +8,6 @@
 
 **Fix** They are merged only if the stage has divided its files.
 
-**Test** None in the project.
+**Test** `a_gather_is_not_cut_in_two_by_a_stage_of_two_sites_files_that_have_one_path` in `operator/stages.rs`.
 
 **Cost** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads the replicas' summary, as a saved job does.
 
-**Test.** Its script now gets the refusal. The project has no test of its own yet.
+**Test.** `test_an_unsaved_step_is_refused_if_its_glob_has_lost_a_file_since_a_job_from_another_home` in `crates/api/python/tests/test_lease.py`.
 
 **Cost.** One more round trip for a step with a glob. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A stopped stage that has saved nothing is not counted.
 
-**Test.** None in the project: the script that showed it was run again.
+**Test.** `a_cancelled_stage_that_has_no_chunk_holds_up_no_dead_gateways_dismissal` in `operator/stages.rs`.
 
 **Cost.** None.

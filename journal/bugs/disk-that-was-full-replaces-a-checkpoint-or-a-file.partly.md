@@ -1,6 +1,6 @@
 # A disk that had been full replaced a checkpoint, or a file of the user's
 
-**Found by** an independent test of MPI jobs.
+**Found by** an independent test of MPI jobs. Its script was `disk-that-was-full-empties-the-users-file`.
 
 **Seen.** A node's disk was full while a rank wrote, and had room again afterwards. The rank did not check the write. Its empty file replaced a good checkpoint, or under `--no-shared-folder` the user's table, with exit 0.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `dismiss`, `join` and the guide say so.
 
-**Test.** None in the project: the script that showed it was run again.
+**Test.** `a_cancelled_stage_that_has_no_chunk_holds_up_no_dead_gateways_dismissal` in `operator/stages.rs` demands the words of `dismiss`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** That is believed only in a rank's own copy of the folder, where renames are not seen.
 
-**Test.** Its script now holds. The project has no test of its own yet.
+**Test.** `a_file_whose_only_copy_may_be_in_scratch_is_kept` in `mpi/losses.rs`.
 
 **Cost.** Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** Each stands for one.
 
-**Test.** Its script now holds. The project has no test of its own yet.
+**Test.** `in_a_ranks_copy_a_renamed_file_stands_for_one_original_and_an_emptied_log_is_no_loss` in `mpi/losses.rs`.
 
 **Cost.** Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** The sequencer dates them.
 
-**Test.** Its script now holds. The project has no test of its own yet.
+**Test.** `early_writes_that_take_a_date_back` in `folder/habits/handovers.py`.
 
 **Cost.** Not measured.

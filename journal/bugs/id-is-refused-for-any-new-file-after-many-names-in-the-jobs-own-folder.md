@@ -8,6 +8,6 @@
 
 **Fix.** The user's folders have a bound of their own.
 
-**Test.** Its script now holds. The project has no test of its own yet.
+**Test.** `an_id_attaches_although_its_job_has_linked_an_input_or_missed_many_names_of_its_own` in `mpi/files.rs`.
 
 **Cost.** Not measured.

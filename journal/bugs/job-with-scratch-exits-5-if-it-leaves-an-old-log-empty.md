@@ -8,6 +8,6 @@
 
 **Fix.** It does, unless scratch has a file of the original's size.
 
-**Test.** Its script now holds. The project has no test of its own yet.
+**Test.** `in_a_ranks_copy_a_renamed_file_stands_for_one_original_and_an_emptied_log_is_no_loss` in `mpi/losses.rs`.
 
 **Cost.** Not measured.

@@ -1,6 +1,6 @@
 # An operator's late cancellation hit the resumed job
 
-**Found by** the outside test of the known issues.
+**Found by** the outside test of the known issues. Its script was `late-operators-cancel-hits-a-later-job`.
 
 **Seen.** A `queue cancel` was held up by packet loss, and given again. The user resumed the job, and the first attempt then arrived and cancelled it.
 

@@ -8,6 +8,6 @@
 
 **Fix.** For an `fcntl` lock, only a close by the locker is.
 
-**Test.** Its script now holds. The project has no test of its own yet.
+**Test.** `so_must_one_whose_holder_has_run_a_command` in `folder/habits/handovers.py`.
 
 **Cost.** Not measured.

@@ -8,6 +8,6 @@
 
 **Fix:** A store host's folder must share a joining of a replica or a store host. The key alone serves only while the host's home knows of none at another site, as when a site is rebuilt while cut off.
 
-**Test:** None in the project: the script that showed it was run again.
+**Test:** `a_store_hosts_folder_serves_its_successor_but_no_other_consortium` in `operator/stores.rs`.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix** A repair counts from its own start.
 
-**Test** None in the project: the script that showed it was run again.
+**Test** `a_cancelled_repair_fails_no_later_reader_of_a_longer_chain` in `jobs/chains/repairs.rs`.
 
 **Cost** None.

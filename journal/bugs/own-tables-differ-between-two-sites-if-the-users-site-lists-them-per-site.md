@@ -8,6 +8,6 @@
 
 **Fix** Such a file counts as missing there, so the sites that computed are asked.
 
-**Test** Only the script that showed it.
+**Test** `two_sites_tables_are_compared_although_the_users_site_lists_them_as_its_own` in `jobs/versions.rs`.
 
 **Cost** None.

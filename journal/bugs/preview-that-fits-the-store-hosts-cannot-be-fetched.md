@@ -8,6 +8,6 @@
 
 **Fix.** If there is no room, it is made twice from the same open parts: for its digest, and as it is sent.
 
-**Test.** `traces_are_summed_under_the_first_chunks_headers` tests the two passes. The script that showed it was run again.
+**Test.** `a_preview_that_fits_no_host_is_fetched` in `site/stores.rs`.
 
 **Cost.** Twice the reading, in that case only.

@@ -8,6 +8,6 @@
 
 **Fix.** The folder above it stands for such a name.
 
-**Test.** Its script holds. That page names the test of the record.
+**Test.** `a_path_that_is_not_text_is_remembered_by_its_folder` in `crates/core/protocol/src/removed_sources.rs`.
 
 **Cost.** `--output` may replace no older file in that folder.

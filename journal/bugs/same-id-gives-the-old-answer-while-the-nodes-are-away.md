@@ -8,6 +8,6 @@
 
 **Fix.** The command attaches only on evidence, and otherwise exits with 3, as `run` does.
 
-**Test.** Its script now gets that refusal.
+**Test.** `an_id_does_not_attach_while_no_node_can_confirm_what_its_ranks_read` in `mpi/files.rs`.
 
 **Cost.** A repeated command needs a node. `gridspan wait` does not.

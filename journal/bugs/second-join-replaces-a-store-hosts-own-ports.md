@@ -8,6 +8,6 @@
 
 **Fix.** A replica's or a store host's own come first.
 
-**Test.** None in the project: the script that showed it was run again.
+**Test.** `a_store_host_has_its_sites_ports_and_no_room_without_inodes_and_leaves_with_its_replica` in `operator/stores.rs`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It names both that are possible: lost outputs, or sites that differed in a file. The lines before it name any such file.
 
-**Test.** None: only the words have changed.
+**Test.** `a_repaired_job_is_still_a_job_on_all_its_input` in `jobs/chains/repairs.rs`.
 
 **Cost.** None.

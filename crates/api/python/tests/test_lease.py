@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -126,3 +127,16 @@ with gridspan.lease(slots=1, sites="north") as lease:
         shell = f'mount --bind steps-own {table} && exec "$@" 2>&1'
         command = ["unshare", "-rm", "sh", "-c", shell, "sh", sys.executable, "-c", script]
         assert words in subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
+
+
+def test_an_unsaved_step_is_refused_if_its_glob_has_lost_a_file_since_a_job_from_another_home(tmp_path):
+    os.mkdir("line")
+    for shot in "1234":
+        Path("line", shot).write_text(shot)
+    laptop = shutil.copytree(os.environ["GRIDSPAN_HOME"], tmp_path / "laptop")
+    job = ["gridspan", "run", "-i", "line/*", "--split", "file", "--reduce", "concat", "-o", tmp_path / "out", "--", "cat"]
+    subprocess.run(job, env=os.environ | {"GRIDSPAN_HOME": str(laptop)}, check=True)
+    os.remove("line/2")
+    step = {"input": "line/*", "split": "file", "dtype": "i8", "shape": 1, "software": False, "save": False}
+    with gridspan.lease(slots=2) as lease, pytest.raises(gridspan.InvalidJob, match="lost files"):
+        lease.submit(lambda chunk: numpy.ones(1, "i8"), **step).result()

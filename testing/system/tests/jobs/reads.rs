@@ -4,13 +4,16 @@ use std::{
     fs,
     io::Write,
     os::unix::fs::{PermissionsExt, symlink},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, SystemTime},
 };
 
-use gridspan_lab::testing::{THREE_SITES, TestLab, wait_until};
+use gridspan_lab::{
+    Options,
+    testing::{THREE_SITES, TestLab, wait_until},
+};
 use tempfile::TempDir;
 
 use crate::{BINARY, Workstation};
@@ -27,10 +30,16 @@ impl Sites {
     }
 
     pub fn on(topology: &str) -> Self {
+        Self::adjusted(topology, |_, _| {})
+    }
+
+    /// `adjust` is also given the folder.
+    pub fn adjusted(topology: &str, adjust: impl FnOnce(&mut Options, &Path)) -> Self {
         let folder = TempDir::new().unwrap();
         let lab = TestLab::up_with(BINARY, topology, |options| {
             options.readable.push(folder.path().into());
             options.per_site.push(folder.path().join("licences"));
+            adjust(options, folder.path());
         });
         Self { workstation: Workstation { lab }, folder }
     }

@@ -168,6 +168,13 @@ fn jobs_with_faults_leave_no_descriptors_or_files_behind() {
         night(&format!("night{number}"), &format!(r#"do = "kill", what = "{what}""#));
     }
     wait_until("the descriptors are level", || descriptors() <= limit);
+    // Only the accounts stay, at about 80 bytes an attempt.
+    for member in processes().iter().map(|process| &process.member) {
+        let files = fs::read_dir(workstation.lab.folder().data(member).join("accounts"));
+        let files = files.into_iter().flatten().flatten();
+        let bytes: u64 = files.map(|file| bytes_under(&file.path())).sum();
+        assert!(bytes < 7 * 48 * 200, "{} has {bytes} bytes of accounts", member.peer);
+    }
 }
 
 /// On the gateways and the nodes, which keep nothing of a job that has ended outside their caches.

@@ -6,7 +6,7 @@ use std::{
     process::Command,
 };
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{THREE_SITES, site, wait_until};
 use serde_json::Value;
 
 use crate::{Workstation, reads::Sites};
@@ -231,6 +231,22 @@ print(is_sound)";
     for options in ["--sites north,east --allow-untraced", "--local"] {
         workstation.run(&format!("rm -f out; {}", run(options, 100_000)));
         assert_eq!(workstation.read("out"), b"True\n", "{options}");
+    }
+}
+
+/// The guard cannot judge such calls, and every node of a lab has one for its listed folders.
+#[test]
+fn a_32_bit_kernel_is_stopped_where_its_sandbox_has_a_guard() {
+    let workstation = Workstation::new();
+    // A call in the 32-bit manner is all that marks a 32-bit program. Not every machine allows one.
+    let source = r#"#include <stdio.h>
+        int main(void) { long id = 20; __asm__ volatile("int $0x80" : "+a"(id)); puts("ran"); }"#;
+    workstation.write("old.c", source);
+    if workstation.run("cc -o old old.c 2>/dev/null && ./old; true").trim() == "ran" {
+        for options in ["", "--allow-untraced"] {
+            let run = format!("gridspan run --tasks 1 --reduce concat {options} -o out -- ./old");
+            workstation.fails(&run, 1, &["SIGSYS"]);
+        }
     }
 }
 
@@ -571,4 +587,25 @@ fn the_closing_check_waits_for_the_users_nodes_while_they_restart() {
         .lab
         .event(r#"{ do = "kill", what = "nodes", site = "north", fraction = 1, for_s = 6 }"#);
     job.expect("new");
+}
+
+#[test]
+fn two_sites_tables_are_compared_although_the_users_site_lists_them_as_its_own() {
+    // The job's chunks are too wide for the user's own nodes.
+    let topology = THREE_SITES.replace("nodes = 2", "nodes = 1, slots = 2").replacen(
+        "slots = 2",
+        "slots = 1",
+        1,
+    );
+    let sites = Sites::adjusted(&topology, |options, folder| {
+        options.node_configs.entry(site("north")).or_default().per_site.push(folder.join("tables"));
+    });
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    for (site, text) in [("north", "own\n"), ("east", "new\n"), ("west", "old\n")] {
+        sites.at(site, "tables", &Vec::from_iter(names.iter().map(|name| (&**name, text))));
+    }
+    let job = sites.submit("job", "--cpus 2", "cat $apps/tables/$GRIDSPAN_CHUNK");
+    job.compute_at(&["east", "west"]);
+    fs::write(sites.workstation.outside("job"), "").unwrap();
+    sites.workstation.fails("timeout 200 gridspan wait job", 1, &["/tables/"]);
 }

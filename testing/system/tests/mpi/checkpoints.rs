@@ -55,7 +55,7 @@ fn sorted(text: &str) -> Vec<&str> {
 }
 
 /// The stock MPI is killed at the instant of the cut, and run again.
-fn compare_with_a_crash(mpi: &str, ways: [&'static str; 4]) {
+fn compare_with_a_crash(mpi: &str, ways: [&'static str; 5]) {
     let user = User::at("north");
     user.compile("mpicc", mpi, "restart_file.c", "solver");
     for way in ways {
@@ -92,12 +92,12 @@ fn compare_with_a_crash(mpi: &str, ways: [&'static str; 4]) {
 
 #[test]
 fn a_restart_under_open_mpi_leaves_what_a_crash_of_the_stock_mpi_does() {
-    compare_with_a_crash("openmpi", ["renamed", "turns", "each", "mpi-io"]);
+    compare_with_a_crash("openmpi", ["renamed", "turns", "each", "mpi-io", "mpi-io-over"]);
 }
 
 #[test]
 fn a_restart_under_mpich_leaves_what_a_crash_of_the_stock_mpi_does() {
-    compare_with_a_crash("mpich", ["numbered", "header", "overwritten", "mpi-io"]);
+    compare_with_a_crash("mpich", ["numbered", "header", "overwritten", "mpi-io", "mpi-io-over"]);
 }
 
 #[test]

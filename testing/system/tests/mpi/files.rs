@@ -199,6 +199,41 @@ fn an_id_knows_exports_linked_files_and_the_folders_that_its_job_made() {
 }
 
 #[test]
+fn an_id_attaches_although_its_job_has_linked_an_input_or_missed_many_names_of_its_own() {
+    let user = User::at("north");
+    user.run("echo 1500 >model.v3; ln model.v3 model");
+    // A job notes 16,384 names that it has missed.
+    let misses = "mkdir out; (cd out; seq 17000 | xargs ls 2>&-); [ -e stop ] || echo 1500";
+    for (id, script) in [("links", "cat model; mkdir run; ln model.v3 run"), ("misses", misses)] {
+        fs::write(user.path(&format!("{id}.sh")), script).unwrap();
+        let job = format!("--id {id} -n 1 --sites north sh {id}.sh");
+        assert_eq!(user.mpirun(&job), ["1500"]);
+        user.run(&format!("touch {id}.png"));
+        assert_eq!(user.mpirun(&job), ["1500"]);
+    }
+}
+
+#[test]
+fn an_id_does_not_attach_while_no_node_can_confirm_what_its_ranks_read() {
+    let installed = tempfile::tempdir().unwrap();
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| {
+        options.readable.push(installed.path().into());
+    });
+    let (user, table) = (User { lab, at: "north" }, installed.path().join("table"));
+    fs::write(&table, "1500").unwrap();
+    // No word of the job names the table.
+    fs::write(user.path("where"), table.to_str().unwrap().replace('/', "|")).unwrap();
+    let job = r#"--id one -n 1 sh -c 'cat $(tr "|" "\057" <where)'"#;
+    assert_eq!([user.mpirun(job), user.mpirun(job)], [["1500"], ["1500"]]);
+    for at in ["north", "east", "west"] {
+        user.lab
+            .event(&format!("{{ do = 'kill', what = 'nodes', site = '{at}', fraction = 1.0 }}"));
+    }
+    fs::write(&table, "22000").unwrap();
+    user.fails(job, 3, "no node");
+}
+
+#[test]
 fn an_id_does_not_attach_once_a_file_that_its_job_wrote_has_changed_again() {
     let user = User::at("north");
     user.run("echo 1 >state; echo 1 >inbox; echo 1 >rows; echo 1 >dated");
@@ -305,6 +340,15 @@ fn input_that_breaks_off_is_not_passed_on_as_whole() {
 
 #[test]
 fn a_ranks_last_output_outlasts_its_gateways_pause() {
+    end_while_the_gateway_is_paused("");
+}
+
+#[test]
+fn a_ranks_last_output_outlasts_its_gateways_pause_without_a_shared_folder() {
+    end_while_the_gateway_is_paused("--no-shared-folder");
+}
+
+fn end_while_the_gateway_is_paused(folder: &str) {
     let user = User::at("north");
     let (gate, count) = (user.gate(), user.lab.shared().join("count"));
     let flood = format!(
@@ -316,9 +360,8 @@ while select.select([], [1], [], 2)[1]: count += os.write(1, b'x' * 99 + b'\\n')
 open({count:?}, 'w').write(str(count))"
     );
     fs::write(user.path("flood.py"), flood).unwrap();
-    // A sandbox whose /tmp holds the mount waits for the gateway before it reports a rank's end.
-    let options = "-n 1 --sites east --outage-limit 600 --max-restarts 0 --no-shared-folder";
-    let mut job = user.start("job", &format!("{options} /usr/bin/python3 flood.py"));
+    let options = "-n 1 --sites east --outage-limit 600 --max-restarts 0";
+    let mut job = user.start("job", &format!("{options} {folder} /usr/bin/python3 flood.py"));
     job.wait_for_lines(1);
     let rank = format!("/proc/{}", job.rank(0));
     user.lab.event(r#"{ do = "pause", what = "leader", site = "east" }"#);

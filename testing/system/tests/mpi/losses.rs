@@ -78,6 +78,19 @@ fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
 }
 
 #[test]
+fn in_a_ranks_copy_a_renamed_file_stands_for_one_original_and_an_emptied_log_is_no_loss() {
+    let user = User::at("north");
+    user.run("echo first >shot1; echo other >shot2; touch -d 2020-01-01 shot?");
+    let moves = "mv shot1 $TMPDIR; mv shot2 shot2.done";
+    user.fails(&format!("--no-shared-folder -n 1 sh -c '{moves}'"), 5, "shot1");
+    assert_eq!(user.run("cat shot1 shot2.done"), "first\nother\n");
+
+    user.run("echo no such model >errors");
+    user.mpirun("--no-shared-folder -n 1 sh -c 'exec 2>errors; echo >$TMPDIR/work'");
+    assert_eq!(user.run("cat errors*"), "");
+}
+
+#[test]
 fn ranks_destroy_nothing_that_is_write_protected() {
     let user = User::at("north");
     user.run("mkdir raw; echo shots | tee raw/a raw/b raw/c >d; chmod -R a-w raw d");

@@ -48,11 +48,11 @@ static void save(char step) {
   }
   if (is("header") && rank == 0) put(name, O_TRUNC, 0, 1, step);
   if (is("header") && (meet(), rank > 0)) put(name, 0, rank, 1, step);
-  if (!is("mpi-io")) return;
+  if (!is("mpi-io") && !is("mpi-io-over")) return;
   /* As parallel HDF5 does, to see whether the file is open already. */
   if (!MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_RDWR, MPI_INFO_NULL, &file)) MPI_File_close(&file);
   if (MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file)) exit(8);
-  MPI_File_set_size(file, 0), meet();
+  if (is("mpi-io")) MPI_File_set_size(file, 0), meet();
   MPI_File_write_at(file, rank, &step, 1, MPI_CHAR, MPI_STATUS_IGNORE);
   MPI_File_close(&file);
 }

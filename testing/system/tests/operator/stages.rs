@@ -69,6 +69,38 @@ fn a_gateway_hands_over_a_stage_that_is_still_being_made() {
 }
 
 #[test]
+fn a_cancelled_stage_that_has_no_chunk_holds_up_no_dead_gateways_dismissal() {
+    let mut world = World::whole("");
+    world.add("b/gateway/g1");
+    wait_until("the node knows it", || world.log("b/node/n0").contains("b/gateway/g1"));
+    world.run(USER, "head -c 100000 /dev/urandom >export/survey");
+    world.pause("b/node/n0");
+    let stage = "exec gridspan stage --name s -i export/survey --split file --sites b --copies 1";
+    let mut staging = world.shell(USER, stage).spawn().unwrap();
+    wait_until("it is accepted", || world.status("stage:s")["saved"] == 0);
+    world.run(USER, "gridspan cancel stage:s");
+    assert!(!staging.wait().unwrap().success());
+    world.kill("b/node/n0");
+    world.kill("b/gateway/g1");
+    let said = world.run(AUTHORITY, "timeout 100 gridspan dismiss b/gateway/g1");
+    assert!(said.contains("its invitations are void"), "{said}");
+}
+
+#[test]
+fn a_gather_is_not_cut_in_two_by_a_stage_of_two_sites_files_that_have_one_path() {
+    let world = World::whole("");
+    let trace = |cdp: u8| {
+        let mut trace = [0; 244];
+        (trace[20], trace[114], trace[116]) = (cdp, 1, 100);
+        trace
+    };
+    fs::write(world.path("export/line"), [trace(1), trace(2)].concat()).unwrap();
+    world.run(USER, "gridspan stage --name s -i a:line b:line --split file");
+    let job = "gridspan run -i stage:s --split su:cdp --reduce concat -o out -- wc -c";
+    world.fails(USER, job, "a chunk in each");
+}
+
+#[test]
 fn a_dismissed_holder_is_replaced_and_two_cannot_leave_together() {
     let mut world = World::whole("");
     world.add_sites(&["d", "e"]);

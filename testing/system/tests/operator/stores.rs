@@ -46,7 +46,18 @@ fn a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it() {
 
 #[test]
 fn a_store_hosts_folder_serves_its_successor_but_no_other_consortium() {
-    let mut world = World::whole("");
+    let found = |mut world: World| {
+        let addresses = SITES.map(|site| world.address(&format!("{site}/gateway/g0")));
+        world.found("", addresses);
+        world.fill();
+        world
+    };
+    let mut world = World::empty();
+    let sites = SITES
+        .map(|site| describe_site(site, &world.address(&format!("{site}/gateway/g0")), &["r0"]));
+    std::fs::write(world.path("draft.toml"), sites.concat()).unwrap();
+    world.run(AUTHORITY, "gridspan init --folder draft draft.toml; cp -a offline unused-root");
+    let mut world = found(world);
     let disk = world.path("disk");
     let run = format!("gridspan store --data {}", disk.display());
     let admit = |world: &mut World, store: &str| {
@@ -59,9 +70,15 @@ fn a_store_hosts_folder_serves_its_successor_but_no_other_consortium() {
         wait_until("the host has joined", || joinings() > earlier);
         world.kill(store);
     }
-    let mut other = World::whole("");
-    admit(&mut other, "b/store/s0");
-    other.fails("b/store/s0", &format!("timeout 60 {run}"), "the data of another consortium");
+    for has_the_same_root in [false, true] {
+        let other = World::empty();
+        if has_the_same_root {
+            other.run(USER, &format!("cp -a {} offline", world.path("unused-root").display()));
+        }
+        let mut other = found(other);
+        admit(&mut other, "b/store/s0");
+        other.fails("b/store/s0", &format!("timeout 60 {run}"), "the data of another consortium");
+    }
 }
 
 #[test]
@@ -73,6 +90,9 @@ fn a_store_host_has_its_sites_ports_and_no_room_without_inodes_and_leaves_with_i
     world.start(operator);
     world.join(store, &world.run(operator, "gridspan invite b/store/s0"));
     world.run(store, "grep 24000-24499 $GRIDSPAN_HOME/gridspan.toml");
+    world.run(store, "sed -i s/24000-24499/24500-24999/ $GRIDSPAN_HOME/gridspan.toml");
+    world.join(store, &world.run(operator, "gridspan invite b/store/s0"));
+    world.run(store, "grep 24500-24999 $GRIDSPAN_HOME/gridspan.toml");
 
     let start = "mkdir disk; exec unshare -rm sh -ec 'mount -t tmpfs -o size=1g,nr_inodes=1000 none disk
         (cd disk; seq 920 | xargs touch); exec gridspan store --data disk/store' 2>$GRIDSPAN_HOME.log";

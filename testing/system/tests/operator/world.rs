@@ -166,6 +166,11 @@ impl World {
         child.wait().unwrap();
     }
 
+    /// For good: it can still be killed.
+    pub fn pause(&self, who: &str) {
+        self.run(who, &format!("kill -STOP {}", self.running[who].id()));
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.root.path().join(name)
     }

@@ -64,7 +64,7 @@ fn the_model_enters_each_site_once_lies_once_on_each_host_and_goes_with_the_job(
     require_every_host_to_have_had_the_model(&world);
     for (site, before) in before {
         let copies = (world.lab.metric(site, PAYLOAD) - before) as f64 / MODEL_BYTES as f64;
-        assert!((1.0..1.5).contains(&copies), "{copies} copies entered {site}");
+        assert!((1.0..1.1).contains(&copies), "{copies} copies entered {site}");
     }
     for host in fs::read_dir(world.lab.shared()).unwrap() {
         let paths = fs::read_to_string(host.unwrap().path()).unwrap();
@@ -130,5 +130,5 @@ fn a_new_leader_takes_the_model_s_pieces_back_from_its_hosts() {
     assert!(entered() < 1.0, "the fault came too late, after {} copies", entered());
     set_links(10);
     require_every_host_to_have_had_the_model(&world);
-    assert!(entered() < 1.45, "{} copies entered east, {at_fault} before the fault", entered());
+    assert!(entered() < 1.2, "{} copies entered east, {at_fault} before the fault", entered());
 }

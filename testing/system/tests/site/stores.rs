@@ -251,6 +251,23 @@ fn a_result_that_fits_no_host_is_saved_fetched_whole_or_in_part_and_removed() {
 }
 
 #[test]
+fn a_preview_that_fits_no_host_is_fetched() {
+    let mut consortium = Consortium::new();
+    consortium.submit_cells();
+    let count = |field: &str| {
+        let status = consortium.lab.attempt("north", "gridspan status night --json").stdout;
+        serde_json::from_slice::<serde_json::Value>(&status).unwrap_or_default()[field].as_u64()
+    };
+    wait_until("all but one are computed", || count("computed") == Some(CHUNKS as u64 - 1));
+    consortium.lab.run("north", "gridspan cancel night");
+    wait_until("they are kept", || count("saved") == Some(CHUNKS as u64 - 1));
+    let fetched = consortium.lab.attempt("north", "gridspan fetch night --partial -o kept");
+    assert_eq!(fetched.status.code(), Some(5), "{fetched:?}");
+    consortium.result[(CHUNKS - 1) * CHUNK_BYTES..].fill(0);
+    assert!(fs::read(consortium.lab.dir(site("north")).join("kept")).unwrap() == consortium.result);
+}
+
+#[test]
 fn store_hosts_that_lose_their_disks_before_and_after_the_save_lose_no_result() {
     let consortium = Consortium::new();
     consortium.submit_cells();

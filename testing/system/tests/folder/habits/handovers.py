@@ -7,6 +7,8 @@ import os
 import struct
 import threading
 import time
+from collections.abc import Callable
+from typing import IO
 
 from mpi4py import MPI
 
@@ -37,6 +39,25 @@ def a_close_moves_a_date() -> bool:
         with open(f"table.{world.rank}", "wb") as table:
             table.write(b"table")
     return os.stat(model.name).st_mtime_ns > os.stat(table.name).st_mtime_ns
+
+
+def early_writes_that_take_a_date_back() -> int:
+    for step in range(10):
+        with open(os.open(f"image.{step}", os.O_WRONLY | os.O_CREAT, 0o644), "wb", 0) as image:
+            if step % 2 == world.rank:
+                os.pwrite(image.fileno(), b"south", 5)
+            world.Barrier()
+            if step % 2 != world.rank:
+                # Each pause is longer than a tick of the clock that dates files.
+                time.sleep(0.1)
+                with open(f"draft.{step}", "w") as draft:
+                    draft.write("draft")
+                time.sleep(0.1)
+                os.pwrite(image.fileno(), b"north", 0)
+                image.close()
+            world.Barrier()
+    world.Barrier()
+    return sum(os.stat(f"image.{step}").st_mtime_ns < os.stat(f"draft.{step}").st_mtime_ns for step in range(10))
 
 
 def locks_refused_after_a_close() -> int:
@@ -73,24 +94,32 @@ def a_close_during_the_wait_for_a_lock() -> None:
             fcntl.lockf(shared, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def a_lock_that_must_not_wait(name: str = "task", closes_duplicates: bool = False) -> None:
+def a_lock_that_must_not_wait(
+    name: str = "task", closes_duplicates: bool = False, lock: Callable[[IO[str], int], None] = fcntl.flock
+) -> None:
     with open(name, "a") as task:
         if world.rank == 0:
-            fcntl.flock(task, fcntl.LOCK_EX)
+            lock(task, fcntl.LOCK_EX)
         if world.rank == 0 and closes_duplicates:
-            os.close(os.dup(task.fileno()))
+            # The holder's own close of any duplicate would end an `fcntl` lock.
+            if lock is fcntl.flock:
+                os.close(os.dup(task.fileno()))
             os.system("true")
         world.Barrier()
         began = time.monotonic()
         for _ in range(30 * world.rank):
             with contextlib.suppress(BlockingIOError):
-                fcntl.flock(task, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                lock(task, fcntl.LOCK_EX | fcntl.LOCK_NB)
         assert time.monotonic() - began < 30, "each refusal has waited for a second"
         world.Barrier()
 
 
 def the_same_once_duplicates_are_closed() -> None:
     a_lock_that_must_not_wait("second-task", closes_duplicates=True)
+
+
+def so_must_one_whose_holder_has_run_a_command() -> None:
+    a_lock_that_must_not_wait("claim", closes_duplicates=True, lock=fcntl.lockf)
 
 
 def deadlocks() -> int:
@@ -128,10 +157,12 @@ for habit in (
     counts_beside_synced_writes,
     offsets_after_a_cut,
     a_close_moves_a_date,
+    early_writes_that_take_a_date_back,
     locks_refused_after_a_close,
     a_close_during_the_wait_for_a_lock,
     a_lock_that_must_not_wait,
     the_same_once_duplicates_are_closed,
+    so_must_one_whose_holder_has_run_a_command,
     deadlocks,
 ):
     try:

@@ -45,6 +45,7 @@ fn a_repaired_job_is_still_a_job_on_all_its_input() {
     let after = workstation.json("gridspan status a --json");
     assert_ne!(after["number"], before["number"]);
     assert_eq!(after["chunks"], 8);
+    assert!(workstation.run("gridspan status a").contains("outputs were lost"));
     assert_eq!(after["made_from"]["input"], before["made_from"]["input"]);
     workstation.run("gridspan debug a 0 -o first && gridspan debug a 7 -o last");
 }
@@ -60,6 +61,28 @@ fn a_repair_that_fails_leaves_its_job_as_it_was() {
     workstation.fails(&reader, 1, &["job:a", "cannot be computed again", "has changed"]);
     let after = workstation.json("gridspan status a --json");
     assert_eq!((&after["state"], &after["made_from"]), (&before["state"], &before["made_from"]));
+}
+
+#[test]
+fn a_cancelled_repair_fails_no_later_reader_of_a_longer_chain() {
+    let workstation = Workstation::new();
+    let gate = workstation.gate().display().to_string();
+    workstation.open_gate();
+    workstation.run(&format!(
+        "set -e; keep='gridspan run --intermediate --reduce concat'
+         $keep --id clean --tasks 2 -- sh -c 'until [ -e {gate} ]; do sleep .05; done; echo $GRIDSPAN_CHUNK'
+         $keep --id gain -i job:clean --split file -- sed s/^/g/; rm {gate}"
+    ));
+    empty_caches(&workstation, &["north", "east", "west"]);
+    let read = "-i job:gain --split file --reduce concat -- cat";
+    workstation.run(&format!("gridspan submit --id first {read}"));
+    gridspan_lab::testing::wait_until("the first job is computed again", || {
+        workstation.json("gridspan status clean --json")["state"] == "running"
+    });
+    workstation.fails("gridspan cancel clean; timeout 200 gridspan wait first", 1, &[]);
+    workstation.open_gate();
+    workstation.run(&format!("gridspan submit --id second {read}"));
+    assert_eq!(result(&workstation, "second"), "g0\ng1\n");
 }
 
 #[test]
