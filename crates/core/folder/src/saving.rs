@@ -196,9 +196,13 @@ impl Tree {
                 None => match inode.content() {
                     Some(content) => content,
                     None => {
-                        if let Some(content) = inode.patch() {
+                        let rest = self.rest(&absolute, id);
+                        // A file that has only been cut or lengthened has nothing in a pack.
+                        let is_resized = rest.is_some() && inode.version > 0;
+                        let empty =
+                            Content::Patch { start: inode.bytes, bytes: 0, extents: vec![] };
+                        if let Some(content) = inode.patch().or(is_resized.then_some(empty)) {
                             let now = Some(Entry { mode, modified, content });
-                            let rest = self.rest(&absolute, id);
                             changes.push(Change { rest, ..Change::new(path.clone(), was, now) });
                         }
                         left_out.push(path);

@@ -8,7 +8,7 @@ pub const STEP_MARK: &str = "{step}";
 
 /// The plain glob that a pattern stands for.
 pub fn without_step_mark(pattern: &str) -> String {
-    pattern.replace(STEP_MARK, "[0-9]*")
+    pattern.replace(&format!("{STEP_MARK}*"), STEP_MARK).replace(STEP_MARK, "[0-9]*")
 }
 
 /// Stands for the step in both a pattern and a path. No real path has it.

@@ -8,7 +8,7 @@
 //! a lock or a child, a handler of this library stands before its own, and ends those waits again.
 
 use std::{
-    ffi::{c_int, c_void},
+    ffi::{CStr, c_int, c_void},
     mem, ptr,
     sync::atomic::{AtomicI32, AtomicU32, AtomicUsize, Ordering::Relaxed},
 };
@@ -62,32 +62,44 @@ extern "C" fn ualarm(first: useconds_t, interval: useconds_t) -> useconds_t {
 }
 
 fn restart_calls_after(signal: c_int) {
-    // SAFETY: the name ends with a zero, all zeros is a valid action, and the calls write only that.
+    // These run a script's handler only once the call has returned.
+    let interpreters = [c"Py_Initialize", c"perl_run"];
+    // SAFETY: the name ends with a zero.
+    let is_loaded =
+        |name: &&CStr| !unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.is_null();
+    // SAFETY: all zeros is a valid action, and the calls write only that.
     unsafe {
-        // These run a script's handler only once the call has returned.
-        let interpreters = [c"Py_Initialize", c"perl_run"];
-        let is_interpreter = interpreters
-            .iter()
-            .any(|name| !libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()).is_null());
         let mut action: libc::sigaction = mem::zeroed();
-        if !is_interpreter
-            && crate::NODE.get().is_some()
+        if crate::NODE.get().is_some()
+            && !interpreters.iter().any(is_loaded)
             && __sigaction(signal, ptr::null(), &mut action) == 0
             && action.sa_flags & libc::SA_RESTART == 0
         {
-            ADDED.fetch_or(1 << signal, Relaxed);
-            // The other timers do not run while their process waits.
-            if signal == libc::SIGALRM
-                && ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction)
-            {
-                OWN_HANDLER.store(action.sa_sigaction, Relaxed);
-                OWN_FLAGS.store(action.sa_flags, Relaxed);
-                action.sa_sigaction = on_alarm as Handler as usize;
-                action.sa_flags |= libc::SA_SIGINFO;
-            }
-            action.sa_flags |= libc::SA_RESTART;
-            __sigaction(signal, &action, ptr::null_mut());
+            __sigaction(signal, &with_restart(signal, action), ptr::null_mut());
         }
+    }
+}
+
+/// What is to be installed in place of an action that lacks the flag.
+fn with_restart(signal: c_int, mut action: libc::sigaction) -> libc::sigaction {
+    ADDED.fetch_or(1 << signal, Relaxed);
+    // The other timers do not run while their process waits.
+    if signal == libc::SIGALRM && ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction) {
+        OWN_HANDLER.store(action.sa_sigaction, Relaxed);
+        OWN_FLAGS.store(action.sa_flags, Relaxed);
+        action.sa_sigaction = on_alarm as Handler as usize;
+        action.sa_flags |= libc::SA_SIGINFO;
+    }
+    action.sa_flags |= libc::SA_RESTART;
+    action
+}
+
+fn does_alarm_repeat() -> bool {
+    // SAFETY: all zeros is a valid timer, and the call writes only that.
+    unsafe {
+        let mut timer: itimerval = mem::zeroed();
+        libc::getitimer(libc::ITIMER_REAL, &mut timer);
+        timer.it_interval.tv_sec != 0 || timer.it_interval.tv_usec != 0
     }
 }
 
@@ -129,6 +141,7 @@ fn end_untraced_wait(context: &mut libc::ucontext_t) {
         libc::SYS_recvfrom | libc::SYS_recvmsg | libc::SYS_accept | libc::SYS_accept4 => true,
         libc::SYS_wait4 | libc::SYS_waitid | libc::SYS_mq_timedreceive => true,
         libc::SYS_fcntl => [libc::F_SETLKW, libc::F_OFD_SETLKW].contains(&(second as c_int)),
+        libc::SYS_flock => [libc::LOCK_SH, libc::LOCK_EX].contains(&(second as c_int)),
         libc::SYS_futex => [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET]
             .contains(&(second as c_int & libc::FUTEX_CMD_MASK)),
         _ => false,
@@ -157,12 +170,17 @@ unsafe extern "C" fn exchange_action(
 ) -> c_int {
     // SAFETY: the arguments are the caller's, and a call that succeeds has written `old`.
     unsafe {
-        let code = __sigaction(signal, new, old);
+        let own = (OWN_HANDLER.load(Relaxed), OWN_FLAGS.load(Relaxed));
+        // An action that the program has saved lacks the flag, and the timer still needs it.
+        let is_ticking =
+            signal == libc::SIGALRM && has_added_restart(signal) && does_alarm_repeat();
+        let lacking = new.as_ref().filter(|new| is_ticking && new.sa_flags & libc::SA_RESTART == 0);
+        let amended = lacking.map(|&new| with_restart(signal, new));
+        let code = __sigaction(signal, amended.as_ref().map_or(new, ptr::from_ref), old);
         if let Some(old) = old.as_mut().filter(|_| code == 0)
-            && let Some(own) = own_handler(old.sa_sigaction)
+            && own_handler(old.sa_sigaction).is_some()
         {
-            old.sa_sigaction = own;
-            old.sa_flags = OWN_FLAGS.load(Relaxed);
+            (old.sa_sigaction, old.sa_flags) = own;
         }
         code
     }

@@ -105,11 +105,15 @@ impl Launcher {
         rank: Rank,
         sandbox: &Sandbox,
         mut command: Command,
+        has_restart_files: bool,
     ) -> Result<Process> {
         let pmi = self.admit(rank, sandbox, &mut command)?;
-        // MPICH's own launcher gives a pipe. Behind a script, programs would then hold their rows back.
+        // MPICH's own launcher gives a pipe. The programs that a rank starts would then hold their
+        // rows back, and a checkpoint would lack those.
         let linkage = self.linkages.get(&self.layout.program_of(rank)).and_then(Option::as_ref);
-        let wants_pipe = linkage.is_some_and(|it| it.is_linked && it.abi == Abi::Mpich);
+        let wants_pipe = !has_restart_files
+            && linkage
+                .is_some_and(|it| it.is_linked && it.abi == Abi::Mpich && !it.takes_checkpoints);
         Process::start(rank, sandbox, command, pmi, wants_pipe).await
     }
 

@@ -34,6 +34,8 @@ pub struct Linkage {
     pub certain: bool,
     /// The program itself is linked to it.
     pub is_linked: bool,
+    /// The program itself calls `gridspan_checkpoint()`.
+    pub takes_checkpoints: bool,
 }
 
 /// Finds a program as a shell would, and then in `directory`, as `mpirun` does.
@@ -60,6 +62,7 @@ impl Linkage {
         template: &Command,
         readable: impl Fn(PathBuf) -> F,
     ) -> Result<Option<Self>> {
+        let takes_checkpoints = off_thread(program, takes_checkpoints).await?;
         let linkage = |(abi, library): (Abi, PathBuf), is_linked| {
             let certain = is_linked || asked.is_some();
             let is_plain = !library.to_string_lossy().contains([' ', ':']);
@@ -68,7 +71,8 @@ impl Linkage {
                 "{} cannot be preloaded: its path has a space or a colon",
                 library.display()
             );
-            Ok(Some(Self { abi, library, preload: find_preload(abi)?, certain, is_linked }))
+            let preload = find_preload(abi)?;
+            Ok(Some(Self { abi, library, preload, certain, is_linked, takes_checkpoints }))
         };
         if let Some(linked) = linked_mpi(program, sandbox, template, readable).await? {
             return linkage(linked, true);
@@ -196,6 +200,13 @@ fn interpreter(program: &Path) -> Option<PathBuf> {
     let section = *elf.section_header_by_name(".interp").ok()??;
     let name = std::ffi::CStr::from_bytes_until_nul(elf.section_data(&section).ok()?.0).ok()?;
     Some(name.to_str().ok()?.into())
+}
+
+fn takes_checkpoints(program: &Path) -> bool {
+    let Some(mut elf) = open(program) else { return false };
+    let Ok(Some((symbols, names))) = elf.dynamic_symbol_table() else { return false };
+    let mut names = symbols.iter().flat_map(|symbol| names.get(symbol.st_name as usize));
+    names.any(|name| name == "gridspan_checkpoint")
 }
 
 /// A profiling layer defines `MPI_Init` too, but leaves `PMPI_Init` undefined.

@@ -89,7 +89,10 @@ pub fn stop_buffering() {
     const UNIT_BUFFER: c_int = 1 << 13;
     // SAFETY: the call takes any descriptor.
     let is_terminal = unsafe { libc::isatty(libc::STDOUT_FILENO) } == 1;
-    let Some(cout) = cout().filter(|_| is_terminal || prints_to_launchers_pipe()) else { return };
+    let Some(cout) = cout().filter(|_| is_terminal || is_launchers_pipe(libc::STDOUT_FILENO))
+    else {
+        return;
+    };
     // SAFETY: in libstdc++'s ABI, the third word before the virtual table says where the stream's
     // `ios_base` is, and that has its flags after three words.
     unsafe {
@@ -100,15 +103,15 @@ pub fn stop_buffering() {
 
 /// Has C's standard output pass on each row, as it would to a terminal. For a process that has just begun.
 pub fn print_by_lines() {
-    if prints_to_launchers_pipe() {
+    if is_launchers_pipe(libc::STDOUT_FILENO) {
         // SAFETY: the stream is the C library's, which makes the buffer itself.
         unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
     }
 }
 
-fn prints_to_launchers_pipe() -> bool {
+fn is_launchers_pipe(descriptor: c_int) -> bool {
     let Ok(inode) = env::var(OUTPUT_PIPE_VARIABLE) else { return false };
-    about(libc::STDOUT_FILENO).is_some_and(|found| {
+    about(descriptor).is_some_and(|found| {
         found.st_mode & libc::S_IFMT == libc::S_IFIFO && inode.parse() == Ok(found.st_ino)
     })
 }
@@ -143,7 +146,7 @@ fn flush_streams() {
 }
 
 fn is_output(descriptor: c_int) -> bool {
-    descriptor == libc::STDOUT_FILENO || is_file(descriptor)
+    descriptor == libc::STDOUT_FILENO || is_file(descriptor) || is_launchers_pipe(descriptor)
 }
 
 fn is_file(descriptor: c_int) -> bool {

@@ -222,3 +222,31 @@ fn a_last_checkpoints_update_is_made_in_the_file() {
     job.expect_exit(1);
     user.run("cmp image wanted && cmp image.before-job before");
 }
+
+#[test]
+fn a_last_checkpoint_cuts_a_file_and_adds_to_a_log_that_is_followed() {
+    let user = User::at("north");
+    user.run("echo first | tee log short >long");
+    let change = "truncate -s 2 short; truncate -s 9 long; echo second >>log";
+    let script = format!("{change}; {}; exec sleep 600", user.lab.checkpoint());
+    let mut job =
+        user.start("job", &format!("-n 1 --sites east --max-restarts 0 sh -c '{script}'"));
+    wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    wait_until("the log is followed", || user.read("log") == "first\nsecond\n");
+    job.kill_rank(0);
+    job.expect_exit(1);
+    let found = ["short", "long", "log", "log.before-job"].map(|name| user.read(name));
+    assert_eq!(found, ["fi", "first\n\0\0\0", "first\nsecond\n", "first\n"]);
+}
+
+#[test]
+fn a_cancel_keeps_no_original_of_a_file_whose_successor_came_from_scratch() {
+    let user = User::at("north");
+    user.run("echo 8 >counter");
+    let script = "tr 8 9 <counter >$TMPDIR/new; mv $TMPDIR/new counter; echo up; exec sleep 600";
+    let mut job = user.start("job", &format!("-n 1 sh -c '{script}'"));
+    job.wait_for_lines(1);
+    user.run("gridspan cancel job");
+    job.expect_exit(1);
+    assert_eq!(user.run("cat counter*"), "9\n");
+}

@@ -347,6 +347,26 @@ fn so_is_one_whose_unfinished_successor_is_as_long_in_the_last_checkpoint() {
 }
 
 #[test]
+fn a_file_whose_copy_is_a_restored_restart_file_is_kept_unless_that_is_removed_too() {
+    let user = User::at("north");
+    let take = user.lab.checkpoint();
+    for (id, options, filter, then, code) in [
+        ("copied", "", "cat", "true", 5),
+        ("packed", "--no-shared-folder", "gzip", "exit 3", 3),
+        ("tidy", "", "cat", "rm $GRIDSPAN_CHECKPOINT/copy", 0),
+    ] {
+        user.run("echo shots >survey");
+        let first = format!("{filter} <survey >$GRIDSPAN_CHECKPOINT/copy; {take}; exec sleep 600");
+        let script = format!("{}; rm survey; {then}", at_first(&first));
+        let mut job = user.start(id, &format!("{options} -n 1 sh -c '{script}'"));
+        wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+        job.kill_rank(0);
+        job.expect_exit(code);
+        assert_eq!(user.read("survey"), if code == 0 { "" } else { "shots\n" }, "{id}");
+    }
+}
+
+#[test]
 fn a_restart_file_that_comes_back_keeps_an_updated_file_only_if_the_job_fails() {
     let user = User::at("north");
     for (id, code) in [("sound", 0), ("failed", 3)] {

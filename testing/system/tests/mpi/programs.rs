@@ -100,6 +100,39 @@ fn a_split_across_sites_keeps_its_error_handler() {
 }
 
 #[test]
+fn a_restart_of_mpich_lacks_no_row_of_another_stream_or_of_a_child() {
+    let user = User::at("north");
+    let source = r#"#include <dlfcn.h>
+        #include <mpi.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        int gridspan_checkpoint(void) __attribute__((weak));
+        int main(void) {
+            MPI_Init(0, 0);
+            if (atoi(getenv("GRIDSPAN_RESTARTS"))) return MPI_Finalize();
+        #ifdef CHILD
+            popen("perl -e 'print qq(row\n); mkdir qq(printed); sleep 600'", "w");
+            while (rmdir("printed")) usleep(10000);
+            gridspan_checkpoint();
+        #else
+            fputs("row\n", fopen("/dev/stdout", "w"));
+            ((int (*)(void))dlsym(0, "gridspan_checkpoint"))();
+        #endif
+            sleep(600);
+        }"#;
+    std::fs::write(user.path("solver.c"), source).unwrap();
+    for (id, flag) in [("stream", ""), ("child", "-DCHILD")] {
+        user.run(&format!("mpicc.mpich {flag} -o solver solver.c"));
+        let mut job = user.start(id, "-n 1 ./solver");
+        wait_until("a checkpoint is saved", || job.status()["mpi"]["checkpoint"] == 1);
+        job.kill_rank(0);
+        job.expect_exit(0);
+        assert_eq!(job.output(), "row\n", "{id}");
+    }
+}
+
+#[test]
 fn a_rank_of_mpich_prints_to_a_pipe_and_is_restarted_though_its_script_hides_a_kill() {
     let user = User::at("north");
     let source = r#"#include <mpi.h>
@@ -116,6 +149,7 @@ fn a_rank_of_mpich_prints_to_a_pipe_and_is_restarted_though_its_script_hides_a_k
     std::fs::write(user.path("solver.c"), source).unwrap();
     user.run("mpicc.mpich -o solver solver.c");
     assert_eq!(user.mpirun("-n 1 ./solver"), ["pipe"]);
+    assert_eq!(user.mpirun("-n 1 --checkpoint-on state ./solver"), ["terminal"]);
     for after in ["true", "[ $? = 0 ] || sleep 600"] {
         let printed = user.mpirun(&format!("-n 1 --mpi mpich sh -c './solver 9; {after}'"));
         assert_eq!(printed, ["terminal"]);

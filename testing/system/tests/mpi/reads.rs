@@ -129,6 +129,37 @@ fn a_further_name_for_one_of_the_systems_files_costs_no_restart() {
 
 /// Linux fails a call that is being traced if a signal comes whose handler lacks `SA_RESTART`.
 #[test]
+fn a_timer_ends_a_wait_for_a_lock_and_fails_no_call_once_its_handler_is_put_back() {
+    let user = User::at("north");
+    let source = r#"#include <errno.h>
+        #include <fcntl.h>
+        #include <signal.h>
+        #include <sys/file.h>
+        #include <unistd.h>
+        static void tick(int signal) {}
+        int main(int count, char **words) {
+            struct sigaction saved;
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0);
+            if (count > 1) {
+                int holder = creat("lock", 0666), waiter = open("lock", O_RDWR);
+                flock(holder, LOCK_EX);
+                ualarm(1000, 1000);
+                return !flock(waiter, LOCK_EX) || errno != EINTR;
+            }
+            ualarm(1000, 1000);
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = SIG_IGN}, &saved);
+            sigaction(SIGALRM, &saved, 0);
+            for (int call = 0; call < 2000; call++)
+                if (access("/usr", F_OK)) return 2;
+        }"#;
+    fs::write(user.path("timed.c"), source).unwrap();
+    user.run("cc -o timed timed.c");
+    for way in ["", "lock"] {
+        user.mpirun(&format!("-n 1 --sites north --max-restarts 0 ./timed {way}"));
+    }
+}
+
+#[test]
 fn no_result_comes_from_a_call_that_the_tracing_has_made_fail() {
     let user = User::on(&THREE_SITES.replace("nodes = 2", "nodes = 1"), "north");
     let source = r#"#include <errno.h>

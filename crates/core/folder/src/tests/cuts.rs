@@ -265,6 +265,7 @@ fn a_new_name_begins_a_step_only_if_the_pattern_says_which_number_is_the_step() 
         (on, "0/r*", "r1a2 r1b r2a2 -r1a2 r2b -r1b r3a2 -r2a2 r3b -r2b r4a2 -r3a2 r4b", true),
         (on, "r.{step}.*", "r.1.1 r.1.2 | r.2.1 -r.1.1 r.2.2 -r.1.2 | r.3.1", false),
         (on, "r.*.{step}", "r.1.1 r.2.1 | r.1.2 r.2.2 | -r.1.2 -r.2.2 r.1.3", false),
+        (on, "r.{step}*", "r.1 r.1.hdr | r.2 r.2.hdr | r.3", false),
         (on, "*{step}", "u100 v100 | v200 u200 | u300", false),
         (on, "r.{step}", "r.1 r.1 r.1 | r.2 r.2 | r.1 r.1", false),
         (on, "r.{step}", "r.0.5 | r.0.75 | r.1", false),

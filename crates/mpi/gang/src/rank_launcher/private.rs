@@ -5,11 +5,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::Metadata,
-    os::unix::fs::{FileTypeExt, MetadataExt},
+    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     sync::{
-        Mutex, OnceLock,
+        Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -74,18 +73,9 @@ pub struct PrivateFolders {
     exempt: BTreeSet<PathBuf>,
     /// The links in the home that lead to shared paths, with their targets.
     links: BTreeMap<PathBuf, PathBuf>,
-    /// The restart files that the ranks were given.
-    restored: OnceLock<BTreeSet<Version>>,
     /// The sizes of the user's files that may have been moved to `scratch`.
     moved: Mutex<BTreeSet<u64>>,
     searched: AtomicUsize,
-}
-
-/// A file's inode, and when that was last changed.
-type Version = (u64, i64, i64);
-
-fn version(file: &Metadata) -> Version {
-    (file.ino(), file.ctime(), file.ctime_nsec())
 }
 
 impl PrivateFolders {
@@ -111,15 +101,8 @@ impl PrivateFolders {
         let own = launcher.spec.ranks.keys().map(|&rank| scratch.checkpoint(rank));
         let common = [scratch.temporary(), home.clone(), temporary.clone()];
         let scratch = own.chain(common).chain(sandbox.shared_memory()).collect();
-        let (restored, moved, searched) = Default::default();
-        Self { folders, scratch, home, temporary, exempt, links, restored, moved, searched }
-    }
-
-    /// The ranks' restart files are in place, and no rank has started.
-    pub fn note_restored(&self, launcher: &RankLauncher) {
-        let folders = launcher.spec.ranks.keys().map(|&rank| launcher.scratch.checkpoint(rank));
-        let files = folders.flat_map(WalkDir::new).flat_map(|it| it?.metadata());
-        self.restored.get_or_init(|| files.map(|it| version(&it)).collect());
+        let (moved, searched) = Default::default();
+        Self { folders, scratch, home, temporary, exempt, links, moved, searched }
     }
 
     /// A rank is removing a file of the user's that it has read. If that ends a move, the copy is
@@ -148,7 +131,7 @@ impl PrivateFolders {
         sizes
     }
 
-    /// The same after a good end. A rank that has emptied these folders has itself removed its copies.
+    /// The same when the ranks have ended. A rank that has emptied these folders has itself removed its copies.
     pub fn sizes_left(&self) -> BTreeSet<u64> {
         let may_hold_one =
             |(place, size): (usize, Option<u64>)| place == MAX_SIZED || size.is_some();
@@ -156,12 +139,11 @@ impl PrivateFolders {
         if self.scratch.iter().any(is_used) { self.sizes(&[]) } else { BTreeSet::new() }
     }
 
-    /// For each name in a folder, its size if it is a file in which ranks have put bytes.
+    /// For each name in a folder, its size if it is a file with any bytes. A restored one counts too.
     fn sizes_in(&self, folder: &Path) -> impl Iterator<Item = Option<u64>> {
         WalkDir::new(folder).follow_root_links(false).into_iter().map(|entry| {
             let found = entry.ok()?.metadata().ok()?;
-            let is_restored = self.restored.get().is_some_and(|it| it.contains(&version(&found)));
-            (found.is_file() && found.len() > 0 && !is_restored).then_some(found.len())
+            (found.is_file() && found.len() > 0).then_some(found.len())
         })
     }
 
@@ -232,12 +214,9 @@ fn in_temporary(view: &View, directory: &Path) -> Option<(PathBuf, PathBuf)> {
 
 /// A call that finds the sizes by which a file of the user's that goes with the job is known.
 /// A checkpoint lists the ranks' `$GRIDSPAN_CHECKPOINT` itself.
-pub fn sizer(
-    launcher: &RankLauncher,
-    is_checkpoint: bool,
-) -> impl FnOnce() -> BTreeSet<u64> + use<> {
+pub fn sizer(launcher: &RankLauncher) -> impl FnOnce() -> BTreeSet<u64> + use<> {
     let private = launcher.private.get().cloned();
-    let ranks = launcher.spec.ranks.keys().filter(|_| is_checkpoint);
+    let ranks = launcher.spec.ranks.keys();
     let saved = Vec::from_iter(ranks.map(|&rank| launcher.scratch.checkpoint(rank)));
     move || private.map(|it| it.sizes(&saved)).unwrap_or_default()
 }

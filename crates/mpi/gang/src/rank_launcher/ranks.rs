@@ -17,7 +17,7 @@ use futures::{
 };
 use gridspan_executor::sandbox::{Descendant, Ending, Isolation};
 use gridspan_launcher::{Launcher, Linkage, Process, Request};
-use gridspan_model::mpi::Rank;
+use gridspan_model::mpi::{Rank, Trigger};
 use gridspan_rank::protocol::SOCKET_VARIABLE;
 use tokio::{
     sync::{mpsc::UnboundedReceiver, oneshot},
@@ -122,8 +122,10 @@ async fn run_ranks<'a>(
         let mut command = workspace.command(launcher, rank);
         command.env(SOCKET_VARIABLE, name);
         slot.apply(&mut command);
-        let mut process =
-            mpi.start(rank, sandbox, command).await.context("a rank could not be started")?;
+        let mut process = mpi
+            .start(rank, sandbox, command, work.trigger != Trigger::Call)
+            .await
+            .context("a rank could not be started")?;
         launcher.folder.get().inspect(|it| it.note_start(rank, process.child.inner_id()));
         let answering = service::answer_rank(launcher.clone(), rank, socket, process.tree());
         if let Some(input) = process.input.take() {

@@ -154,7 +154,7 @@ pub async fn file(
     number: u64,
     outputs: BTreeMap<Rank, Standing>,
 ) -> Result<()> {
-    let scratch_sizes = blocking(private::sizer(launcher, true)).await;
+    let scratch_sizes = blocking(private::sizer(launcher)).await;
     let is_output_ahead = outputs.values().any(|output| output.is_ahead);
     let state = &mut *lock(&launcher.snapshots.state);
     let mut snapshots = state.handed_in.clone();
@@ -226,10 +226,10 @@ pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
 /// A job that has failed or been cancelled is saved without asking its rank launchers, so each
 /// tells before it stops what its ranks have left in folders that go with the job.
 pub async fn list_strays(launcher: &Arc<RankLauncher>) {
-    let (inspected, sizes) = (launcher.clone(), private::sizer(launcher, false));
+    let inspected = launcher.clone();
     let list = move || {
         let mut strays = private::unsaved(&inspected).unwrap_or_default();
-        strays.scratch_sizes.extend(sizes());
+        strays.scratch_sizes.extend(inspected.private.get().iter().flat_map(|it| it.sizes_left()));
         strays
     };
     if let Ok(strays) = spawn_blocking(list).await

@@ -101,7 +101,6 @@ impl Workspace {
         let (mut words, fetched) = fetch_files(launcher, &directory).await?;
         require_users_files(launcher).await?;
         restore_checkpoint(launcher).await?;
-        private.note_restored(launcher);
         let mut environment = environment(launcher)?;
         if let Some(folder) = work.folder.as_ref().filter(|folder| !folder.is_copied()) {
             environment.push((FOLDER_SITE_VARIABLE.into(), folder.site.to_string()));

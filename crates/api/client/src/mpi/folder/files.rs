@@ -5,6 +5,7 @@ use std::{
     collections::HashSet,
     fs::{self, File, Metadata, Permissions},
     io::{self, ErrorKind, Read},
+    ops::Range,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown},
@@ -148,18 +149,32 @@ pub fn copy_holes(origin: &Path, draft: &Path) -> io::Result<()> {
 /// Makes a new file with the same bytes and holes.
 pub fn copy_with_holes(from: &Path, to: &Path) -> io::Result<()> {
     let from = File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(from)?;
-    let mut to = File::options().write(true).create_new(true).mode(0o600).open(to)?;
-    let mut at = 0;
+    let to = File::options().write(true).create_new(true).mode(0o600).open(to)?;
+    copy_ranges(&from, &to, &data_of(&from)?)?;
+    to.set_len(from.metadata()?.len())
+}
+
+/// The parts of a file that are no holes.
+pub fn data_of(file: &File) -> io::Result<Vec<Range<u64>>> {
+    let (mut ranges, mut at) = (Vec::new(), 0);
     loop {
-        let start = match rustix::fs::seek(&from, SeekFrom::Data(at)) {
-            Err(Errno::NXIO) => return to.set_len(from.metadata()?.len()),
+        let start = match rustix::fs::seek(file, SeekFrom::Data(at)) {
+            Err(Errno::NXIO) => return Ok(ranges),
             start => start?,
         };
-        at = rustix::fs::seek(&from, SeekFrom::Hole(start))?;
-        rustix::fs::seek(&from, SeekFrom::Start(start))?;
-        rustix::fs::seek(&to, SeekFrom::Start(start))?;
-        io::copy(&mut (&from).take(at - start), &mut to)?;
+        at = rustix::fs::seek(file, SeekFrom::Hole(start))?;
+        ranges.push(start..at);
     }
+}
+
+/// Each to the same place, as far as `from` reaches.
+pub fn copy_ranges(from: &File, mut to: &File, ranges: &[Range<u64>]) -> io::Result<()> {
+    for range in ranges {
+        rustix::fs::seek(from, SeekFrom::Start(range.start))?;
+        rustix::fs::seek(to, SeekFrom::Start(range.start))?;
+        io::copy(&mut from.take(range.end.saturating_sub(range.start)), &mut to)?;
+    }
+    Ok(())
 }
 
 pub fn begins_with(long: &Path, short: &Path, length: u64) -> bool {

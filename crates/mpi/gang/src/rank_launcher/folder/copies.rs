@@ -440,8 +440,10 @@ impl Folder {
         let Some(((inode, was), at)) = known.zip(copy.place(name)) else { return };
         if was.is_none_or(|was| was.kind != Kind::Directory) {
             if !lock(&copy.of_others).contains(&inode) {
+                // Before a checkpoint, a rank may have read the file into its restart files.
                 if lock(&self.unread).was_destroyed(rank, inode)
                     && let Some(launcher) = self.launcher.upgrade()
+                    && launcher.spec.checkpoint == 0
                 {
                     self.record(rank, Change::Dropped { inode, copies: launcher.spec.work.ranks });
                 }

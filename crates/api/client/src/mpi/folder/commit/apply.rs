@@ -23,7 +23,8 @@ use rustix::{
 use super::{
     super::{
         files::{
-            Identity, Pinned, begins_with, copy_with_holes, identity, identity_at, sync_and_evict,
+            Identity, Pinned, begins_with, copy_ranges, copy_with_holes, data_of, identity,
+            identity_at, sync_and_evict,
         },
         inherit::{Admission, pass_group_on},
         shelf::Fingerprint,
@@ -349,15 +350,27 @@ impl Commit<'_> {
             && self.writers.may_have(&place.path)
             && !self.writers.have(&place.path);
         let open = || File::options().write(true).open(&file.path).ok();
-        let Some(mut over) = is_due.then(open).flatten() else { return Ok(false) };
+        let Some(over) = is_due.then(open).flatten() else { return Ok(false) };
         if exports::stamp(&over.metadata()?) != there.stamp {
             return Ok(false);
         }
+        let draft = File::open(draft)?;
+        let (new, mut old) = (data_of(&draft)?, data_of(&over)?);
         // A full disk must not leave it half new.
-        match fallocate(&over, FallocateFlags::KEEP_SIZE, 0, *bytes) {
-            Err(error @ (Errno::NOSPC | Errno::DQUOT)) => return Err(error.into()),
-            _ => _ = io::copy(&mut File::open(draft)?, &mut over)?,
+        for range in &new {
+            let flags = FallocateFlags::KEEP_SIZE;
+            if let Err(error @ (Errno::NOSPC | Errno::DQUOT)) =
+                fallocate(&over, flags, range.start, range.end - range.start)
+            {
+                return Err(error.into());
+            }
         }
+        // What is a hole in both stays one.
+        old.retain(|old| {
+            let last = new[..new.partition_point(|new| new.start <= old.start)].last();
+            last.is_none_or(|new| new.end < old.end)
+        });
+        copy_ranges(&draft, &over, &[old, new].concat())?;
         over.set_len(*bytes)?;
         file.found = over.metadata()?;
         file.set_attributes(entry).or_else(unless_another_owns_it)?;

@@ -81,6 +81,21 @@ fn so_is_it_rewritten() {
 }
 
 #[test]
+fn a_colleagues_file_keeps_its_holes() {
+    let mut scene = Scene::new(&["volume"]);
+    scene.append("volume").set_len(16 << 20).unwrap();
+    if give_away(&scene, &[("volume", 0o666)]) {
+        let text = &*format!("new{}end", "\0".repeat((16 << 20) - 6)).leak();
+        scene.write("volume", text);
+        scene.began_as("volume", false);
+        assert_eq!(as_ordinary(|| scene.commit()), [""; 0]);
+        let found = scene.at("volume").metadata().unwrap();
+        assert!(scene.text("volume") == text && found.uid() == 4321);
+        assert!(found.blocks() * 512 < 4 << 20, "{} blocks", found.blocks());
+    }
+}
+
+#[test]
 fn pythons_cache_is_left_out_of_a_colleagues_folder() {
     let mut scene = Scene::new(&["tools/grid.py"]);
     for folder in ["__pycache__", "tools/__pycache__"] {
