@@ -287,7 +287,8 @@ impl Commit<'_> {
             Found::Followed => may_grow,
             Found::Expected => {
                 may_grow
-                    && change.origin.as_ref().is_some_and(|it| it.path == change.path)
+                    && (change.origin.as_ref().is_some_and(|it| it.path == change.path)
+                        || self.may_be_written_in_copy(change))
                     && self.writers.may_have(&self.target.place(path)?.path)
             }
             Found::Other => {
@@ -328,6 +329,13 @@ impl Commit<'_> {
         synced.sync_all().map(|()| true)
     }
 
+    /// A rank's copy returns a file that it has written to as it does one that it has replaced.
+    pub(super) fn may_be_written_in_copy(&self, change: &Change) -> bool {
+        self.target.was_copied
+            && change.origin.is_none()
+            && !self.target.is_in_replaced(&change.path)
+    }
+
     /// Writes the draft over another account's file that the job has written to. That account may
     /// have it open unseen, and its later rows would be in no file if this one were replaced.
     fn rewrite(
@@ -345,7 +353,8 @@ impl Commit<'_> {
             return Ok(false);
         };
         let is_due = look.found == Found::Expected
-            && change.origin.as_ref().is_some_and(|it| it.path == change.path && !it.is_intact)
+            && (change.origin.as_ref().is_some_and(|it| it.path == change.path && !it.is_intact)
+                || self.may_be_written_in_copy(change))
             && file.found.nlink() == 1
             && self.writers.may_have(&place.path)
             && !self.writers.have(&place.path);

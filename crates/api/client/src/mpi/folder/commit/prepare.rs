@@ -155,9 +155,9 @@ impl Commit<'_> {
         let written =
             all.iter().filter_map(|(_, change)| match (&change.origin, content(change)) {
                 (Some(origin), _) => (!origin.is_intact).then_some(&origin.path),
-                (None, Some(Content::File { .. })) => (self.target.was_copied
-                    && !self.target.is_in_replaced(&change.path))
-                .then_some(&change.path),
+                (None, Some(Content::File { .. })) => {
+                    self.may_be_written_in_copy(change).then_some(&change.path)
+                }
                 (None, _) => None,
             });
         let stays = |path: &&RawPath| {

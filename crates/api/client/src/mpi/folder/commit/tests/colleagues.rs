@@ -81,6 +81,21 @@ fn so_is_it_rewritten() {
 }
 
 #[test]
+fn so_it_is_if_ranks_had_copies_whose_files_all_come_back_as_new_ones() {
+    for text in ["old and new", "new"] {
+        let mut scene = Scene::new(&["table"]);
+        if give_away(&scene, &[("table", 0o666)]) {
+            let hers = fs::File::open(scene.at("table")).unwrap();
+            scene.write("table", text);
+            let mut target = scene.target();
+            target.was_copied = true;
+            assert_eq!(as_ordinary(|| scene.commit_to(target, true)).unwrap(), [""; 0]);
+            assert_eq!(io::read_to_string(hers).unwrap(), text);
+        }
+    }
+}
+
+#[test]
 fn a_colleagues_file_keeps_its_holes() {
     let mut scene = Scene::new(&["volume"]);
     scene.append("volume").set_len(16 << 20).unwrap();
