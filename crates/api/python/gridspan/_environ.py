@@ -8,6 +8,7 @@ import fnmatch
 import functools
 import hashlib
 import importlib.util
+import itertools
 import os
 import re
 import sys
@@ -64,6 +65,7 @@ _STANDARD = sys.stdlib_module_names
 _READERS = frozenset({"environ", "getenv"})
 _PICKERS = frozenset({"startswith", "endswith", "match", "fullmatch", "search", "find", "fnmatch", "filter"})
 _LONGEST_PICK = 64
+_MOST_CONSTANTS_OF_A_TEST = 4
 # The steps that follow one of those if it is given a constant name, with at most a constant default.
 _BY_CONSTANT = re.compile(r"(LOAD_METHOD |LOAD_ATTR |PUSH_NULL )?(LOAD_CONST ){1,2}(\w+_SUBSCR|PRECALL|CALL)")
 
@@ -98,12 +100,13 @@ def may_read_any(code: object) -> bool:
 def picks_in(code: Iterable[object]) -> set[str]:
     """The strings by which any of this code may pick names from a listing of the environment.
 
-    They lie in a function that lists it, or in one that such a function names.
+    They lie in a function that lists it, or in a short one that such a function names.
     """
     functions = [part for each in code if type(each) is CodeType for part in _with_inner(each, "")]
     listers = [each for each in functions if _READERS.intersection(each.co_names) and may_read_any(each)]
     named = {name for each in listers for part in _with_inner(each, "<") for name in (*part.co_names, *part.co_freevars)}
-    return set().union(*(_picks_of(each) for each in functions if each.co_name in named), *map(_picks_of, listers))
+    tests = [each for each in functions if each.co_name in named and len(each.co_consts) <= _MOST_CONSTANTS_OF_A_TEST]
+    return set().union(*map(_picks_of, [*listers, *tests]))
 
 
 def _with_inner(code: CodeType, start: str) -> Iterator[CodeType]:
@@ -119,8 +122,16 @@ def _picks_of(function: CodeType) -> set[str]:
     if not any(step.opname == "CONTAINS_OP" or _is_picker(step) for part in own for step in dis.get_instructions(part)):
         return set()
     held = [constant for part in own for constant in part.co_consts]
-    held += [member for group in held if type(group) in (tuple, frozenset) for member in group]
+    keywords = [names for part in own for names in _keywords_in(part)]
+    held += [member for group in held if type(group) in (tuple, frozenset) and group not in keywords for member in group]
     return {text for text in held if type(text) is str and 2 < len(text) < _LONGEST_PICK}
+
+
+def _keywords_in(code: CodeType) -> Iterator[object]:
+    """The names of each call's keyword arguments, which are among its constants."""
+    for step, after in itertools.pairwise(dis.get_instructions(code)):
+        if step.opname == "KW_NAMES" or step.opname == "LOAD_CONST" and after.opname in ("CALL_FUNCTION_KW", "CALL_KW"):
+            yield code.co_consts[step.arg or 0]
 
 
 def _is_picker(step: dis.Instruction) -> bool:

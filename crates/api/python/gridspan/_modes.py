@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 
 import numpy
 
+from . import _restore
+
 
 class Modes(NamedTuple):
     errors: Any
@@ -64,8 +66,13 @@ class _Named(type):
 
 
 def _is_importing() -> bool:
-    """The program has usually loaded the module already, and would get no warning from importing it again."""
-    return any(frame.f_code.co_name == "_find_and_load" for frame, _ in traceback.walk_stack(sys._getframe()))
+    """The program has usually loaded a package already, and would get no warning from importing it again.
+
+    Those of the user's own modules that it has loaded are imported before a kernel has any filters.
+    """
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    names = (str(frame.f_locals.get("name")) for frame in frames if frame.f_code.co_name == "_find_and_load")
+    return any(name.partition(".")[0] not in _restore.own for name in names)
 
 
 def _name_of(kind: type) -> str:

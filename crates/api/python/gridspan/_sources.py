@@ -29,7 +29,7 @@ ARGUMENT_READERS = re.compile(r"argv|parse_(known_)?(intermixed_)?args")
 # The functions that find a module by its name.
 IMPORTERS = frozenset({"import_module", "find_spec", "__import__"})
 _ASKS_FOR_FILES = {"exists", "is_file", "isfile", "is_dir", "isdir", "glob", "rglob"}
-_ASKS_FOR_FILES |= {"FileNotFoundError", "OSError", "IOError", "EnvironmentError", "Exception"}
+_ASKS_FOR_FILES |= {"FileNotFoundError", "OSError", "IOError", "EnvironmentError", "Exception", "BaseException"}
 
 
 class Copies:
@@ -223,6 +223,8 @@ def _names_in_paths(nodes: Iterable[ast.AST]) -> Iterator[str]:
 def _name_in(node: ast.AST) -> str:
     if isinstance(node, ast.Name) and (node.id.startswith("__") or node.id in _ASKS_FOR_FILES):
         return node.id
+    if isinstance(node, ast.ExceptHandler) and node.type is None:
+        return "BaseException"
     if isinstance(node, ast.ImportFrom):
         return node.module or ""
     return node.attr if isinstance(node, ast.Attribute) else node.name if isinstance(node, ast.alias) else ""

@@ -87,10 +87,24 @@ def guard(copies: Path, unsent: Collection[str], nonexistent: Collection[str], o
     def audit(event: str, arguments: tuple[Any, ...]) -> None:
         if event == "open" or event in _LISTINGS:
             check(arguments[0], event != "open")
+        elif event == "sqlite3.connect":
+            check(os.fsdecode(arguments[0]).removeprefix("file:").partition("?")[0], False)
+
+    def fspath(path: Any) -> Any:
+        """A package such as h5py encodes a path to give it to compiled code, whose calls are not seen."""
+        caller = sys._getframe(1)
+        if caller.f_code is os.fsencode.__code__ and caller.f_back:
+            package = str(caller.f_back.f_globals.get("__name__")).partition(".")[0]
+            if package not in sys.stdlib_module_names and package not in (*own, "gridspan"):
+                check(path, False)
+        return plain_fspath(path)
 
     sys.addaudithook(audit)
     for call in "stat", "lstat", "access":
         setattr(os, call, watched(getattr(os, call)))
+    # `fsencode` looks this up in its module. Packages may hold `fsencode` itself already.
+    plain_fspath = os.fspath
+    setattr(os, "fspath", fspath)
     # Python 3.10's own has taken the function already.
     setattr(Path, "stat", lambda path, **options: os.stat(path, **options))
 
@@ -117,9 +131,12 @@ def _is_handed_over(path: str, frame: FrameType, own: Collection[str]) -> bool:
     arguments = inspect.getargvalues(frame)
     names = [*arguments.args, arguments.varargs, arguments.keywords] if frame.f_back else []
     held = [value for name, value in arguments.locals.items() if name in names]
-    held += [part for value in held if type(value) is tuple for part in value]
-    held += [part for value in held if type(value) is dict for part in value.values()]
-    return any(os.path.abspath(value) == path for value in held if type(value) is str or issubclass(type(value), Path))
+    for kinds in (tuple,), (dict,), (list, tuple):
+        groups = [value.values() if type(value) is dict else value for value in held if type(value) in kinds]
+        held += [part for group in groups for part in group]
+    given = [os.fspath(value) for value in held if type(value) is str or issubclass(type(value), Path)]
+    # The package may have been given the folder earlier, as a loader of templates is.
+    return any(os.path.abspath(text) == path or "." in text and path.endswith(f"/{text}") for text in given)
 
 
 def _pattern_of(callers: list[FrameType]) -> str:

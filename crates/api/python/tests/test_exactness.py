@@ -203,10 +203,47 @@ PROGRAMS = {
         "../gain, which",
     ),
     "an optional file that a package opens": ("from solver import look", {**LOADED, "gains.txt": "2"}, "gains.txt, which"),
+    **{
+        f"an optional file that {who}": (
+            "from solver import look",
+            {
+                "solver.py": "import ctypes, os, rocks, sqlite3\nHERE = os.path.dirname(__file__)\ndef look():\n"
+                f"    path = os.path.join(HERE, 'gains.txt')\n    try: return bool({call})\n    except Exception: return False",
+                "site-packages/rocks.py": "import ctypes, os\nfrom os import fsencode\n"
+                "def load(paths): return [open(path) for path in paths]\n"
+                "def loader(folder): return lambda name: open(os.path.join(folder, name))\n"
+                "def compiled(path): return ctypes.CDLL(None).access(fsencode(path), 0) == 0",
+                **files,
+            },
+            "gains.txt, which" if files else None,
+        )
+        for way, call in [
+            ("a package is given in a list", "rocks.load([path])"),
+            ("a package finds in its folder", "rocks.loader(HERE)('gains.txt')"),
+            ("a package gives to compiled code", "rocks.compiled(path)"),
+            ("SQLite opens", "sqlite3.connect(f'file:{path}?mode=ro', uri=True)"),
+        ]
+        for who, files in [(way, {"gains.txt": ""}), (f"{way}, and the user lacks", {})]
+    },
+    "a warning in a module that the function is the first to import": (
+        "def look():\n    try: import tables\n    except UserWarning: return 1",
+        {"tables.py": "import warnings\nwarnings.warn('overflow')"},
+        None,
+    ),
     "an optional file that a package does not find": ("from solver import look", LOADED, None),
     "an optional file that a package does not find, with another handler": (
         "from solver import look",
         {"solver.py": LOADED["solver.py"].replace("OSError", "IOError")},
+        None,
+    ),
+    "an optional file that a package does not find, with a handler of everything": (
+        "from solver import look",
+        {"solver.py": LOADED["solver.py"].replace(" OSError", "")},
+        None,
+    ),
+    "variables that are filtered beside a keyword that is part of a name": (
+        UNSET + "def look(): return bool(dict(order={name: value for name, value in os.environ.items() if '?' not in value}))",
+        {},
         None,
     ),
     "an optional library that a package does not find": (

@@ -290,6 +290,21 @@ fn a_local_job_fails_if_a_file_that_its_kernels_only_read_is_replaced_by_another
 }
 
 #[test]
+fn a_local_job_s_kernels_may_link_a_large_file_and_add_to_their_own_by_another_way() {
+    let workstation = Workstation::new();
+    let folder = workstation.outside("apps");
+    let folder = folder.display();
+    let result = workstation.run(&format!(
+        "mkdir -p {folder}/models {folder}/logs; truncate -s 20M {folder}/models/velocity
+         echo first >{folder}/logs/done; ln -s logs {folder}/link
+         gridspan run --local -j 1 --tasks 2 --reduce concat -o /dev/stdout -- sh -ec \
+             'model=$0/models/velocity; : <$model; [ $GRIDSPAN_CHUNK = 0 ] || ln $model $0/shot; : <$model
+              head -n 1 $0/link/done; echo shot >>$0/logs/done' {folder}"
+    ));
+    assert_eq!(result, "first\nfirst\n");
+}
+
+#[test]
 fn a_local_job_outlasts_an_input_that_is_archived_once_it_has_been_read() {
     let workstation = Workstation::new();
     let (gate, begun) = (workstation.gate(), workstation.outside("begun"));

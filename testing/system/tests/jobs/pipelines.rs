@@ -34,6 +34,10 @@ fn a_failure_before_the_end_of_a_pipeline_fails_the_attempt() {
             "set -e; for shot in 1 2; do row=$(./solver); echo $row; done | sort",
             "`solver` exited with code 3",
         ),
+        (
+            "echo '{ ./solver >part && cat part; } | sort' >step; sh step",
+            "`solver` exited with code 3",
+        ),
         ("timeout -s KILL .1 sleep 600 | cat", "`timeout` exited with code 124"),
         ("cat absent | wc -c || exit 1", "`cat` exited with code 1"),
         ("sort <absent | cat", "exited with code"),
@@ -55,6 +59,8 @@ fn a_failure_before_the_end_of_a_pipeline_fails_the_attempt() {
 fn a_solver_that_fails_in_a_script_that_cannot_notice_fails_the_attempt() {
     for line in [
         "./solver; rm -f scratch",
+        "./solver -q --case test --fast true; gzip -q solver",
+        "END=er\n./solv$END",
         "echo '[ -d . ] || exit 9\n./solver; echo' >inner; sh inner",
         "echo shot | ./solver >part 2>&1\ncat part; exit 0",
         "./solver >one & ./solver >two & wait; cat one two",
@@ -69,6 +75,13 @@ fn a_solver_that_fails_in_a_script_that_cannot_notice_fails_the_attempt() {
 }
 
 #[test]
+fn so_does_one_that_is_run_by_a_link() {
+    let build = "echo 'int main(void) { return 3; }' | cc -xc -o $(echo wave)-2.1 -";
+    let line = format!("{build}; ln -s wave-*.1 current\n./current");
+    failure(&line, &run_locally("sh", &line), 1, &["`wave-2.1` exited with code 3"]);
+}
+
+#[test]
 fn a_status_that_is_an_answer_or_that_the_script_has_seen_is_no_failure() {
     let everywhere = [
         "{ ./solver || true; } | cat",
@@ -80,6 +93,7 @@ fn a_status_that_is_an_answer_or_that_the_script_has_seen_is_no_failure() {
         "./solver | grep --quiet GPU; ./solver | grep -m1 half",
         "cat optional 2>/dev/null | wc -c",
         "cat optional | wc -c || true",
+        "(echo row; rmdir absent >/dev/null 2>&1; exit) | cat",
         "trap '' PIPE; seq 200000 >picks; sort -n picks | head -n 3; cat picks | sed 2q",
         "for shot in 1 9; do awk -v n=$shot 'BEGIN { exit n > 5 }' && echo $shot; done | sort",
         "echo 'for n in 2 3; do { ./solver || echo none; }; [ $n = 2 ] && echo weak; done | sort' >step; sh step",
@@ -88,6 +102,10 @@ fn a_status_that_is_an_answer_or_that_the_script_has_seen_is_no_failure() {
         "./solver || echo none",
         "./solver; echo $?",
         "./solver; true",
+        "./solver >log; grep -q half log",
+        "./solver >log; /usr/bin/test -s log",
+        "echo '{ ./solver >part && cat part || echo none; } | sort' >step; sh step",
+        "echo '{ ./solver >/dev/null && echo fast; } | sort' >step; sh step",
         "./solver >image; test -s image",
         "./solver --title 'shot #1' || echo none",
         "sh -c -- './solver || echo none'",

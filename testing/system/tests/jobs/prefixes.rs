@@ -18,7 +18,7 @@ int main() {
 }"#;
 
 /// Each way's command, and the file of the installation that it leads to.
-const WAYS: [(&str, &str); 15] = [
+const WAYS: [(&str, &str); 16] = [
     ("launch data/table", "env/data/table"),
     ("launch at-the-top", "env/at-the-top"),
     ("launch etc/namesake", "env/etc/namesake"),
@@ -31,6 +31,7 @@ const WAYS: [(&str, &str); 15] = [
     ("launch share/solver/optional", "env/share/solver/optional"),
     ("command -v optional >/dev/null && optional || echo old", "env/bin/optional"),
     ("from-pip", "env/bin/from-pip"),
+    (". $(prefix)/etc/solver; $SOLVER", "solver-2.0/bin/solver"),
     ("echo old | tac", "env/bin/tac"),
     ("$apps/apps/current/bin/finder", "release/lib/wave"),
     ("$apps/apps/linked", "tool/core"),
@@ -50,6 +51,8 @@ fn install(sites: &Sites, site: &str, top: &str) -> String {
         &NEW.replace("/bin/sh", interpreter.to_str().unwrap()),
     );
     symlink("/bin/sh", sites.path(&own).join("env/bin/shell")).unwrap();
+    let solver = prefix.join("solver-2.0/bin/solver");
+    sites.install(&format!("{own}/env/etc/solver"), &format!("SOLVER={}\n", solver.display()));
     let launch = "#!/bin/sh\npart=${0%/bin/*}/$1\n[ -e $part ] && exec $part; echo old\n";
     sites.install(&format!("{own}/env/bin/launch"), launch);
     sites.install(&format!("{own}/env/bin/prefix"), "#!/bin/sh\necho ${0%/bin/*}\n");
@@ -96,6 +99,33 @@ fn equal_installations_under_different_prefixes_use_every_site() {
     job.expect(&["new"; WAYS.len()].join(" "));
     let status = job.status();
     assert!(status["left_out"][0].is_null() && status["number"] == first, "{status}");
+}
+
+#[test]
+fn the_size_of_a_table_is_compared_unless_it_holds_its_prefix() {
+    let (sites, at_east) = two_installations();
+    for (own, layers) in [(&at_east.replace("east", "north"), "1234"), (&at_east, "123456")] {
+        sites.install(&format!("{own}/env/share/layers"), layers);
+        sites.install(&format!("{own}/env/share/paths"), &format!("/opt/{own}/env"));
+    }
+    let job = sites.submit("same", OPTIONS, "[ -s $(prefix)/share/paths ] && echo new");
+    job.compute_at(&["north", "east"]);
+    job.expect("new");
+    assert!(job.status()["left_out"][0].is_null(), "{}", job.status());
+    let job = sites.submit("longer", OPTIONS, "stat -c %s $(prefix)/share/layers");
+    job.compute_at(&["north"]);
+    job.leave_out("east", "layers");
+    job.expect("4");
+}
+
+#[test]
+fn a_plug_in_that_one_site_lacks_in_a_listed_lib_is_noticed() {
+    let (sites, at_east) = two_installations();
+    sites.install(&format!("{}/env/lib/tti.plugin", at_east.replace("east", "north")), "");
+    let job = sites.submit("listed", OPTIONS, "ls $(prefix)/lib | grep -c plugin || true");
+    job.compute_at(&["north"]);
+    job.leave_out("east", "lib");
+    job.expect("1");
 }
 
 #[test]

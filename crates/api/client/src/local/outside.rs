@@ -24,8 +24,8 @@ pub struct OutsideReads {
     began_at: (i64, i64),
     /// These have their own checks.
     own: Vec<PathBuf>,
-    /// `None` for a file that is newer than the job.
-    first: HashMap<Arc<Path>, Option<(Found, Option<blake3::Hash>)>>,
+    /// For each file that an attempt has found to be older than the job.
+    first: HashMap<Arc<Path>, (Found, Option<blake3::Hash>)>,
     changed: BTreeSet<Arc<Path>>,
     written: BTreeSet<Arc<Path>>,
 }
@@ -50,11 +50,13 @@ impl OutsideReads {
     }
 
     fn is_as_at_first(&mut self, sighted: &Sighted, then: Found) -> bool {
-        let first = self.first.entry(sighted.path.clone()).or_insert_with(|| {
-            let Found::File { stamp, .. } = then else { return None };
-            (stamp.changed_at < self.began_at).then(|| (then, digest_of(sighted, then)))
-        });
-        let Some((found, digest)) = first else { return true };
+        // An attempt that has read a newer one may have ended first.
+        if matches!(then, Found::File { stamp, .. } if stamp.changed_at < self.began_at) {
+            self.first
+                .entry(sighted.path.clone())
+                .or_insert_with(|| (then, digest_of(sighted, then)));
+        }
+        let Some((found, digest)) = self.first.get_mut(&sighted.path) else { return true };
         let now = sighted.find();
         // What has gone was a lock, or is missed loudly.
         if [then, now].iter().all(|&it| it == Found::Nothing || it.is_unwritten_since(*found)) {
@@ -70,9 +72,13 @@ impl OutsideReads {
         let is_kernels = |path: &Path| {
             let is_code =
                 is_software(path) || path.metadata().is_ok_and(|it| it.mode() & 0o100 != 0);
-            self.written
-                .iter()
-                .any(|written| **written == *path || !is_code && written.parent() == path.parent())
+            let real_folder = |file: &Path| file.parent()?.canonicalize().ok();
+            let folder = real_folder(path);
+            self.written.iter().any(|written| {
+                let is_beside = written.parent() == path.parent()
+                    || folder.is_some() && real_folder(written) == folder;
+                is_beside && (!is_code || written.file_name() == path.file_name())
+            })
         };
         match self.changed.iter().find(|path| !is_kernels(path)) {
             None => Ok(()),
@@ -91,4 +97,34 @@ fn digest_of(sighted: &Sighted, found: Found) -> Option<blake3::Hash> {
     let digest =
         blake3::Hasher::new().update_reader(File::open(&sighted.path).ok()?).ok()?.finalize();
     sighted.find().is_unwritten_since(found).then_some(digest)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use gridspan_executor::sandbox::Reach;
+
+    use super::*;
+
+    #[test]
+    fn a_replacement_is_noticed_though_the_reader_of_the_new_file_has_ended_first() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("table");
+        let sighted =
+            Sighted { path: path.as_path().into(), sight: Sight::Opened, reach: Reach::Readable };
+        fs::write(&path, "old").unwrap();
+        let old = sighted.find();
+        let changed_at = |found| match found {
+            Found::File { stamp, .. } => stamp.changed_at,
+            _ => unreachable!(),
+        };
+        while changed_at(sighted.find()) == changed_at(old) {
+            fs::write(&path, "newer").unwrap();
+        }
+        let new = sighted.find();
+        let mut reads = OutsideReads { began_at: changed_at(new), ..OutsideReads::new(Vec::new()) };
+        assert!(reads.is_as_at_first(&sighted, new));
+        assert!(!reads.is_as_at_first(&sighted, old));
+    }
 }

@@ -24,6 +24,7 @@ mod prepare;
 mod rank_reads;
 mod rank_services;
 mod reads;
+mod referred;
 mod relocated;
 mod safety;
 mod scope;

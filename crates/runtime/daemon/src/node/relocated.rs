@@ -3,8 +3,14 @@
 //! Only what is known to be a prefix is left out. Any other path may name another model, and a word
 //! between slashes may be a pattern.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
+use std::{
+    ffi::OsStr,
+    io::{self, Read},
+    os::unix::ffi::OsStrExt,
+    path::Path,
+};
 
+use gridspan_executor::sandbox::View;
 use gridspan_model::Digest;
 
 /// What comes before one of these is some installation's prefix.
@@ -13,15 +19,39 @@ const OF_CODE: [&str; 5] = ["bin", "include", "lib", "lib64", "libexec"];
 /// How the name of a variable ends that is given a prefix alone.
 const VARIABLES: [&str; 4] = ["prefix", "root", "home", "env"];
 
+/// `None` for a file that is no script or setting, by its size or its bytes. It blocks.
+pub fn text_at(path: &Path, view: &View) -> io::Result<Option<Vec<u8>>> {
+    const MOST_BYTES: u64 = 1 << 20;
+    let mut text = Vec::new();
+    let bytes = view.open(path)?.take(MOST_BYTES).read_to_end(&mut text)?;
+    Ok(((bytes as u64) < MOST_BYTES && !text.contains(&0)).then_some(text))
+}
+
+/// The absolute ones, in order.
+pub fn paths_in(text: &[u8]) -> impl Iterator<Item = &Path> {
+    words_in(text).map(|word| option_and_path(word).1).filter(|path| path.is_absolute())
+}
+
+/// With what lies between them.
+fn words_in(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.chunk_by(|one, next| is_in_word(one) == is_in_word(next))
+}
+
+fn is_in_word(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"/._+-@~})".contains(byte)
+}
+
+fn option_and_path(word: &[u8]) -> (&[u8], &Path) {
+    let (option, rest) = word.split_at(if matches!(word, [b'-', _, b'/', ..]) { 2 } else { 0 });
+    (option, Path::new(OsStr::from_bytes(rest)))
+}
+
 /// `own` are the names of the prefix under which the text lies. It blocks.
 pub fn without_prefixes(text: &[u8], own: &[&Path], exists: impl Fn(&Path) -> bool) -> Digest {
-    let is_in_word =
-        |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"/._+-@~})".contains(byte);
     let mut hasher = blake3::Hasher::new();
     let mut before: &[u8] = &[];
-    for word in text.chunk_by(|one, next| is_in_word(one) == is_in_word(next)) {
-        let (option, rest) = word.split_at(if matches!(word, [b'-', _, b'/', ..]) { 2 } else { 0 });
-        let path = Path::new(OsStr::from_bytes(rest));
+    for word in words_in(text) {
+        let (option, path) = option_and_path(word);
         let is_path = path.is_absolute() && path.iter().count() > 2;
         // A copy may still hold the original's prefix, which then leads nowhere.
         let is_prefix = || {

@@ -21,7 +21,11 @@ use gridspan_model::{
 use gridspan_protocol::reads::{Listing, Rule};
 use lddtree::DependencyAnalyzer;
 
-use super::{Context, site_files::is_mpi_or_driver};
+use super::{
+    Context,
+    referred::{self, Referrers},
+    site_files::is_mpi_or_driver,
+};
 
 pub const ELF: &[u8; 4] = b"\x7fELF";
 
@@ -70,6 +74,7 @@ pub struct Scope {
     prefixes: Vec<PathBuf>,
     /// For each of those, the first program that the job's kernels were seen to run from it.
     programs: Mutex<BTreeMap<PathBuf, OsString>>,
+    referrers: Referrers,
     /// What the operator has listed, and where that leads.
     per_site: Vec<PathBuf>,
     allows_site_builds: bool,
@@ -102,6 +107,7 @@ impl Scope {
             module_folders: module_folders.filter(|folder| !is_systems(folder)).collect(),
             prefixes: prefixes_of(&program_folders),
             programs: Mutex::default(),
+            referrers: Referrers::default(),
             program_folders,
             library_folders: folders(variable("LD_LIBRARY_PATH")),
             per_site: listed.iter().flat_map(fs::canonicalize).chain(listed.clone()).collect(),
@@ -132,7 +138,9 @@ impl Scope {
     /// installation's file or folder. It blocks.
     pub fn locate(&self, name: &Path) -> Option<PathBuf> {
         let below = |kind| name.strip_prefix(kind).ok().filter(|it| it.file_name().is_some());
-        if let Some(module) = below(MODULES) {
+        if let Some(parts) = below(PREFIX).and(referred::parse(name)) {
+            return referred::locate(parts, self);
+        } else if let Some(module) = below(MODULES) {
             let mut places = self.module_folders.iter().map(|folder| folder.join(module));
             return places.find(|path| self.view.open(path).is_ok());
         } else if let Some(rest) = below(PREFIX) {
@@ -155,6 +163,9 @@ impl Scope {
     pub fn note_programs(&self, paths: &[(Sighted, Found)]) {
         let opened = paths.iter().filter(|(sighted, _)| sighted.sight == Sight::Opened);
         let files = opened.map(|(sighted, _)| &*sighted.path);
+        let is_installed =
+            |file: &&Path| self.prefixes.iter().any(|prefix| file.starts_with(prefix));
+        files.clone().filter(is_installed).for_each(|file| self.referrers.note(file));
         for file in BTreeSet::from_iter(files.filter(|file| self.prefix_of(file).is_some())) {
             let Some((name, prefix)) = file.file_name().zip(self.prefix_of(file)) else { continue };
             if !is_mpi_or_driver(file) && self.locate(name.as_ref()).is_some_and(|it| it == file) {
@@ -179,7 +190,11 @@ impl Scope {
         let leads_here = |name: &PathBuf| self.locate(name).is_some_and(|place| place == path);
         let placed =
             self.name_as_module(path).filter(leads_here).or_else(|| self.name_under_prefix(path));
-        searched.map(|(name, _)| name.into()).into_iter().chain(placed).collect()
+        let names = Vec::from_iter(searched.map(|(name, _)| name.into()).into_iter().chain(placed));
+        match names.is_empty() && !self.is_per_site(path) {
+            true => self.referrers.names_of(path, self),
+            false => names,
+        }
     }
 
     /// For a path at which nothing is: its name, if that leads to nothing else. The loader
@@ -216,7 +231,8 @@ impl Scope {
         let has = |name| self.has(&self.prefixes[place].join(name));
         let is_setting = rest.starts_with("etc")
             || program.is_none() && !INSTALLED.iter().any(|top| rest.starts_with(top));
-        let holds_drop_ins = program.is_some() && ["etc", "share"].map(Path::new).contains(&rest);
+        let holds_drop_ins = program.is_some()
+            && ["etc", "share", "lib", "lib64", "libexec"].map(Path::new).contains(&rest);
         let is_sites = is_setting && has("bin/mpiexec") && !has("conda-meta") && !has("pyvenv.cfg");
         if is_record
             || is_sites
@@ -393,12 +409,14 @@ impl Scope {
 /// Whether a file that is known by this name, or by this path beside a link's target, may be a script
 /// or a setting into which its installer has written its prefix.
 pub fn may_hold_its_prefix(name: &Path) -> bool {
-    let is_table = |rest: &Path| {
-        rest.iter().find(|part| !is_mark(part)).is_some_and(|top| top == "share")
-            || is_library(rest)
-    };
-    name.strip_prefix(PREFIX).is_ok_and(|rest| !is_table(rest))
+    name.starts_with(PREFIX) && !is_table(name) && !is_library(name)
         || name.iter().any(|part| part == "..")
+}
+
+/// Whether the name is that of a file in an installation's `share`.
+pub fn is_table(name: &Path) -> bool {
+    let mut rest = name.strip_prefix(PREFIX).into_iter().flatten();
+    rest.find(|part| !is_mark(part)).is_some_and(|top| top == "share") && !is_library(name)
 }
 
 /// For such a name: how many folders lead up from the file to its prefix.
@@ -479,6 +497,7 @@ mod tests {
             module_folders: Vec::new(),
             prefixes: vec![folder.join("app")],
             programs: Mutex::default(),
+            referrers: Referrers::default(),
             per_site: vec![folder.join("licences")],
             allows_site_builds,
         }

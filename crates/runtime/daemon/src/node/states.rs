@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     fs::{self, File},
-    io::{self, Read},
+    io,
     os::unix::{
         ffi::OsStrExt,
         fs::{FileExt, MetadataExt},
@@ -21,8 +21,8 @@ use gridspan_protocol::reads::{Depth, State, Use};
 
 use super::{
     Context,
-    relocated::{without_own_interpreter, without_prefixes},
-    scope::{Scope, depth_below_prefix, may_hold_its_prefix},
+    relocated::{paths_in, text_at, without_own_interpreter, without_prefixes},
+    scope::{Scope, depth_below_prefix, is_table, may_hold_its_prefix},
 };
 
 /// A larger file is probably a survey, of which each kernel reads a little and which every node would
@@ -155,12 +155,17 @@ impl Digests {
 
 /// The `state` of a path, as it goes into the register under one of its uses. It blocks.
 pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) -> io::Result<State> {
-    const MOST_TEXT_BYTES: u64 = 1 << 20;
     let is_under_prefix = used.path().is_relative() || may_hold_its_prefix(used.path());
     // A file's size may depend on the prefix that is written in it.
     if sighted.sight == Sight::Looked && is_under_prefix {
+        let has_no_prefix = || match text_at(&sighted.path, &scope.view) {
+            Err(error) if is_owners_trouble(&error) => Err(error),
+            Ok(Some(text)) => Ok(paths_in(&text).all(|path| path.iter().count() < 3)),
+            read => Ok(read.is_ok()),
+        };
         let kind: &[u8] = match sighted.find() {
             Found::File { bytes: 0, .. } => b"an empty file",
+            Found::File { .. } if is_table(used.path()) && has_no_prefix()? => return Ok(state),
             Found::File { .. } if scope.is_disabled_program(&sighted.path) => b"a disabled program",
             _ => b"something",
         };
@@ -174,11 +179,9 @@ pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) ->
     {
         return Ok(state);
     }
-    let mut text = Vec::new();
-    let file = scope.view.open(&sighted.path);
-    match file.and_then(|file| file.take(MOST_TEXT_BYTES).read_to_end(&mut text)) {
+    match text_at(&sighted.path, &scope.view) {
         Err(error) if is_owners_trouble(&error) => Err(error),
-        Ok(bytes) if (bytes as u64) < MOST_TEXT_BYTES && !text.contains(&0) => {
+        Ok(Some(text)) => {
             let places = [scope.view.resolve(&sighted.path)?, sighted.path.to_path_buf()];
             if is_program {
                 let folders = places.iter().flat_map(|place| place.parent());

@@ -64,7 +64,9 @@ const DECODERS: [&str; 7] = ["gzip", "pigz", "bzip2", "bzcat", "bunzip2", "xz", 
 pub(super) struct Pipelines {
     /// Where each running program's output went as it started. Many close it before they exit.
     outputs: HashMap<Pid, Output>,
-    /// The same for its input.
+    /// The running programs whose complaints went nowhere as they started.
+    silenced: HashSet<Pid>,
+    /// Where each one's input came from.
     inputs: HashMap<Pid, u64>,
     /// The pipes that have been some process's standard input, and whether all of those have wanted
     /// the whole of it.
@@ -103,6 +105,8 @@ impl Pipelines {
         self.lacking.remove(&process);
         self.unread.remove(&process);
         self.outputs.remove(&process);
+        self.silenced.remove(&process);
+        self.silenced.extend(is_silenced(process).then_some(process));
         self.outputs.extend(Output::of(process).map(|output| (process, output)));
         if let Some(pipe) = pipe_at(process, 0) {
             self.inputs.insert(process, pipe);
@@ -144,6 +148,7 @@ impl Pipelines {
             self.note_failure(call, code, view);
         }
         self.outputs.remove(&call.thread);
+        self.silenced.remove(&call.thread);
         self.inherited.remove(&call.thread);
         self.unread.remove(&call.thread);
         self.lacking.remove(&call.thread);
@@ -172,7 +177,7 @@ impl Pipelines {
         } else {
             let given = own.arguments.get(usize::from(own.script_path.is_some())..);
             let program = own.script_path.as_ref().unwrap_or(&own.program);
-            let is_silenced = output.map_or_else(|| is_silenced(call.thread), |it| it.is_silenced);
+            let is_silenced = self.silenced.contains(&process) || is_silenced(call.thread);
             let is_expected = is_systems(program)
                 && (matches!(given, Some([only]) if only == "-v")
                     || (is_silenced
@@ -187,8 +192,9 @@ impl Pipelines {
         let pipe = output.map(|output| output.pipe);
         let is_direct = pipe.is_some() && pipe == pipe_at(parent, 1);
         // With its output elsewhere, it may have been a test.
-        let handlers: &[&str] = if is_direct { &["||"] } else { &["||", "&&"] };
         let names = [&failure.program, &own.called];
+        let is_needed = is_direct || names.iter().any(|name| hands_on_a_file(&script, name));
+        let handlers: &[&str] = if is_needed { &["||"] } else { &["||", "&&"] };
         if !names.iter().any(|name| is_followed_by(&script, name, handlers)) {
             self.inherited.insert(parent, Inherited { failure: failure.clone(), is_direct });
         }
@@ -281,6 +287,23 @@ fn is_followed_by(script: &Wording, program: &str, operators: &[&str]) -> bool {
         })
     };
     uses.peek().is_some() && uses.all(is_followed)
+}
+
+/// As in `solver >image && cat image`. A loop that does so means to go on without the failed turns.
+fn hands_on_a_file(script: &Wording, program: &str) -> bool {
+    let is_file = |word: &&str| word.len() > 1 && !word.starts_with('-') && *word != "/dev/null";
+    let hands_on = |line: &&str| {
+        let after = line.rsplit_once(program).map_or("", |(_, after)| after);
+        after.split_once("&&").is_some_and(|(command, rest)| {
+            let next = rest.split([';', '|', '&']).next().unwrap_or_default();
+            !matches!(first_word(next), Some("echo" | "printf"))
+                && !rest.split(';').next().is_some_and(|list| list.contains("||"))
+                && words_in(command)
+                    .filter(is_file)
+                    .any(|file| words_in(next).any(|word| word == file))
+        })
+    };
+    !script.mentions(&["do"]) && script.shell_code().iter().any(hands_on)
 }
 
 pub(super) fn pipe_at(process: Pid, descriptor: u8) -> Option<u64> {

@@ -298,7 +298,9 @@ impl Sighted {
             && matches!(self.sight, Sight::Opened | Sight::Followed)
             && !matches!(first, Found::Folder(_) | Found::Order(_))
             && !is_systems(&self.path);
-        match is_watched.then(|| self.find()).filter(|&now| now != first) {
+        // If the same file has been given a further name, its own stamp has moved for good.
+        let is_another = |&now: &Found| now != first && !now.is_unwritten_since(first);
+        match is_watched.then(|| self.find()).filter(is_another) {
             Some(now) => Found::Order(blake3::hash(format!("{now:?}").as_bytes()).into()),
             None => first,
         }

@@ -22,8 +22,11 @@ const WORDS_ANYWHERE: [&str; 10] =
 
 /// With one of these at or after a program, it may decide something, or says that it does not care.
 const SIGNS_AFTER: [&str; 3] = ["||", "&&", "! "];
-const WORDS_AFTER: [&str; 12] =
-    ["test", "[", "[[", "-q", "if", "then", "else", "fi", "case", "esac", "true", ":"];
+const WORDS_AFTER: [&str; 8] = ["[", "[[", "if", "then", "else", "fi", "esac", ":"];
+/// The same for these, which are common arguments too.
+const COMMANDS_AFTER: [&str; 2] = ["test", "true"];
+/// And for these with `-q`.
+const SEEKERS: [&str; 6] = ["grep", "egrep", "fgrep", "zgrep", "rg", "diff"];
 
 /// Scripts let these fail, and an environment may have its own in place of the system's.
 const CHORES: [&str; 10] =
@@ -59,7 +62,8 @@ impl Unheeded {
         let program = own.script_path.as_ref().unwrap_or(&own.program);
         let is_solver = !is_systems(program) && !CHORES.contains(&own.name()) && !is_subshell;
         let program = String::from(program.file_name()?.to_string_lossy());
-        if is_solver && !is_answer(&own, code) && cannot_heed(&script.shell_code(), &program) {
+        let names = [&*program, own.script_path.as_ref().map_or(&own.called, |_| &program)];
+        if is_solver && !is_answer(&own, code) && cannot_heed(&script.shell_code(), names) {
             self.pending.entry(parent).or_insert(Failure { program, code });
         }
         Some(())
@@ -70,16 +74,21 @@ impl Unheeded {
     }
 }
 
-/// If no line names the program, lines that are not known may have run it.
-fn cannot_heed(lines: &[&str], program: &str) -> bool {
+/// `names` are those of the program's file, and of a link by which it may have been run. If no line has
+/// one, lines that are not known may have run it.
+fn cannot_heed(lines: &[&str], names: [&str; 2]) -> bool {
     let has = |lines: &[&str], signs: &[&str], words: &[&str]| {
         lines.iter().any(|line| {
             signs.iter().any(|sign| line.contains(sign))
                 || words_in(line).any(|word| words.contains(&word))
         })
     };
-    let names_it =
-        |line: &&str| words_in(line).any(|word| word.rsplit('/').next() == Some(program));
+    let is_its_name = |word: &str| match word.rsplit('/').next().unwrap_or(word).split_once('$') {
+        // As in `solver-$RELEASE`.
+        Some((start, _)) => start.len() > 2 && names.iter().any(|name| name.starts_with(start)),
+        None => names.iter().any(|&name| !name.is_empty() && word.rsplit('/').next() == Some(name)),
+    };
+    let names_it = |line: &&str| words_in(line).any(is_its_name);
     let Some(named) = lines.iter().position(names_it) else { return false };
     let runs_a_variable = |line: &&str| {
         let mut commands = line.split([';', '&', '|', '(', '{']);
@@ -90,4 +99,16 @@ fn cannot_heed(lines: &[&str], program: &str) -> bool {
     !commands.any(|command| command.trim_start().starts_with(". "))
         && !has(lines, &SIGNS_ANYWHERE, &WORDS_ANYWHERE)
         && !has(&lines[first..], &SIGNS_AFTER, &WORDS_AFTER)
+        && !lines[first..]
+            .iter()
+            .flat_map(|line| line.split([';', '&', '|', '(', '{', '`']))
+            .any(may_decide)
+}
+
+fn may_decide(command: &str) -> bool {
+    let words = Vec::from_iter(words_in(command).filter(|word| !word.is_empty()));
+    let mut names = words.iter().flat_map(|word| word.rsplit('/').next());
+    let first = names.clone().find(|word| !["do", "exec", "command", "builtin"].contains(word));
+    first.is_some_and(|name| COMMANDS_AFTER.contains(&name))
+        || words.contains(&"-q") && names.any(|name| SEEKERS.contains(&name))
 }
