@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use gridspan_model::{Network, Site};
+use gridspan_model::{Link, Network, Rate, Site};
 use serde::Serialize;
 
 /// The limits that form a minimum cut: more of any one of them would shorten the job.
@@ -26,20 +26,26 @@ pub enum Limit {
 const GATEWAYS_FULL: f64 = 0.85;
 
 impl Bottleneck {
-    /// Links behind full gateways are measured at what those let through. The two limits then tie,
-    /// and noise decides which of them binds in the plan. More gateways would help, so they are named.
+    /// Links behind full gateways are measured at what those let through. So are the site's nodes,
+    /// whose pace includes reading each chunk from a gateway. The limits then tie, and noise decides
+    /// which of them binds in the plan. More gateways would help, so they are named.
     pub(crate) fn blaming_full_gateways(mut self, network: &Network) -> Self {
+        let planned = self.0.clone();
+        let binds = |link: &&Link| planned.contains(&Limit::Link(link.from, link.to));
         for (&site, caps) in &network.uplinks {
             for (gateways, is_inbound) in [(caps.gateways_in, true), (caps.gateways_out, false)] {
                 let links = network
                     .links
                     .iter()
                     .filter(|it| site == if is_inbound { it.to } else { it.from });
-                let binding: Vec<_> =
-                    links.filter(|it| self.0.contains(&Limit::Link(it.from, it.to))).collect();
-                let total: f64 = binding.iter().map(|it| it.capacity.bytes_per_second).sum();
-                if gateways.is_some_and(|it| total > GATEWAYS_FULL * it.bytes_per_second) {
-                    binding.iter().for_each(|it| _ = self.0.remove(&Limit::Link(it.from, it.to)));
+                let binding = links.clone().filter(binds);
+                let capacity: f64 = binding.clone().map(|it| it.capacity.bytes_per_second).sum();
+                let used: f64 = links.map(|it| it.used.bytes_per_second).sum();
+                let is_behind =
+                    capacity > 0.0 || is_inbound && planned.contains(&Limit::Nodes(site));
+                let is_full = |it: Rate| capacity.max(used) > GATEWAYS_FULL * it.bytes_per_second;
+                if is_behind && gateways.is_some_and(is_full) {
+                    binding.for_each(|it| _ = self.0.remove(&Limit::Link(it.from, it.to)));
                     self.0.insert(Limit::Gateways(site));
                 }
             }

@@ -123,6 +123,24 @@ fn an_uplink_or_the_gateways_cap_all_of_a_sites_links_together() {
 }
 
 #[test]
+fn gateways_that_are_all_but_full_are_named_for_what_is_measured_behind_them() {
+    // The link, the nodes and the gateways, each in chunks a second.
+    for (link, nodes, gateways, name) in [
+        (18.0, 50, 20.0, "the gateways of far"),
+        (100.0, 18, 20.0, "the gateways of far; the nodes at far"),
+        (10.0, 50, 20.0, "the link from home to far"),
+        (100.0, 10, 20.0, "the nodes at far"),
+    ] {
+        let mut job = job(&[("home", "far", link)], &[("far", nodes)]);
+        let gateways_in = Some(Rate { bytes_per_second: gateways });
+        let inward = job.network.links.iter_mut().find(|it| it.to == site("far")).unwrap();
+        inward.used = Rate { bytes_per_second: f64::min(link, nodes as f64) };
+        job.network.uplinks.insert(site("far"), Uplink { gateways_in, ..Uplink::default() });
+        assert_eq!(job.plan().bottleneck.to_string(), name);
+    }
+}
+
+#[test]
 fn chunks_out_of_reach_are_stranded() {
     let plan = job(&[], &[("far", 30)]).plan();
     assert_eq!((plan.flows, plan.moves, plan.stranded), (vec![], vec![], vec![site("home")]));

@@ -41,26 +41,14 @@ fn received_during(world: &World, work: impl FnOnce()) -> [usize; 3] {
 }
 
 #[test]
-fn every_gateway_brings_in_its_part_of_a_survey() {
-    bring_in_a_survey(|_| {});
-}
-
-/// `scripts/test` runs this one alone. Under load it shows an open bug, which has its own script.
-#[test]
-fn slow_gateways_are_named_as_the_limit() {
-    bring_in_a_survey(|world| {
-        // At these rates the job lasts five seconds or more.
-        let status = || world.lab.run("north", "gridspan status sums");
-        wait_until("the limit is named", || status().contains("bottleneck: the gateways of"));
-    });
-}
-
-fn bring_in_a_survey(meanwhile: impl FnOnce(&World)) {
+fn every_gateway_brings_in_its_part_of_a_survey_and_they_are_named_as_the_limit() {
     let world = with_slow_gateways();
     let sums = write_input(&world, world.lab.dir(site("east")));
     let received = received_during(&world, || {
         world.submit("sums", &format!("--input east:input {JOB}"), "sha256sum");
-        meanwhile(&world);
+        // At these rates the job lasts five seconds or more.
+        let status = || world.lab.run("north", "gridspan status sums");
+        wait_until("the limit is named", || status().contains("bottleneck: the gateways of"));
         assert!(world.result("sums") == sums);
     });
     assert!(received.iter().all(|&bytes| bytes > INPUT_BYTES / 5), "{received:?}");
