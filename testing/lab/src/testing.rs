@@ -93,6 +93,13 @@ impl TestLab {
         stdout.into_owned()
     }
 
+    /// The number by which the daemons know a job, and name its folders.
+    #[track_caller]
+    pub fn job_number(&self, at: &str, id: &str) -> u64 {
+        let status = self.run(at, &format!("gridspan status {id} --json"));
+        serde_json::from_str::<serde_json::Value>(&status).unwrap()["number"].as_u64().unwrap()
+    }
+
     /// The entries with this message, in all the daemons' logs.
     pub fn logged(&self, message: &str) -> Vec<serde_json::Value> {
         let logs = fs::read_dir(self.folder().logs()).unwrap().flatten();

@@ -134,6 +134,29 @@ fn empty_old_and_corrupt_disks_get_the_log_and_the_result_back() {
 }
 
 #[test]
+fn a_job_gets_none_of_the_work_of_one_that_restored_replicas_have_forgotten() {
+    let consortium = Consortium::placed([1, 1, 1, 0, 0]);
+    let (lab, gate) = (&consortium.lab, consortium.lab.shared());
+    let submit = "gridspan submit --tasks 5 --reduce concat --id";
+    let kernel = format!(
+        "cd {}; : >at$GRIDSPAN_CHUNK; until [ -e go ]; do sleep .1; done; echo old",
+        gate.display()
+    );
+    lab.run("a", &format!("{submit} forgotten -- sh -c '{kernel}'"));
+    let forgotten = lab.job_number("a", "forgotten");
+    wait_until("it runs", || gate.join("at0").exists());
+    SITES[..3].iter().for_each(|at| consortium.kill("replica", at, ", for_s = 3600, disk = 'old'"));
+    lab.event("{ do = 'heal' }");
+    wait_until("all vote again", || consortium.voters("a") == 3);
+    let next = format!("{submit} next -- echo new");
+    wait_until("a job is accepted", || lab.attempt("a", &next).status.success());
+    fs::write(gate.join("go"), "").unwrap();
+    let rows = lab.run("a", "gridspan wait next >&2 && gridspan fetch next -o out >&2 && cat out");
+    assert_eq!(rows, "new\n".repeat(5));
+    assert!(lab.job_number("a", "next") > forgotten);
+}
+
+#[test]
 fn a_refounded_log_passes_over_the_numbers_of_the_jobs_that_it_may_have_lost() {
     let consortium = Consortium::with_a_result();
     let lab = &consortium.lab;
@@ -153,9 +176,9 @@ fn a_refounded_log_passes_over_the_numbers_of_the_jobs_that_it_may_have_lost() {
     wait_until("all vote again", || consortium.voters("a") == 5);
     let submit = "gridspan submit --id next --tasks 1 --reduce concat -- echo";
     wait_until("a job is accepted", || lab.attempt("a", submit).status.success());
-    let status = lab.run("a", "gridspan wait next >&2 && gridspan status next --json");
-    let number = serde_json::from_str::<Value>(&status).unwrap()["number"].as_u64().unwrap();
-    assert!(number > 1_000_000, "{number}");
+    lab.run("a", "gridspan wait next");
+    let skipped = lab.job_number("a", "next") - lab.job_number("a", "night");
+    assert!(skipped > 1_000_000_000, "{skipped}");
     consortium.expect_result("b");
 }
 
@@ -392,13 +415,12 @@ fn with_kept_work() -> TestLab {
     lab
 }
 
-/// The folder of each replica for the partials of the first job.
-fn first_jobs_folders(lab: &TestLab) -> Vec<(String, PathBuf)> {
+/// The folder of each replica for the partials of the job `night`.
+fn kept_works_folders(lab: &TestLab) -> Vec<(String, PathBuf)> {
+    let folder = format!("partials/{}", lab.job_number("north", "night"));
     let members = lab.processes().unwrap().into_iter().map(|process| process.member);
     let replicas = members.filter(|member| member.peer.role == Role::Replica);
-    replicas
-        .map(|it| (it.peer.site.to_string(), lab.folder().data(&it).join("partials/1")))
-        .collect()
+    replicas.map(|it| (it.peer.site.to_string(), lab.folder().data(&it).join(&folder))).collect()
 }
 
 const FETCH_AGAIN: &str =
@@ -407,7 +429,7 @@ const FETCH_AGAIN: &str =
 #[test]
 fn a_stopped_jobs_work_outlives_every_replicas_disk_and_a_hung_one_holds_up_nobody() {
     let lab = with_kept_work();
-    let folders = first_jobs_folders(&lab);
+    let folders = kept_works_folders(&lab);
     for (at, folder) in &folders {
         let event = format!("do = 'kill', what = 'replica', site = '{at}', for_s = 3600");
         lab.event(&format!("{{ {event}, disk = 'empty' }}"));
@@ -456,7 +478,7 @@ fn kept_work_leaves_room_for_results_and_a_replica_without_room_for_it_recovers(
         shell.args(["-c", &script]).status().unwrap().success()
     };
     assert!(holds_at_west("[ $(du -sm partials | cut -f1) -le 64 ]"), "it takes too much room");
-    assert!(holds_at_west("rm -f partials/1/* && head -c 64M /dev/zero >filler"));
+    assert!(holds_at_west("rm -f partials/*/* && head -c 64M /dev/zero >filler"));
     stop_west();
     lab.event("{ do = 'heal' }");
     wait_until("it has recovered without room for the work", is_whole);
@@ -466,10 +488,10 @@ fn kept_work_leaves_room_for_results_and_a_replica_without_room_for_it_recovers(
 fn a_preview_outlives_the_replica_that_sends_it() {
     let lab = with_kept_work();
     wait_until("all have the chunk", || {
-        first_jobs_folders(&lab).iter().all(|(_, folder)| folder.join("0-0").exists())
+        kept_works_folders(&lab).iter().all(|(_, folder)| folder.join("0-0").exists())
     });
     // So the preview comes from east, the nearer of the other two, and takes minutes.
-    let own = first_jobs_folders(&lab).into_iter().find(|(at, _)| at == "north").unwrap().1;
+    let own = kept_works_folders(&lab).into_iter().find(|(at, _)| at == "north").unwrap().1;
     fs::remove_file(own.join("0-0")).unwrap();
     let set_links = |mbit: u32| {
         for to in ["east", "west"] {
@@ -511,7 +533,7 @@ fn a_sparse_result_is_drafted_before_its_last_chunk_and_outlives_a_reducer() {
 fn a_dense_result_outlives_the_replica_that_collects_it() {
     let consortium = Consortium::placed([1; 5]);
     let job = consortium.begin_large_sum((0..7).map(|_| rough_cells(LARGE_CELLS).collect()), "");
-    consortium.kill_replica_with("partials/1");
+    consortium.kill_replica_with(&format!("partials/{}", consortium.lab.job_number("a", "sum")));
     consortium.expect_sum(&job);
 }
 

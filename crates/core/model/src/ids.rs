@@ -119,7 +119,7 @@ id! {
     Site(Name)
 }
 id! {
-    /// A job's place in the order of submission. Never used twice, even by a log that is refounded.
+    /// A job's place in the order of submission. Never used twice, even by a log that is restored or refounded.
     #[derive(Default)]
     JobId(u64)
 }

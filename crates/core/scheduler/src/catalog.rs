@@ -7,6 +7,7 @@
 mod chains;
 mod expiry;
 mod globs;
+mod numbers;
 mod readers;
 mod reads;
 mod reopening;
@@ -123,7 +124,7 @@ pub enum Command {
     InputTouched(JobId),
     /// As `Submit`, for an `--incremental` job.
     SubmitToSeries(Arc<JobSpec>, Reuse),
-    /// Passes over so many job numbers. Never proposed: see [`Command::for_refounding`].
+    /// Passes over so many job numbers. Each new scheduler proposes it, and a refounded log begins with it.
     SkipNumbers(u64),
     /// A release that talks to no earlier one takes over the log, whose unfinished jobs cannot go on.
     /// It lists the users that there are.

@@ -1,9 +1,26 @@
 //! MPI jobs beside chunks that hang, and on replicas that lose their disks.
 
-use gridspan_model::workload::{Action, Disk, Victim};
+use gridspan_model::{
+    JobId,
+    workload::{Action, Disk, Victim},
+};
 
 use super::*;
 use crate::{chaos::mpi, process::Program};
+
+/// The only job, once a replica knows of it.
+fn accepted(world: &mut World) -> JobId {
+    let find = |world: &World| {
+        world.processes.iter().find_map(|process| match &process.program {
+            Program::Replica(driver) => Some(driver.replica.catalog()?.open_jobs().next()?.0),
+            _ => None,
+        })
+    };
+    while find(world).is_none() {
+        world.run_for(seconds(0.001));
+    }
+    find(world).unwrap()
+}
 
 fn arrive(world: &mut World, ranks: u32) {
     mpi::arrive_as(world, Duration::ZERO, |program, outage_limit| {
@@ -32,11 +49,13 @@ fn ranks_do_not_wait_for_ever_for_a_chunk_that_hangs() {
 fn files_that_were_lost_before_every_site_had_stored_its_own_are_not_sealed() {
     let mut world = consortium(&[1, 0, 0, 1], 1);
     arrive(&mut world, 2);
+    let job = accepted(&mut world);
     let has_draft = |world: &World| {
         world.processes.iter().any(|process| match &process.program {
-            Program::Replica(driver) => driver.replica.catalog().is_some_and(|catalog| {
-                catalog.job(gridspan_model::JobId(1)).is_some_and(|it| it.gang.draft.is_some())
-            }),
+            Program::Replica(driver) => driver
+                .replica
+                .catalog()
+                .is_some_and(|catalog| catalog.job(job).is_some_and(|it| it.gang.draft.is_some())),
             _ => false,
         })
     };
@@ -57,18 +76,24 @@ fn files_that_were_lost_before_every_site_had_stored_its_own_are_not_sealed() {
 #[test]
 fn a_new_scheduler_launches_the_ranks_that_the_last_one_placed() {
     let mut world = consortium(&[0, 0, 0, 2], 1);
+    arrive(&mut world, 2);
+    // Not before, since the user may be at that site.
+    let job = accepted(&mut world);
     let sites = vec![world.topology.sites[3].name];
     world.apply(Action::Partition { sites, one_way: None }, Some(seconds(5.0)));
-    arrive(&mut world, 2);
     let starts = |world: &World| {
         let each = world.processes.iter().filter_map(|process| match &process.program {
-            Program::Replica(driver) => driver.replica.catalog()?.job(gridspan_model::JobId(1)),
+            Program::Replica(driver) => driver.replica.catalog()?.job(job),
             _ => None,
         });
         each.map(|job| job.gang.incarnations.len()).max().unwrap_or(0)
     };
     assert!(world.run_until(seconds(2.0), |world| starts(world) == 1));
     world.run_for(seconds(0.2));
+    assert!(
+        world.gangs.runs.values().all(|(_, run)| run.incarnations.is_empty()),
+        "they have begun"
+    );
     let scheduler = world.victims(Victim::Scheduler, None, None);
     world.kill_all(scheduler, Death::PowerCut, None, None);
     assert!(world.run_until(seconds(60.0), |world| world.mpi_users.are_done()));

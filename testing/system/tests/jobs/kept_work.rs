@@ -202,8 +202,10 @@ fn a_finished_shot_that_has_changed_and_kept_work_that_has_rotted_are_computed_a
     night.workstation.run("gridspan cancel night");
     night.wait_until_salvaged();
     let lab = &night.workstation.lab;
+    let partials =
+        format!("partials/{}", night.workstation.json("gridspan status night --json")["number"]);
     for process in lab.processes().unwrap() {
-        let folder = lab.folder().data(&process.member).join("partials/1");
+        let folder = lab.folder().data(&process.member).join(&partials);
         let files = fs::read_dir(folder).into_iter().flatten().map(|it| it.unwrap().path());
         for path in files.filter(|path| path.to_str().unwrap().ends_with("-0")) {
             fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 64).unwrap();
@@ -289,13 +291,12 @@ fn a_job_is_not_resumed_with_another_kernel_model_or_set_of_files() {
     workstation.fails("gridspan resume other", 2, &["no job"]);
     workstation.fails("echo m >model; gridspan resume job && gridspan wait job", 1, &["chunk 1"]);
 
+    let partials = format!("partials/{}", workstation.json("gridspan status job --json")["number"]);
     workstation.run("gridspan remove job");
     wait_until("the kept work is gone", || {
         let members =
             workstation.lab.processes().unwrap().into_iter().map(|process| process.member);
-        members
-            .map(|it| workstation.lab.folder().data(&it).join("partials/2"))
-            .all(|it| !it.exists())
+        members.map(|it| workstation.lab.folder().data(&it).join(&partials)).all(|it| !it.exists())
     });
 }
 

@@ -105,6 +105,7 @@ struct LeaderState {
     unproposed: VecDeque<Command>,
     seals: Seals,
     has_proposed_takeover: bool,
+    has_fresh_numbers: bool,
     requests: Requests,
     watchdog: Watchdog,
     /// When it began to lead, and what the log's clock read then.
@@ -377,6 +378,7 @@ impl Replica {
         if self.catalog().is_some_and(|catalog| !catalog.is_taken_over()) {
             self.propose_takeover();
         } else {
+            self.propose_fresh_numbers();
             self.schedule(now);
             self.serve_requests(now);
         }
@@ -448,6 +450,7 @@ impl Replica {
             unproposed: VecDeque::new(),
             seals: Seals::default(),
             has_proposed_takeover: false,
+            has_fresh_numbers: false,
             requests: Requests::default(),
             watchdog: Watchdog::default(),
             clock: (now, self.catalog().map(Catalog::clock).unwrap_or_default()),
@@ -462,6 +465,13 @@ impl Replica {
                 false => self.refuse(ticket),
             }
         }
+    }
+
+    fn propose_fresh_numbers(&mut self) {
+        let Some(lead) = self.lead.as_mut().filter(|lead| !lead.has_fresh_numbers) else { return };
+        let wall_clock = self.environment.wall_clock;
+        let skip = self.log.state().and_then(|(catalog, _)| catalog.fresh_numbers(wall_clock));
+        lead.has_fresh_numbers = skip.and_then(|command| self.log.propose(&command)).is_some();
     }
 
     fn schedule(&mut self, now: Time) {

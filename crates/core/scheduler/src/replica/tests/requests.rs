@@ -175,6 +175,21 @@ fn a_refounded_log_gives_out_no_number_that_a_lost_replica_may_know() {
 }
 
 #[test]
+fn a_log_that_has_gone_back_gives_out_other_numbers_whichever_way_the_clock_has_gone() {
+    let number_after = |elections_s: &[u64]| {
+        let mut catalog = Catalog::default();
+        for &at_s in elections_s {
+            catalog.apply(catalog.fresh_numbers(Duration::from_secs(at_s)).unwrap());
+        }
+        catalog.next_job().0
+    };
+    let forgotten = number_after(&[1_800_000_000]);
+    for restored_s in [1_800_000_001, 1_799_999_999, 7] {
+        assert!(number_after(&[1_800_000_000, restored_s]) >= forgotten + 1_000_000);
+    }
+}
+
+#[test]
 fn a_waiter_hears_of_the_end_at_once() {
     let mut cluster = Cluster::new();
     cluster.call("ada", Request::Submit(spec("night", |_| {})));
