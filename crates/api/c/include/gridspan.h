@@ -10,11 +10,11 @@
 extern "C" {
 #endif
 
-/* What the functions return, but for gridspan_next_*. The command line exits with the same. */
+/* What the functions return, but for gridspan_next_*. The command line's exit codes mean the same. */
 enum {
     GRIDSPAN_OK = 0,
     GRIDSPAN_FAILED = 1,  /* the job failed or was cancelled */
-    GRIDSPAN_INVALID = 2, /* bad arguments or input; nothing was submitted */
+    GRIDSPAN_INVALID = 2, /* bad arguments or input, and nothing was submitted; or a saved result does not fit */
     GRIDSPAN_REFUSED = 3, /* no majority, or no permission; this call submitted nothing */
     GRIDSPAN_UNKNOWN = 4, /* call again with the same --id */
     GRIDSPAN_INCOMPLETE = 5 /* the call did its work, but chunks are missing from the result */

@@ -77,6 +77,15 @@ impl Cap {
 }
 
 impl LocalTime {
+    /// The times of the week at which a day or any of these hours begins or ends.
+    pub fn changes(all: impl Iterator<Item = Hours>) -> impl Iterator<Item = Self> {
+        let edges = all.flat_map(|hours| [hours.first_minute, hours.end_minute % MINUTES_A_DAY]);
+        let minutes = std::collections::BTreeSet::from_iter(edges.chain([0]));
+        minutes.into_iter().flat_map(|minute| {
+            (0..7).map(move |days_since_monday| Self { days_since_monday, minute })
+        })
+    }
+
     /// Whether it lies in these hours, begun on one of these days. Without any, all count.
     pub fn is_within(self, hours: Option<Hours>, days: &[Day]) -> bool {
         let Hours { first_minute, end_minute } =

@@ -87,7 +87,7 @@ pub struct Terms {
     pub edition: Option<Edition>,
     /// The site has a later policy, of which the gateway has no copy. So there are no permits.
     pub are_outdated: bool,
-    /// The rules that hold only at certain times, whether or not those have come.
+    /// As `permits`, for whether a user may run at any time at all. Empty if no rule depends on the time.
     pub timed: Vec<Permit>,
 }
 
@@ -166,18 +166,42 @@ impl Policy {
 
     /// The rules of the site `here` that hold at this time.
     pub fn permits(&self, here: Site, time: LocalTime) -> Vec<Permit> {
-        let holds = |rule: &&Rule| match rule.days.as_deref() {
-            Some([]) => false,
-            days => time.is_within(rule.hours, days.unwrap_or_default()),
-        };
-        self.rules.iter().flatten().filter(holds).map(|rule| rule.permit(here)).collect()
+        let holding = self.rules.iter().flatten().filter(|rule| rule.holds_at(time));
+        holding.map(|rule| rule.permit(here)).collect()
     }
 
-    /// The rules of the site `here` that hold at some times and not at others.
+    /// See [`Terms::timed`]. Users who are named come first, then sites that are, and then everybody else.
     pub fn timed_permits(&self, here: Site) -> Vec<Permit> {
-        let is_timed =
-            |rule: &&Rule| rule.days.as_ref().map_or(rule.hours.is_some(), |days| !days.is_empty());
-        self.rules.iter().flatten().filter(is_timed).map(|rule| rule.permit(here)).collect()
+        let rules =
+            Vec::from_iter(self.rules.iter().flatten().map(|rule| (rule, rule.permit(here))));
+        if rules.iter().all(|(rule, _)| rule.hours.is_none() && rule.days.is_none()) {
+            return Vec::new();
+        }
+        let is_ever_admitted = |is_named: &dyn Fn(&Permit) -> bool| {
+            let own = || rules.iter().filter(|(_, permit)| is_named(permit)).map(|&(rule, _)| rule);
+            LocalTime::changes(own().filter_map(|rule| rule.hours)).any(|time| {
+                own().find(|rule| rule.holds_at(time)).is_some_and(|rule| rule.cores != Some(0))
+            })
+        };
+        let named = || rules.iter().filter_map(|(_, permit)| permit.only.as_ref());
+        let users = BTreeSet::from_iter(named().flat_map(|(users, _)| users).copied());
+        let users =
+            users.into_iter().partition(|&user| is_ever_admitted(&|permit| permit.names(user)));
+        let sites = BTreeSet::from_iter(named().flat_map(|(_, sites)| sites).copied());
+        let sites = sites.into_iter().partition(|site| {
+            is_ever_admitted(&|permit| permit.only.iter().all(|(_, sites)| sites.contains(site)))
+        });
+        let permit = |only, is_admitted: bool| Permit {
+            only,
+            cores: (!is_admitted).then_some(0),
+            gpus: None,
+        };
+        vec![
+            permit(Some((users.1, BTreeSet::new())), false),
+            permit(Some((users.0, sites.0)), true),
+            permit(Some((BTreeSet::new(), sites.1)), false),
+            permit(None, is_ever_admitted(&|permit| permit.only.is_none())),
+        ]
     }
 
     /// A line for each rule and each allocation, as they have been understood.
@@ -198,6 +222,13 @@ impl Policy {
 }
 
 impl Rule {
+    fn holds_at(&self, time: LocalTime) -> bool {
+        match self.days.as_deref() {
+            Some([]) => false,
+            days => time.is_within(self.hours, days.unwrap_or_default()),
+        }
+    }
+
     fn permit(&self, here: Site) -> Permit {
         let only = (self.users.is_some() || self.sites.is_some()).then(|| {
             let users = self.users.iter().flatten().map(|user| user.get_ref().written_at(here));
@@ -284,8 +315,8 @@ impl Terms {
 
     /// Whether the user may run now, or has a rule for another time.
     pub fn ever_admits(&self, user: User) -> bool {
-        self.admits(user)
-            || self.timed.iter().any(|permit| permit.names(user) && permit.cores != Some(0))
+        let first = self.timed.iter().find(|permit| permit.names(user));
+        self.admits(user) || first.is_some_and(|permit| permit.cores != Some(0))
     }
 
     /// What to tell a user whose job gets less of the site `here` than it needs.
@@ -383,6 +414,41 @@ mod tests {
         assert_eq!(now.taken("eve@perth".parse().unwrap(), holders).cores, 2);
         now.evicted.insert(JobId(1));
         assert_eq!(cores(&now, "bob@oslo"), Some(0));
+    }
+
+    #[test]
+    fn a_user_is_barred_for_good_only_if_no_minute_of_the_week_admits_her() {
+        let rules = [
+            "{}",
+            "{ cores = 0 }",
+            "{ users = ['eve@perth'], cores = 0 }",
+            "{ users = ['eve@perth'], days = ['sun'] }",
+            "{ sites = ['perth'], hours = '08:00-17:00', cores = 0 }",
+            "{ sites = ['perth'], hours = '17:00-08:00', cores = 0 }",
+            "{ hours = '18:00-07:00', days = ['fri'] }",
+        ];
+        let here = "oslo".parse().unwrap();
+        for choice in 0..rules.len().pow(3) {
+            let chosen =
+                [0, 1, 2].map(|place| rules[choice / rules.len().pow(place) % rules.len()]);
+            let policy = parse(&format!("allow = [{}]", chosen.join(","))).unwrap();
+            let week = Vec::from_iter((0..7 * 24).map(|hour| {
+                let time =
+                    LocalTime { days_since_monday: hour / 24, minute: u16::from(hour % 24) * 60 };
+                Terms {
+                    permits: policy.permits(here, time),
+                    timed: policy.timed_permits(here),
+                    ..Terms::default()
+                }
+            }));
+            for user in ["eve@perth", "bob@perth", "ada@oslo"].map(|user| user.parse().unwrap()) {
+                let expected = week.iter().any(|terms| terms.admits(user));
+                assert!(
+                    week.iter().all(|terms| terms.ever_admits(user) == expected),
+                    "{user}: {chosen:?}"
+                );
+            }
+        }
     }
 
     #[test]

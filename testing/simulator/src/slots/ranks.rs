@@ -100,3 +100,38 @@ fn a_new_scheduler_launches_the_ranks_that_the_last_one_placed() {
     assert!(mpi::check(&world).is_empty());
     assert_eq!(starts(&world), 1);
 }
+
+impl World {
+    /// Starts an MPI job that takes so many slots for so long. Returns its number once its ranks run.
+    pub(super) fn hold_slots(&mut self, ranks: u32, for_s: f64) -> gridspan_model::JobId {
+        let name = format!("mpi{}", self.gangs.runs.len());
+        mpi::arrive_as(self, Duration::ZERO, |program, outage_limit| {
+            *outage_limit = seconds(30.0);
+            (program.ranks, program.fails_at, program.file_bytes) = (ranks, None, 1000);
+            (program.checkpoints, program.steps_a_checkpoint) = (1, for_s as _);
+            program.step_time = seconds(1.0);
+        });
+        self.run_for(seconds(5.0));
+        let Response::Job(status) = self.answer(Request::Status(name)) else { panic!() };
+        status.job
+    }
+
+    /// Submits the job as one of the `ranks` would, and waits for it.
+    pub(super) fn follow_among(&mut self, ranks: gridspan_model::JobId, job: Rc<SimulatedJob>) {
+        let spec = self.spec(&job.name, Work::Divisible(job.work.clone()));
+        self.answer(Request::Submit(JobSpec { parent: Some(ranks), ..spec }.into()));
+        self.submit_and_wait(0, job);
+    }
+}
+
+#[test]
+fn each_mpi_job_that_waits_for_a_job_lends_it_its_nodes() {
+    let (mut world, [first, second]) = super::verify::with_ranks_at_two_sites(500.0);
+    let sites = [world.topology.sites[1].name].into();
+    let tables = job("tables", 2, 1.0).needing(|needs| needs.sites = sites).enter(&mut world);
+    world.follow_among(first, tables);
+    world.run_for(seconds(10.0));
+    assert_eq!(world.kernels("tables").count(), 0);
+    world.ask(0, Request::WaitAmongRanks("tables".into(), second), |_, _| {});
+    world.saves_within("tables", 30.0);
+}

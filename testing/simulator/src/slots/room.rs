@@ -11,6 +11,11 @@ fn follow_large(world: &mut World, name: &str) {
 
 /// Each chunk writes a tenth of a result of 200 MB, so the job reserves 400 MB.
 fn follow_as_large(world: &mut World, job: Submission) {
+    let entered = enter_as_large(world, job);
+    world.submit_and_wait(0, entered);
+}
+
+fn enter_as_large(world: &mut World, job: Submission) -> Rc<SimulatedJob> {
     let image = Image { gb: 0.2, dtype: Dtype::F32, aperture: 0.1 };
     drop(Submission { image: Some(image), ..job }.enter(world));
     let entered = world.jobs.last_mut().unwrap();
@@ -20,8 +25,7 @@ fn follow_as_large(world: &mut World, job: Submission) {
         cells: image.cells(),
         windows: true,
     };
-    let entered = entered.clone();
-    world.submit_and_wait(0, entered);
+    entered.clone()
 }
 
 fn announce_room(world: &mut World, bytes: u64) {
@@ -86,4 +90,18 @@ fn a_job_that_no_node_can_run_gives_up_its_room_and_waits_for_it_again() {
     await_results(&mut world, 2);
     let second_ended = world.kernels("bob").filter_map(|run| run.ended).max();
     assert!(world.kernels("ada").map(|run| run.began).min() > second_ended);
+}
+
+#[test]
+fn a_job_that_ranks_starve_gives_its_room_to_their_own() {
+    let mut world = consortium(&[2; 3], 1);
+    announce_room(&mut world, 700_000_000);
+    let ranks = world.hold_slots(6, 120.0);
+    follow_large(&mut world, "bob.other");
+    world.run_for(seconds(5.0));
+    let step = enter_as_large(&mut world, job("ada.step", 4, 3.0));
+    world.follow_among(ranks, step);
+    world.saves_within("ada.step", 80.0);
+    assert_eq!(world.kernels("bob").count(), 0);
+    world.saves_within("bob.other", 200.0);
 }

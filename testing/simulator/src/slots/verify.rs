@@ -93,6 +93,64 @@ fn a_second_site_that_is_out_of_touch_for_a_while_is_awaited() {
 }
 
 #[test]
+fn so_is_one_whose_nodes_all_restart_at_one_instant() {
+    for is_broken in [true, false] {
+        let mut world = consortium(&[4, 4, 0], 1);
+        if is_broken {
+            world.alter(0, write_rubbish);
+        }
+        world.kill_all(world.at(1, Role::Node), Death::PowerCut, None, Some(seconds(40.0)));
+        world.run_for(seconds(5.0));
+        verified(100.0, 4, 1.0).follow(&mut world);
+        match is_broken {
+            true => world.fails_naming("a", 60.0),
+            false => assert_eq!(world.is_right_within(60.0), Ok(())),
+        }
+    }
+}
+
+/// One MPI job has all of site `a` for long, and another all of `b` for so many seconds.
+pub(super) fn with_ranks_at_two_sites(second_s: f64) -> (World, [gridspan_model::JobId; 2]) {
+    let mut world = consortium(&[4, 4, 0], 1);
+    world.kill_all(world.at(1, Role::Node), Death::Killed, None, Some(seconds(10.0)));
+    world.run_for(seconds(3.0));
+    let first = world.hold_slots(4, 500.0);
+    world.run_for(seconds(5.0));
+    let second = world.hold_slots(4, second_s);
+    (world, [first, second])
+}
+
+#[test]
+fn a_job_of_ranks_awaits_a_site_that_other_ranks_have() {
+    for is_broken in [true, false] {
+        let (mut world, [ranks, _]) = with_ranks_at_two_sites(40.0);
+        if is_broken {
+            world.alter(0, write_rubbish);
+        }
+        let job = verified(100.0, 4, 1.0).enter(&mut world);
+        world.follow_among(ranks, job);
+        match is_broken {
+            true => world.fails_naming("a", 70.0),
+            false => assert_eq!(world.is_right_within(70.0), Ok(())),
+        }
+    }
+}
+
+#[test]
+fn unless_those_wait_for_a_job_that_needs_its_own_site_in_turn() {
+    let (mut world, all_ranks) = with_ranks_at_two_sites(500.0);
+    let names = ["job", "other"];
+    for (name, ranks) in names.into_iter().zip(all_ranks) {
+        let job =
+            Submission { verify: Percentage::new(100.0), ..job(name, 4, 1.0) }.enter(&mut world);
+        world.follow_among(ranks, job);
+    }
+    // The one that is left awaits the other's ranks, which are no longer held up.
+    assert!(world.run_until(seconds(60.0), |world| world.clients.results().count() > 0));
+    names.into_iter().for_each(|name| world.saves_within(name, 600.0));
+}
+
+#[test]
 fn however_long_it_stays_away() {
     for is_broken in [true, false] {
         let mut world = consortium(&[4, 4, 0], 1);
@@ -135,6 +193,8 @@ fn so_does_one_whose_only_partner_is_broken_or_lost() {
         let nodes = world.alter(1, |machine| machine.kernels_fail = true);
         if is_lost {
             world.kill_all(nodes, Death::PowerCut, None, None);
+            // For five minutes they may only be restarting.
+            assert!(!world.run_until(seconds(290.0), |it| it.clients.endings.contains_key("job")));
         }
         assert_eq!(world.is_right_within(60.0), Ok(()));
     }
@@ -143,8 +203,9 @@ fn so_does_one_whose_only_partner_is_broken_or_lost() {
 #[test]
 fn a_lone_host_says_what_it_waits_for_and_goes_on_when_a_second_comes() {
     let mut world = consortium(&[2, 2, 0], 1);
-    world.kill_all(world.at(1, Role::Node), Death::Killed, None, Some(seconds(100.0)));
-    world.run_for(seconds(5.0));
+    world.kill_all(world.at(1, Role::Node), Death::Killed, None, Some(seconds(400.0)));
+    // By then the other site's nodes are no longer awaited.
+    world.run_for(seconds(305.0));
     verified(100.0, 4, 1.0).follow(&mut world);
     world.run_for(seconds(60.0));
     let progress = world.job_record_of("job").progress;

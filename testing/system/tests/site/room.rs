@@ -117,7 +117,12 @@ fn an_intermediate_output_that_fits_no_gateway_fails_its_job_with_the_sizes() {
     world.submit("large", job, "head -c 90000000 /dev/zero");
     let why = world.failure("large");
     assert!(why.contains("90000000 bytes of an output would pass through a gateway"), "{why}");
-    world.submit("small", job, "echo shot");
+    // This one would fit, but for its job's own model.
+    fs::File::create(world.exported("model")).unwrap().set_len(MODEL_BYTES as u64).unwrap();
+    world.submit("beside", &format!("{job} -b model=model"), "head -c 50000000 /dev/zero");
+    let why = world.failure("beside");
+    assert!(why.contains("50000000 bytes of an output") && why.contains("beside"), "{why}");
+    world.submit("small", &format!("{job} -b model=model"), "echo shot");
     world.submit("reader", "-i job:small --split file --reduce concat", "cat");
     assert_eq!(world.result("reader"), b"shot\n");
 }

@@ -259,7 +259,7 @@ impl Client {
                 ));
             }
             connections.push(connection);
-            if step.progress().computed > 0 {
+            if step.progress().computed > 0 && patience != Duration::MAX {
                 patience = patience_after(began.elapsed());
             }
         }

@@ -44,6 +44,8 @@ pub struct Admission {
     starting: BTreeSet<JobId>,
     /// The jobs whose turn has come and for which there is no room, each with the reason.
     short_of_room: BTreeMap<JobId, String>,
+    /// Ranks wait for one of those.
+    pub(super) do_ranks_lack_room: bool,
 }
 
 /// The nodes for which jobs are admitted.
@@ -94,7 +96,7 @@ impl Admission {
         let candidate = |job: OpenJob<'a>, line| ((Reverse(job.priority), job.job), (job, line));
         let queued = |job: JobId, line| {
             let open = queued_job(view, consortium, job);
-            let parent = open.parent.or(lenders.get(&job).copied());
+            let parent = open.parent.or(lenders.get(&job).and_then(BTreeSet::first).copied());
             candidate(OpenJob { parent, ..open }, Some(line))
         };
         let first_of = |mut line: btree_set::Iter<'a, JobId>| Some(queued(*line.next()?, line));
@@ -120,6 +122,7 @@ impl Admission {
             with_files.filter_map(|spec| spec.work.divisible().map(|work| &**work)),
         );
         self.short_of_room.clear();
+        self.do_ranks_lack_room = false;
 
         let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
         let mut admitted = Vec::new();
@@ -137,6 +140,7 @@ impl Admission {
                     };
                     replicas.reserve(view.catalog, spec, for_files).err()
                 });
+                self.do_ranks_lack_room |= shortage.is_some() && job.parent.is_some();
                 shortage.map(|why| self.short_of_room.insert(job.job, why)).is_none()
             };
             let Some(weight) = queue.admit(&job, &limits, reserve) else { continue };

@@ -22,6 +22,8 @@ pub struct Census {
     pub kinds: Option<Vec<Arc<Resources>>>,
     /// The kinds that it has lost, each with the time, the latest first.
     departed: Vec<(Arc<Resources>, Time)>,
+    /// Since when it has had no node at all.
+    emptied_at: Option<Time>,
     /// The most nodes that it has reported at once.
     pub most: u64,
     /// The latest revocation of its nodes, and when this scheduler learned of it.
@@ -44,6 +46,7 @@ impl Census {
     }
 
     pub fn note_kinds(&mut self, now: Time, kinds: &[Arc<Resources>]) {
+        self.emptied_at = self.emptied_at.or(Some(now)).filter(|_| kinds.is_empty());
         if self.kinds.as_ref().is_some_and(|known| kinds.is_empty() || known == kinds) {
             return;
         }
@@ -68,6 +71,12 @@ impl Census {
     /// Whether a kind of node that fits these needs has left so lately that it may be restarting.
     pub fn has_just_lost(&self, now: Time, needs: &Needs) -> bool {
         self.departed.iter().any(|(kind, at)| now - *at < RESTART_TIME && kind.slots(needs) > 0)
+    }
+
+    /// The same for its last nodes, whose kinds it keeps.
+    pub fn has_just_emptied(&self, now: Time, needs: &Needs) -> bool {
+        self.emptied_at.is_some_and(|at| now - at < RESTART_TIME)
+            && self.kinds.iter().flatten().any(|kind| kind.slots(needs) > 0)
     }
 
     /// Whether nodes may be restarting that left before the scheduler `began`, and are of any kind.

@@ -1,6 +1,10 @@
 //! One divisible job at the scheduler: who has which chunks, and which are saved.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use gridspan_model::{
     Capacity, Chunk, ChunkSet, InputDigest, JobId, Peer, Site, Time, Tree,
@@ -78,8 +82,8 @@ pub struct ScheduledJob {
     pub(super) closing: Closing,
     preempted: Preempted,
 
-    /// The MPI job whose ranks depend on it, although they may not have submitted it.
-    pub(super) lender: Option<JobId>,
+    /// The MPI jobs whose ranks depend on it, although they may not have submitted it.
+    pub(super) lenders: BTreeSet<JobId>,
     pub(super) stall: Stall,
     pub(super) skips: Skips,
     pub(super) inherited: Inherited,
@@ -157,7 +161,7 @@ impl ScheduledJob {
             closing: Closing::default(),
             preempted: Preempted::default(),
 
-            lender: None,
+            lenders: BTreeSet::new(),
             stall: Stall::default(),
             skips: Skips::default(),
             inherited: Inherited::default(),
@@ -245,8 +249,23 @@ impl ScheduledJob {
         &self,
         view: View<'a>,
     ) -> Option<(JobId, &'a IncarnationRecord)> {
-        let lender = || Some((self.lender?, view.catalog.running_ranks(self.lender?)?));
-        view.catalog.running_parent(&view.catalog.job(self.job)?.spec).or_else(lender)
+        self.running_lenders(view).next()
+    }
+
+    /// The same for one site, which knows of one lender a job.
+    pub(super) fn lender_at(&self, view: View, site: Site) -> Option<JobId> {
+        let mut all = self.running_lenders(view);
+        let here = all.find(|(_, ranks)| ranks.parts.iter().any(|part| part.gateway.site == site));
+        here.or_else(|| self.running_parent(view)).map(|(lender, _)| lender)
+    }
+
+    pub(super) fn running_lenders<'a>(
+        &self,
+        view: View<'a>,
+    ) -> impl Iterator<Item = (JobId, &'a IncarnationRecord)> {
+        let parent = view.catalog.job(self.job).and_then(|entry| entry.spec.parent);
+        let all = parent.into_iter().chain(self.lenders.iter().copied());
+        all.filter_map(move |lender| Some((lender, view.catalog.running_ranks(lender)?)))
     }
 
     pub(super) fn present(&self) -> impl Iterator<Item = (Site, &Share)> {

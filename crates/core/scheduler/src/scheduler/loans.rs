@@ -10,8 +10,8 @@ use gridspan_model::JobId;
 
 use crate::catalog::{Catalog, Class};
 
-/// For each open job that running ranks depend on, their MPI job.
-pub type Lenders = BTreeMap<JobId, JobId>;
+/// For each open job that running ranks depend on, their MPI jobs.
+pub type Lenders = BTreeMap<JobId, BTreeSet<JobId>>;
 
 /// The ids of their owners' jobs for which the ranks of each MPI job have waited.
 #[derive(Default)]
@@ -45,10 +45,9 @@ impl Waits {
         while let Some((job, ranks)) = needed.pop() {
             let entry = catalog.job(job).expect("it is open");
             let Some(work) = entry.divisible().filter(|_| !entry.spec.is_lease) else { continue };
-            if lenders.contains_key(&job) {
+            if !lenders.entry(job).or_default().insert(ranks) {
                 continue;
             }
-            lenders.insert(job, ranks);
             let earlier = work.earlier().filter_map(|it| catalog.named(entry.spec.owner, &it.job));
             needed.extend(earlier.filter(is_open).map(|job| (job, ranks)));
         }

@@ -321,9 +321,9 @@ impl Scheduler {
         let site_cores = self.sites.site_cores(now, view);
         let lenders = self.waits.lenders(view.catalog);
         for (job, run) in &mut self.jobs {
-            run.lender = lenders.get(job).copied();
+            run.lenders = lenders.get(job).cloned().unwrap_or_default();
             run.note_stall(now, &site_cores);
-            run.note_lack_of_slots(now, view, &self.sites);
+            run.note_lack_of_slots(now, view, &self.sites, self.admission.do_ranks_lack_room);
         }
         for reader in stalls::readers_in_the_way(now, view, &self.jobs) {
             self.effects.push_back(Effect::Propose(Command::Chain(ChainStep::StartAgain(reader))));
@@ -341,6 +341,7 @@ impl Scheduler {
         self.choose_reducers(now, view, reducer, &site_cores);
         let learnt = now - self.began >= REPORT_TIMEOUT;
         let plan_pause = PLAN_PAUSE_EACH * fair_shares.len().saturating_sub(FEW_JOBS) as u32;
+        let held_up = self.jobs.values().flat_map(|run| run.sites_held_up(view)).collect();
         let mut of_jobs = Vec::new();
         let mut loads = small::Loads::of(self.jobs.values());
         for (job, run) in &mut self.jobs {
@@ -352,7 +353,7 @@ impl Scheduler {
                 run.plan_pause = plan_pause;
                 run.stall.has_left_room &= run.stall.is_parked();
                 run.note_absent_witnesses(view, &self.sites, Some(*job) < self.first_own_job);
-                run.note_awaited_verifiers(now, view, &self.sites);
+                run.note_awaited_verifiers(now, view, &self.sites, &held_up);
                 let sites = (&self.sites, &site_cores);
                 run.revise_reach(now, view, sites, &mut loads, SLOW_ROUND + plan_pause);
                 let question =
@@ -429,7 +430,7 @@ impl Scheduler {
             let mut directive = run.directive_for(gateway.site, with_spec);
             directive.is_input_touched =
                 view.catalog.job(run.job()).is_some_and(|it| it.kept.is_input_touched);
-            directive.parent = run.running_parent(view).map(|(parent, _)| parent);
+            directive.parent = run.lender_at(view, gateway.site);
             directive
         });
         let mut jobs = Vec::from_iter(directives);

@@ -113,6 +113,12 @@ impl Sites {
             || logged >= size && census.may_have_missed(now, self.began, logged)
     }
 
+    /// Whether all the site's nodes may be restarting, and would fit these needs.
+    pub fn may_refill_soon(&self, now: Time, view: View, site: Site, needs: &Needs) -> bool {
+        self.censuses.get(&site).is_some_and(|census| census.has_just_emptied(now, needs))
+            && self.most_nodes(view, site) >= needs.nodes.get().into()
+    }
+
     /// Proposes the counts that have grown, so that the next scheduler knows of nodes that are away.
     pub fn count_nodes(&mut self, now: Time, catalog: &Catalog) -> Option<Command> {
         let counts = self.censuses.iter().map(|(&site, census)| (site, census.most));

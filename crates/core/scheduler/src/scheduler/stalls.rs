@@ -83,11 +83,18 @@ impl ScheduledJob {
         self.stall = Stall { lost_source, since, is_lasting, ..self.stall };
     }
 
-    /// Its nodes may have died, or be drained, or no policy may admit it.
-    pub(super) fn note_lack_of_slots(&mut self, now: Time, view: View, sites: &Sites) {
+    /// Its nodes may have died, or be drained, or no policy may admit it. Ranks give their slots back by
+    /// themselves, unless they wait for a job that lacks room.
+    pub(super) fn note_lack_of_slots(
+        &mut self,
+        now: Time,
+        view: View,
+        sites: &Sites,
+        do_ranks_lack_room: bool,
+    ) {
         let needs = &self.work.needs;
         let is_closed = |(site, share): (Site, &Share)| {
-            let is_lent = sites.has_ranks(site) && needs.allows_site(site);
+            let is_lent = sites.has_ranks(site) && needs.allows_site(site) && !do_ranks_lack_room;
             share.has_reported && share.report.slots == 0 && !is_lent
         };
         let lacks_slots = self.is_admitted()

@@ -98,7 +98,23 @@ impl ScheduledJob {
         }
     }
 
-    pub(super) fn note_awaited_verifiers(&mut self, now: Time, view: View, sites: &Sites) {
+    /// The sites of the ranks that wait for this job, if it may in turn wait for other ranks to end.
+    pub(super) fn sites_held_up(&self, view: View) -> Vec<Site> {
+        let parts = self.running_lenders(view).flat_map(|(_, ranks)| &ranks.parts);
+        let sites = Vec::from_iter(parts.map(|part| part.gateway.site));
+        let may_wait = self.work.acceptance.verify.is_some()
+            || !sites.iter().any(|&site| self.work.needs.allows_site(site));
+        if may_wait { sites } else { Vec::new() }
+    }
+
+    /// `held_up` has all jobs' [`sites_held_up`](Self::sites_held_up).
+    pub(super) fn note_awaited_verifiers(
+        &mut self,
+        now: Time,
+        view: View,
+        sites: &Sites,
+        held_up: &BTreeSet<Site>,
+    ) {
         if self.work.acceptance.verify.is_none() {
             return;
         }
@@ -109,13 +125,16 @@ impl ScheduledJob {
                     .node_kinds(site)
                     .is_some_and(|kinds| kinds.iter().any(|kind| kind.slots(needs) > 0))
             };
-            // Ranks may be waiting for their own job.
-            let is_lent = sites.has_ranks(site) && self.running_parent(view).is_none() && fits();
+            // Those ranks may be waiting for this job, or for one that waits for this job's ranks.
+            let may_deadlock = self.running_parent(view).is_some() && held_up.contains(&site);
+            let is_lent = sites.has_ranks(site) && !may_deadlock && fits();
             share.report.site_fault.is_none()
                 && share.report.slots == 0
                 && needs.allows_site(site)
                 && !view.draining.contains(&site)
-                && (is_lent || sites.may_fit_soon(now, view, site, needs))
+                && (is_lent
+                    || sites.may_fit_soon(now, view, site, needs)
+                    || sites.may_refill_soon(now, view, site, needs))
         };
         let is_absent = |site: &Site| self.shares.get(site).is_none_or(|share| !share.present);
         let absent = sites.able(view, needs).filter(is_absent);

@@ -3,32 +3,40 @@
 use std::{fmt::Display, sync::Arc};
 
 use gridspan_blob::{Blob, Medium};
-use gridspan_model::{blocks::Blocks, job::SiteFile};
+use gridspan_model::{
+    Peer,
+    blocks::Blocks,
+    job::{Divisible, SiteFile},
+};
 use gridspan_protocol::call::Read;
-use gridspan_scheduler::gateway::SourceFault;
+use gridspan_scheduler::gateway::{SourceFault, files::WholeFiles};
 
 use super::{Context, client_api::room};
 use crate::{get::Answer, reading::out_of_reach, transfer::STEP_BYTES};
 
-/// Fails if no gateway of this site could hold so many bytes of `what`, even if it held nothing else.
+/// Fails if so many bytes of `what` fit neither this gateway, beside the files of the job that it leads
+/// here, nor any of the `others`, even if they held nothing else.
 pub async fn require_room_somewhere(
     context: &Context,
+    (work, others): (Option<&Divisible>, &[Peer]),
     bytes: u64,
     what: impl Display,
 ) -> Result<(), SourceFault> {
+    let site = context.fabric.peer().site;
     let memory_bytes = context.store.memory.total_bytes();
     let on_disk = bytes.saturating_sub(memory_bytes);
-    if on_disk <= context.store.disk.total_bytes() {
+    let file_bytes = work.map_or(0, |work| WholeFiles::at(site, work).bytes());
+    if on_disk <= context.store.disk.total_bytes().saturating_sub(file_bytes) {
         return Ok(());
     }
-    let disk_bytes = room::greatest_budget_at_site(context).await;
+    let own_bytes = room::greatest_budget(context).await.saturating_sub(file_bytes);
+    let disk_bytes = own_bytes.max(room::greatest_budget_of(context, others).await);
     if on_disk <= disk_bytes {
         return Ok(());
     }
     Err(SourceFault::TooLarge(format!(
-        "{bytes} bytes of {what} would pass through a gateway of {}, where none has room for more than {}. Use \
-         smaller chunks, or have its operator give the gateways a larger disk or `disk_mib`",
-        context.fabric.peer().site,
+        "{bytes} bytes of {what} would pass through a gateway of {site}, which has room for no more than {} beside \
+         the job's files. Use smaller chunks, or have its operator give the gateways a larger disk or `disk_mib`",
         memory_bytes + disk_bytes
     )))
 }

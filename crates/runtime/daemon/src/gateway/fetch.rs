@@ -85,13 +85,17 @@ pub fn fetch(
         }
         let held = (!is_exported).then(|| read.clone());
         let (context, job) = (&context, &job);
+        let others = context.other_gateways();
+        let gateways = (Some(&*job.work), &others[..]);
         let place_from = |from: Peer| async move {
             let (whole, path) = (0..read.bytes(), read.file.path.clone());
             // Its own site needs no gateway for a chunk that is too large for one.
             let stays_in_file = stays_in_file
                 || is_exported
                     && read.file.site == me.site
-                    && buffer::require_room_somewhere(context, read.bytes(), "").await.is_err();
+                    && buffer::require_room_somewhere(context, gateways, read.bytes(), "")
+                        .await
+                        .is_err();
             if !stays_in_file {
                 // A changed chunk is cached on the host that has its old version, and replaces that.
                 // Otherwise a later job might find the old one.
@@ -110,7 +114,8 @@ pub fn fetch(
             } else if from.site != read.file.site {
                 return Err(out_of_reach(&read.file, "its site is out of reach"));
             } else {
-                buffer::require_room_somewhere(context, read.bytes(), path.display()).await?;
+                buffer::require_room_somewhere(context, gateways, read.bytes(), path.display())
+                    .await?;
                 let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
                 let room = job.cache.reserve(chunk, &read, host);
                 let placement = room.as_ref().map(|room| room.placement.clone());

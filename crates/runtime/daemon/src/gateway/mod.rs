@@ -211,6 +211,13 @@ impl Context {
         network.reachable.iter().copied().filter(is_partner).collect()
     }
 
+    /// The same, in reach or not.
+    fn other_gateways(&self) -> Vec<Peer> {
+        let (me, config) = (self.fabric.peer(), self.fabric.config());
+        let all = config.gateways().map(|(gateway, _)| gateway);
+        all.filter(|&gateway| gateway.site == me.site && gateway != me).collect()
+    }
+
     /// All the site's machines that may see inputs, but for this one.
     fn other_machines(&self) -> Vec<Machine> {
         let nodes = self.hosts.addresses().into_iter().map(Machine::Node);

@@ -1,7 +1,7 @@
 //! Tells how much room this site could ever have, and refuses a job whose files could fit nowhere.
 
 use futures::{StreamExt, future::join_all, stream};
-use gridspan_model::job::Work;
+use gridspan_model::{Peer, job::Work};
 use gridspan_protocol::{call::Call, request::Response};
 use gridspan_transport::{heartbeat, wire};
 
@@ -42,12 +42,9 @@ pub async fn greatest_budget(context: &Context) -> u64 {
     blocking(move || scratch::greatest_budget(&config, &data)).await
 }
 
-/// The greatest of this site's gateways' budgets. One that does not answer may have any room.
-pub async fn greatest_budget_at_site(context: &Context) -> u64 {
-    let gateways = Vec::from_iter(context.fabric.config().gateways().map(|(gateway, _)| gateway));
-    let here = gateways.into_iter().filter(|gateway| gateway.site == context.fabric.peer().site);
-    let answers =
-        join_all(here.map(|gateway| room::ask(&context.fabric, gateway, &Call::GreatestBudget)))
-            .await;
-    answers.into_iter().map(|room| room.unwrap_or(u64::MAX)).max().unwrap_or(u64::MAX)
+/// The greatest of these gateways' budgets. One that does not answer may have any room.
+pub async fn greatest_budget_of(context: &Context, gateways: &[Peer]) -> u64 {
+    let ask = |&gateway| room::ask(&context.fabric, gateway, &Call::GreatestBudget);
+    let answers = join_all(gateways.iter().map(ask)).await;
+    answers.into_iter().map(|room| room.unwrap_or(u64::MAX)).max().unwrap_or(0)
 }

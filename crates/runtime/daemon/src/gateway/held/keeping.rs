@@ -8,7 +8,7 @@ use gridspan_blob::Medium;
 use gridspan_model::{
     Chunk, JobId, Peer, Priority, Route, Site, User,
     blocks::Blocks,
-    job::{Blob, Keeping, MAX_CHUNK_BYTES, Receipt},
+    job::{Blob, Divisible, Keeping, MAX_CHUNK_BYTES, Receipt},
 };
 use gridspan_protocol::call::Call;
 use gridspan_scheduler::gateway::SourceFault;
@@ -34,7 +34,8 @@ pub async fn keep(
 ) -> io::Result<()> {
     let job = context.job(job).ok_or(io::ErrorKind::NotFound)?;
     let keeping = job.work.chain.keeping.as_ref().ok_or(io::ErrorKind::InvalidInput)?;
-    let buffered = receive(context, output, &mut stream).await?;
+    // Nodes hand their outputs only to the leader.
+    let buffered = receive(context, (Some(&job.work), &[]), output, &mut stream).await?;
     let site = context.fabric.peer().site;
     let keep_everywhere = async {
         let buffered = buffered?;
@@ -67,7 +68,7 @@ pub async fn keep_copy(
     output: Blob,
     mut stream: Stream,
 ) -> io::Result<()> {
-    let buffered = receive(context, output, &mut stream).await?;
+    let buffered = receive(context, (None, &context.other_gateways()), output, &mut stream).await?;
     let put = async {
         let buffered = buffered?;
         kept::put(context, user, keeping, output, &buffered).await
@@ -77,13 +78,16 @@ pub async fn keep_copy(
 
 async fn receive(
     context: &Context,
+    gateways: (Option<&Divisible>, &[Peer]),
     output: Blob,
     stream: &mut Stream,
 ) -> io::Result<Result<Buffered, SourceFault>> {
     if output.bytes > MAX_CHUNK_BYTES {
         return Err(io::ErrorKind::FileTooLarge.into());
     }
-    if let Err(fault) = buffer::require_room_somewhere(context, output.bytes, "an output").await {
+    if let Err(fault) =
+        buffer::require_room_somewhere(context, gateways, output.bytes, "an output").await
+    {
         // The sender listens only once it has sent all.
         let mut step = vec![0; STEP_BYTES as usize];
         for range in steps(0..output.bytes) {

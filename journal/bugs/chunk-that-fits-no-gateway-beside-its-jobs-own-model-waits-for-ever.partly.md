@@ -1,0 +1,15 @@
+# A chunk or an output that fitted no gateway beside its job's model waited for ever
+
+**Found by** an independent check of clients' records, as three bugs.
+
+**Seen.** The job neither ran nor failed. So it was with an intermediate output that fitted only a gateway that did not lead.
+
+**Cause.** The size was held against the site's largest gateway when empty. But the leader keeps the job's files, and only it is handed outputs.
+
+**Fix.** The leader's room is reckoned without those files, and for an output no other gateway counts. The chunk is then tried at other sites, or fails the job with the sizes.
+
+**What is left.** The room is that of an empty disk. A job that would fit only there waits until the disk is cleared.
+
+**Test.** `an_intermediate_output_that_fits_no_gateway_fails_its_job_with_the_sizes`. The other two cases have only the scripts that showed them.
+
+**Cost.** None.
