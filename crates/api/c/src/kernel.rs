@@ -112,6 +112,8 @@ pub unsafe extern "C" fn gridspan_write_window(
 
 fn append(bytes: &[u8]) -> Result<(), Error> {
     match CURRENT.lock().unwrap().as_mut() {
+        // If it cannot be said, the attempt may fail and ask for --allow-empty.
+        Some((_, output)) if bytes.is_empty() => _ = gridspan_kernel::declare_empty(output),
         Some((_, output)) => or_fail_chunk(output.write_all(bytes)),
         None => {
             return Err(Error::Invalid("there is no chunk: call gridspan_next_chunk first".into()));

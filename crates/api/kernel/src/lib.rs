@@ -81,7 +81,7 @@ impl Chunks {
             }
             None if has_taken => {
                 // If it cannot be said, the attempt fails and asks for --allow-empty.
-                let _ = declare_complete();
+                let _ = copy(io::stdout()).and_then(|output| declare_empty(&output));
                 None
             }
             None => {
@@ -113,10 +113,10 @@ impl Chunks {
     }
 }
 
-/// An ordinary kernel's output is refused if it is empty, unless its time says that this is meant.
-/// A later write sets the time anew.
-fn declare_complete() -> io::Result<()> {
-    let output = copy(io::stdout())?;
+/// Says that this output is meant to be empty, if it is. Otherwise that of an ordinary kernel is
+/// refused, and so is that of a long-lived one that has only printed. It is said by the file's time,
+/// which a later write sets anew.
+pub fn declare_empty(output: &File) -> io::Result<()> {
     if output.metadata().is_ok_and(|about| about.is_file() && about.len() == 0) {
         output.set_modified(SystemTime::UNIX_EPOCH)?;
     }

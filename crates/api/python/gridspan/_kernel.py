@@ -124,6 +124,8 @@ def chunks(
     for chunk in _chunks(_WatchedChunk, files, arrays):
         state = object.__getattribute__(chunk, "__dict__")
         yield chunk
+        if "_is_written" in state:
+            _source().declare_empty()
         # The node must see a result that has gone there by mistake.
         with suppress(AttributeError, ValueError):
             sys.stdout.flush()

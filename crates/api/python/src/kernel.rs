@@ -45,6 +45,12 @@ impl Chunks {
         )))
     }
 
+    /// For a chunk whose kernel has written nothing on purpose.
+    fn declare_empty(&self) {
+        // If it cannot be said, the attempt may fail and ask for --allow-empty.
+        self.files.iter().for_each(|[_, output]| _ = gridspan_kernel::declare_empty(output));
+    }
+
     fn next_job(&mut self) -> bool {
         self.source.next_job()
     }

@@ -145,6 +145,15 @@ def test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that(p
     assert done.stdout == f"{rows}\n" if rows else "may be a first cell or a row" in done.stderr, done.stderr
 
 
+def test_a_script_that_prints_its_progress_may_write_nothing_for_its_first_chunks(tmp_path):
+    script = "import gridspan\nfor chunk in gridspan.chunks():\n    print('shot')\n    chunk.write([7] * chunk.number, 'u1')"
+    job = ["gridspan", "run", "--local", "-j", "1", "--tasks", "2", "--long-lived", "--software", "none", "--reduce", "concat"]
+    command = [*job, "-o", tmp_path / "picks", "--", sys.executable, "-c", script]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stderr
+    assert (tmp_path / "picks").read_bytes() == b"\7"
+
+
 def test_a_big_endian_sum_is_not_passed_on_as_little_endian_bytes(tmp_path):
     job = {"tasks": 1, "dtype": ">f4", "shape": 1}
     with pytest.raises(gridspan.InvalidJob, match="saved little-endian"):

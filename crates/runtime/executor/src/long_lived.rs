@@ -170,7 +170,8 @@ impl Runner {
         (task, output): (&Task, &File),
         stderr: String,
     ) -> Result<String, Error> {
-        kernel.has_written |= output.metadata()?.len() > 0;
+        let written = output.metadata()?;
+        kernel.has_written |= written.len() > 0 || gridspan_kernel::is_declared_empty(&written);
         match kernel.process.take_stdout() {
             Stdout::Nothing => Ok(stderr),
             Stdout::Text => {
