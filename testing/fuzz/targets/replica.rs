@@ -84,7 +84,8 @@ impl Lone {
             }
             Step::Wait { tenths } => {
                 self.now = self.now + Duration::from_millis(100) * tenths.into();
-                self.handle(Event::Tick { network: network(), wall_clock: self.now.0 });
+                // With no wall clock, jobs are numbered from 1, as the reports need.
+                self.handle(Event::Tick { network: network(), wall_clock: Duration::ZERO });
             }
         }
     }

@@ -146,8 +146,9 @@ fn has_an_object(folder: &Path) -> bool {
 }
 
 fn is_scratch(name: &str) -> bool {
-    const KINDS: [&str; 6] =
-        ["compiled", "launcher", "launcher-private", "log", "sandbox", "trash"];
+    const KINDS: [&str; 7] =
+        ["compiled", "job", "launcher", "launcher-private", "log", "sandbox", "trash"];
+    // As earlier releases have left them.
     let is_job = |kind: &str| kind.strip_prefix("job-").is_some_and(|id| id.parse::<u64>().is_ok());
     let is_known = |(kind, end)| (KINDS.contains(&kind) || is_job(kind)) && is_random(end);
     is_draft(name) || name.rsplit_once('-').is_some_and(is_known)

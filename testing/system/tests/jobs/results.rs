@@ -101,6 +101,16 @@ fn inputs_keep_their_order_across_sites_and_no_chunk_spans_files() {
     assert_eq!(workstation.read("out"), b"0/5=123 1/5=456 2/5=abcde 3/5=fgh 4/5=123 ");
 }
 
+/// With a node's usual data folder, a socket in the kernel's home may then have a name of 32 letters.
+#[test]
+fn a_kernels_home_has_a_short_path() {
+    let workstation = Workstation::new();
+    workstation.run("gridspan run --id job --tasks 1 --reduce concat -o out -- sh -c 'echo $HOME'");
+    let home = String::from_utf8(workstation.read("out")).unwrap();
+    let (_, within) = home.trim().rsplit_once("/scratch/").unwrap();
+    assert!(within.len() <= 32, "{home}");
+}
+
 #[test]
 fn a_kernel_and_files_from_outside_the_exports_are_sent() {
     let workstation = Workstation::new();

@@ -63,7 +63,8 @@ impl NodeJob {
         if !(1..=Tree::MAX_CHUNKS).contains(&chunks) {
             return Err(io::Error::other(format!("a job cannot have {chunks} chunks")));
         }
-        let folder = ScratchFolder::new(&format!("job-{id}-"), &context.scratch)?;
+        // Kernels' homes lie in it, and a socket's path is short, so it lacks the job's long number.
+        let folder = ScratchFolder::new("job-", &context.scratch)?;
         let partials = folder.path().join("partials");
         let partials = Partials::new(partials, id, Tree::new(chunks), work.output.clone())?;
         let limit_bytes = memory_for_partials(&context.hello.resources, &work.needs);
