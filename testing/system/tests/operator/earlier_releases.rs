@@ -26,6 +26,7 @@ fn the_checkpoints_files_come_back(world: &World) {
     // What the job appended comes back beside the log, and is in it too if `mpirun` had followed it.
     let log = world.run(USER, "cd export/case; seq 99999 | cmp - rows; sort -u run.log*");
     assert_eq!(log, "today\nyesterday\n");
+    world.run(USER, "echo | cmp - export/case/restart.1");
 }
 
 /// Makes `gridspan` that release for the rest of a script.
@@ -209,6 +210,101 @@ fn upgrade_from(release: &str) {
     world.fails(USER, &old_client, "no version of the protocol in common");
     hosts.copy_input(BOB, "new", "");
     the_old_release_cannot_harm_the_disk(world, &old, third);
+}
+
+#[test]
+fn a_snapshot_of_0_3_opens_whole() {
+    open_snapshot_of("0.3.0");
+}
+
+#[test]
+fn a_snapshot_of_0_4_opens_whole() {
+    open_snapshot_of("0.4.0");
+}
+
+#[test]
+fn a_snapshot_and_a_store_host_of_0_5_open_whole() {
+    open_snapshot_of("0.5.0");
+}
+
+/// The other upgrades replay a short log, and have only small results.
+fn open_snapshot_of(release: &str) {
+    /// Each takes two entries or more, and a log is compacted at 128.
+    const JOBS: usize = 70;
+    let is_0_5 = release == "0.5.0";
+    let old = with_release(release);
+    let mut hosts = Hosts(World::empty(), Vec::new());
+    let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
+    let store = hosts.0.host("store");
+    let (world, first) = (&hosts.0, hosts.host("a"));
+    fs::write(world.path("consortium.toml"), file).unwrap();
+    let as_before = |who: &str, script: &str| world.run(who, &format!("{old} {script}"));
+    as_before("", &format!("gridspan init --folder {first} consortium.toml; mv {first}/secrets ."));
+    hosts.on_all(|site, host| {
+        format!("{old} {} {}", hosts.command(site, host), if site == "b" { "" } else { "--node" })
+    });
+    for user in [USER, BOB] {
+        let invite = hosts.order(&user[..1], &format!("invite {user}"));
+        as_before(user, &format!("{invite} | gridspan join -"));
+    }
+    let has_all_nodes = "gridspan status --json | jq -e '[.sites[].nodes] | add == 2'";
+    as_before(USER, &format!("until {has_all_nodes}; do sleep 0.2; done"));
+    as_before(USER, "head -c 20000000 /dev/urandom >export/input");
+    let large = "-i a:input --split bytes:3000000";
+    let save = format!("gridspan run --id large {large} --reduce concat -o out -- cat");
+    if is_0_5 {
+        save_on_a_store_host(&hosts, &old, &store, &save);
+        as_before(USER, &format!("gridspan share large bob@b; gridspan stage --name raw {large}"));
+    } else {
+        as_before(USER, &save);
+    }
+    as_before(USER, "mv export/input .");
+    let bob = if release == "0.3.0" { "bob" } else { "bob@b" };
+    as_before("", &hosts.order("a", &format!("queue allow {bob} --weight 3")));
+    let small = "gridspan run --id job{} --tasks 1 --reduce concat -o out{} -- echo {}";
+    as_before(BOB, &format!("seq {JOBS} | xargs -P4 -I{{}} {small}"));
+
+    hosts.on_all(|_, host| format!("{old} gridspan down --folder {host}"));
+    if is_0_5 {
+        as_before("", &format!("gridspan down --folder {store}"));
+        // Only the store host has the large result now.
+        world.run("", "find */replica-data/blob_store -size +1M -delete");
+        world.run("", &format!("gridspan up --folder {store}"));
+    }
+    hosts.on_all(|_, host| format!("gridspan up --folder {host}"));
+    world.run("", &hosts.order("a", "upgrade wait --timeout 5m"));
+    world.run(USER, "gridspan fetch large -o large; cmp large input");
+    let fetch =
+        format!("for n in $(seq {JOBS}); do gridspan fetch job$n -o again >&2; cat again; done");
+    assert_eq!(world.run(BOB, &fetch), world.run("", &format!("seq {JOBS}")));
+    let queue = world.run("", &hosts.order("a", "queue list"));
+    assert!(queue.lines().any(|line| line.contains("bob") && line.contains(" 3 ")), "{queue}");
+    if is_0_5 {
+        world.run(BOB, "gridspan fetch ada@a/large -o shared; cmp shared input");
+        world.run(USER, "gridspan run -i stage:raw --reduce concat -o copy -- cat; cmp copy input");
+    }
+}
+
+/// Meanwhile b's log host has so small a disk that it leaves the result to its store host.
+fn save_on_a_store_host(hosts: &Hosts, old: &str, store: &str, save: &str) {
+    let (host, invite) = (hosts.host("b"), hosts.order("b", "invite b/store/s0"));
+    let data = format!("{host}/replica-data");
+    let on_a_small_disk = format!(
+        "mount --bind {data} disk; mount -t tmpfs -o size=200m none {data}; cp -a disk/. {data}
+         gridspan up --folder {host}
+         timeout 120 sh -c 'until grep -q \"a store host has joined\" {host}/replica.log; do sleep 0.2; done'
+         gridspan upgrade wait; {save}; gridspan upgrade wait
+         gridspan down --folder {host}; cp -a {data}/. disk"
+    );
+    fs::write(hosts.0.path("script"), on_a_small_disk).unwrap();
+    let join = format!("{invite} | gridspan join --home {store}/store -");
+    hosts.0.run(
+        "",
+        &format!("{old} {join}; gridspan down --folder {host}; gridspan up --folder {store}"),
+    );
+    hosts.0.run(USER, &format!("{old} mkdir disk; unshare -rm bash -e script"));
+    hosts.0.run("", &format!("{old} gridspan up --folder {host}"));
+    assert_eq!(hosts.0.run("", &format!("find {data} -size +1M")), "");
 }
 
 /// Without their caches, the gateways are as those whose nodes had all of it. They get them back.
