@@ -63,6 +63,16 @@ pub struct Membership {
     /// `None` for a consortium's first root, and one that an earlier release made.
     #[serde(default)]
     pub succession: Option<Succession>,
+    #[serde(default, rename = "replacement")]
+    pub replacements: Vec<Replacement>,
+}
+
+/// A gateway whose successor has been invited, and may shut it out at any time before `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replacement {
+    pub gateway: Member,
+    /// Since 1970.
+    pub until: Duration,
 }
 
 /// What a root that has replaced another makes of the users whom that one's word alone let in.
@@ -498,6 +508,12 @@ impl Membership {
     pub fn is_leaving(&self, host: Peer) -> bool {
         let latest = self.joinings(host).max();
         latest.is_some_and(|joined| self.leaving.contains(&Member { peer: host, joined }))
+    }
+
+    pub fn awaits_successor(&self, gateway: Peer, wall_clock: Duration) -> bool {
+        let mut open =
+            self.replacements.iter().filter(|replacement| wall_clock < replacement.until);
+        open.any(|replacement| self.member(gateway) == Some(replacement.gateway))
     }
 
     /// Those that are listed and not on their way out.

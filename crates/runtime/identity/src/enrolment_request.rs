@@ -54,6 +54,8 @@ pub enum Amendment {
     Dismiss(MemberPattern),
     /// Lets the retired gateways among these count again.
     Reinstate(MemberPattern),
+    /// Says that the gateway's successor gets an invitation that lasts so long.
+    ExpectSuccessor(Peer, Duration),
 }
 
 /// Who may redeem an invitation.

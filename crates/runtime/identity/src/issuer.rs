@@ -38,7 +38,7 @@ pub fn is_own_affair(amendment: &Amendment, site: Site, charter: &Membership) ->
         Amendment::Revoke(whom) => whom.site == site && whom.role.is_some(),
         Amendment::Drain { site: at, .. } => *at == site && !charter.draining.contains(at),
         Amendment::Retire(whom) => whom.site == site && whom.role == Role::Store,
-        Amendment::Dismiss(_) | Amendment::Reinstate(_) => false,
+        Amendment::Dismiss(_) | Amendment::Reinstate(_) | Amendment::ExpectSuccessor(..) => false,
     }
 }
 
@@ -158,7 +158,7 @@ impl Issuer {
                 let host = known.member(host).with_context(|| format!("there is no {host}"))?;
                 amend_record(&self.credentials, |record| _ = record.leaving.insert(host))?;
             }
-            Amendment::Dismiss(_) | Amendment::Reinstate(_) => {
+            Amendment::Dismiss(_) | Amendment::Reinstate(_) | Amendment::ExpectSuccessor(..) => {
                 unreachable!("that takes the root key")
             }
         }

@@ -49,6 +49,7 @@ pub fn first_charter(authority: Peer, sites: Vec<SiteConfig>, lifetime: Duration
         founder_joinings: Default::default(),
         leaving: Default::default(),
         succession: None,
+        replacements: Vec::new(),
     }
 }
 
@@ -191,6 +192,14 @@ impl Root {
                 check_placement(&charter)?;
             }
             Amendment::Dismiss(whom) => dismiss(&mut charter, &self.known, whom)?,
+            Amendment::ExpectSuccessor(gateway, valid_for) => {
+                let until =
+                    InvitationTerms::expiry(valid_for)?.duration_since(std::time::UNIX_EPOCH)?;
+                let replacement =
+                    |gateway| gridspan_model::membership::Replacement { gateway, until };
+                charter.replacements.retain(|earlier| earlier.until > wall_clock());
+                charter.replacements.extend(self.known.member(gateway).map(replacement));
+            }
             Amendment::Reinstate(whom) => {
                 charter
                     .leaving

@@ -91,6 +91,7 @@ impl World {
             founder_joinings: <_>::default(),
             leaving: <_>::default(),
             succession: None,
+            replacements: Vec::new(),
         }
     }
 

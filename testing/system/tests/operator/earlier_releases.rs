@@ -285,15 +285,18 @@ fn open_snapshot_of(release: &str) {
     }
 }
 
-/// Meanwhile b's log host has so small a disk that it leaves the result to its store host.
+/// Meanwhile b's log host has so small a disk that it leaves the result to its store host, and c's is
+/// paused, so that the job is done only once b has it.
 fn save_on_a_store_host(hosts: &Hosts, old: &str, store: &str, save: &str) {
     let (host, invite) = (hosts.host("b"), hosts.order("b", "invite b/store/s0"));
     let data = format!("{host}/replica-data");
+    let third = hosts.host("c");
     let on_a_small_disk = format!(
         "mount --bind {data} disk; mount -t tmpfs -o size=200m none {data}; cp -a disk/. {data}
          gridspan up --folder {host}
          timeout 120 sh -c 'until grep -q \"a store host has joined\" {host}/replica.log; do sleep 0.2; done'
-         gridspan upgrade wait; {save}; gridspan upgrade wait
+         gridspan upgrade wait; paused=$(cat {third}/replica.pid); trap 'kill -CONT $paused' EXIT
+         kill -STOP $paused; timeout 300 {save}; kill -CONT $paused; gridspan upgrade wait
          gridspan down --folder {host}; cp -a {data}/. disk"
     );
     fs::write(hosts.0.path("script"), on_a_small_disk).unwrap();
@@ -304,7 +307,7 @@ fn save_on_a_store_host(hosts: &Hosts, old: &str, store: &str, save: &str) {
     );
     hosts.0.run(USER, &format!("{old} mkdir disk; unshare -rm bash -e script"));
     hosts.0.run("", &format!("{old} gridspan up --folder {host}"));
-    assert_eq!(hosts.0.run("", &format!("find {data} -size +1M")), "");
+    assert_ne!(hosts.0.run("", &format!("find {store}/store-data/shares -size +1M")), "");
 }
 
 /// Without their caches, the gateways are as those whose nodes had all of it. They get them back.

@@ -214,6 +214,43 @@ fn a_stage_is_neither_called_lost_nor_forgotten_while_its_disk_is_not_mounted() 
 }
 
 #[test]
+fn a_gateway_whose_successor_is_invited_takes_no_only_copy() {
+    let mut world = World::whole("");
+    let holder = "b/gateway/g0";
+    let invitation = world.invite(holder);
+    let version = |who| world.credentials(who).membership().unwrap().charter().version;
+    wait_until("it has heard", || version(holder) == version(AUTHORITY));
+    let stage =
+        "echo 1 >export/shot; timeout 120 gridspan stage -i export/shot --split file --name";
+    world.fails(USER, &format!("{stage} one --sites b --copies 1"), "being replaced");
+    world.run(USER, &format!("{stage} two --sites b,c"));
+
+    world.wipe(holder);
+    world.join(holder, &invitation);
+    world.start(holder);
+    // For a while the status still counts the nodes that its predecessor had.
+    world
+        .run(USER, "timeout 120 gridspan run --tasks 1 --sites b --reduce concat -o out -- echo 1");
+    world.stage("--sites b --copies 1");
+    world.run(USER, READ);
+}
+
+#[test]
+fn a_damaged_copy_in_one_cache_folder_does_not_hide_a_stage_in_another() {
+    let mut world = World::whole("");
+    let holder = "b/gateway/g0";
+    world.stage("--sites b --copies 1");
+    world.kill(holder);
+    world.name_cache(holder, "larger", "");
+    world.start(holder);
+    world.run(USER, "timeout 120 gridspan wait stage:s");
+    let plant = "cp $GRIDSPAN_HOME.data/cache/objects/* larger/objects
+        for object in larger/objects/*; do echo rot 1<>$object; done";
+    world.run(holder, plant);
+    world.run(USER, READ);
+}
+
+#[test]
 fn a_reserve_that_has_no_room_is_passed_over() {
     let mut world = World::whole("");
     world.add_sites(&["d", "e"]);

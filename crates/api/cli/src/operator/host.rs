@@ -195,7 +195,7 @@ impl Up {
                 let invitation = member.invitation()?;
                 ensure!(
                     invitation.is_some() || held.is_some(),
-                    "{peer} has joined before. If its key is lost, `gridspan revoke {peer}`, and run `gridspan init` again for a new secret"
+                    "{peer} has joined before. To move it to this host, `gridspan invite {peer}`. If its key is lost, `gridspan revoke {peer}`, and run `gridspan init` again for a new secret"
                 );
                 // Only a place that has been vacated since has an invitation of a later version.
                 invitation.filter(|new| held.is_none_or(|held| held.under < new.terms.under))

@@ -194,7 +194,7 @@ impl Invite {
         {
             let home = self.at.load()?;
             self.at.root(&home)?;
-            super::stages::check_replacement(&home, gateway).await?;
+            super::stages::prepare_replacement(&self.at, &home, gateway, self.expires).await?;
         }
         let order = Amendment::Invite { site: whom.site, invitee, valid_for: self.expires };
         let invitation = self.at.order(order).await?;

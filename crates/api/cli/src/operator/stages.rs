@@ -21,13 +21,15 @@ const REST: Duration = Duration::from_secs(1);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 const TIME_TO_COUNT: Duration = Duration::from_secs(30);
 
+/// Nothing can have been staged then.
+fn has_no_log(home: &Home) -> bool {
+    let known = home.credentials.membership();
+    known.is_some_and(|known| known.members.iter().all(|member| member.peer.role != Role::Replica))
+}
+
 /// The copies of the stages that this site holds, or that any does.
 async fn count(home: &Home, holder: Option<Site>, scrutiny: Scrutiny) -> Result<Vec<StageCopies>> {
-    let known = home.credentials.membership();
-    // Nothing can have been staged, and there is no log to ask.
-    if known
-        .is_some_and(|known| known.members.iter().all(|member| member.peer.role != Role::Replica))
-    {
+    if has_no_log(home) {
         return Ok(Vec::new());
     }
     let call = Call::CountStages { holder, scrutiny };
@@ -45,11 +47,26 @@ pub async fn short(home: &Home) -> Result<Vec<StageCopies>> {
     Ok(stages.into_iter().filter(|stage| !stage.is_whole()).collect())
 }
 
-/// A gateway's successor shuts it out as it joins, and has an empty disk.
-pub async fn check_replacement(home: &Home, gateway: Peer) -> Result<()> {
-    if home.credentials.membership().is_none_or(|known| !known.has_joined(gateway)) {
+/// A gateway's successor shuts it out as it joins, and has an empty disk. So the gateway must have no
+/// stage's last copy now, and takes none while the invitation lasts.
+pub async fn prepare_replacement(
+    operator: &Operator,
+    home: &Home,
+    gateway: Peer,
+    valid_for: Duration,
+) -> Result<()> {
+    if has_no_log(home)
+        || home.credentials.membership().is_none_or(|known| !known.has_joined(gateway))
+    {
         return Ok(());
     }
+    require_no_last_copy(home, gateway).await?;
+    operator.order(Amendment::ExpectSuccessor(gateway, valid_for)).await?;
+    // A stage may have been finished in between.
+    require_no_last_copy(home, gateway).await
+}
+
+async fn require_no_last_copy(home: &Home, gateway: Peer) -> Result<()> {
     let site = MemberPattern { site: gateway.site, role: None, name: None };
     let mut at_risk = Err(anyhow!("the named stages were not counted in time"));
     // The gateway may just have been stopped, and the scheduler with it.

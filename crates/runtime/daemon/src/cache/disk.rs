@@ -233,19 +233,23 @@ impl Disk {
         Ok(Reader { bytes: file.metadata()?.len(), file, digest, hasher: blake3::Hasher::new() })
     }
 
+    /// Fails unless the object is sound.
+    pub fn read_through(&self, digest: Digest) -> io::Result<()> {
+        let mut reader = self.read(digest)?;
+        let mut step = Vec::new();
+        while !reader.step(&mut step)? {}
+        Ok(())
+    }
+
     /// The entry's version, if all of it reads back sound. If not, the entry goes, unless it is a kept
     /// output and the failure says nothing of its bytes: that is the error.
     pub fn check(&self, key: Key) -> io::Result<Option<Version>> {
         let found = self.with(|index| Some((index.get(key)?.version, index.is_kept(key))));
         let Some((version, is_kept)) = found else { return Ok(None) };
-        let mut step = Vec::new();
         let path = self.path(version.digest);
         let inode = || path.metadata().ok().map(|metadata| metadata.ino());
         let checked = inode();
-        let read = self.read(version.digest).and_then(|mut reader| {
-            while !reader.step(&mut step)? {}
-            Ok(())
-        });
+        let read = self.read_through(version.digest);
         self.doubted.lock().unwrap().remove(&key);
         let Err(error) = read else { return Ok(Some(version)) };
         let is_lost = matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound);

@@ -255,8 +255,16 @@ impl Cache {
     /// Answers a `Get` for an object, and stops short of its end if it is damaged.
     pub async fn send(&self, digest: Digest, stream: &mut Stream) -> io::Result<()> {
         let first = self.with_disks(move |disks| {
-            let (mut reader, mut step) =
-                (disks.iter().find_map(|it| it.read(digest).ok())?, vec![]);
+            let mut copies =
+                disks.iter().filter_map(|disk| Some((disk, disk.read(digest).ok()?))).peekable();
+            // A check may have found another folder's copy sound, and then nothing drops a damaged one.
+            let mut reader = loop {
+                let (disk, reader) = copies.next()?;
+                if copies.peek().is_none() || disk.read_through(digest).is_ok() {
+                    break reader;
+                }
+            };
+            let mut step = Vec::new();
             reader.step(&mut step).ok().map(|is_last| (reader, step, is_last))
         });
         let Some((mut reader, mut step, mut is_last)) = first.await else {

@@ -89,6 +89,7 @@ fn empty_membership() -> Membership {
         founder_joinings: Default::default(),
         leaving: Default::default(),
         succession: None,
+        replacements: Vec::new(),
     }
 }
 

@@ -83,6 +83,12 @@ pub(super) async fn examine(context: &Context, host: Host, key: Key, output: Blo
     }
 }
 
+fn awaits_successor(context: &Context, host: Host) -> bool {
+    let known = context.fabric.credentials().membership();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    matches!(host, Host::Gateway(peer) if known.is_some_and(|known| known.awaits_successor(peer, now)))
+}
+
 /// Fails for good only if all the hosts that may keep it are full.
 pub async fn put(
     context: &Context,
@@ -111,6 +117,15 @@ pub async fn put(
                 output.bytes
             ),
         });
+        let is_only_copy = keeping.stage.as_ref().is_some_and(|stage| stage.wanted_copies() == 1);
+        let replaced =
+            hosts.extract_if(.., |host| is_only_copy && awaits_successor(context, *host));
+        if replaced.count() > 0 && hosts.is_empty() {
+            fault = SourceFault::Fatal(format!(
+                "the gateways at {site} are being replaced, and a stage's only copy would go with them: \
+                 remove the stage, and give --copies 2 or other --sites"
+            ));
+        }
     } else {
         away.retain(|peer| *peer == context.fabric.peer() || context.partners().contains(peer));
     }
