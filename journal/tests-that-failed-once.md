@@ -19,7 +19,7 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `a_revocation_reaches_every_site…` | once, with daemons paused at a load of 400 | Its 1,500 chunks went on steadily, and needed more than 120 s. | Unchanged. |
 | `the_model_enters_each_site_once…` | once, with 1.52 copies | It counted the probes' padding. | It counts payload. |
 | `users_share_equally…` | twice, at loads of 400 and 600 | **Not found.** The scheduler did not answer in 5 s. | As in the first row. |
-| `between_jobs_a_site_behind_thin_links…` | 5 of 18, all with the cores over 90% busy | Probably slow starts of kernels, which shrink the far site's best share to the test's bound. **Not proved.** | It runs in the quiet lane. |
+| `between_jobs_a_site_behind_thin_links…` | 5 of 18, all with the cores over 90% busy | Probably slow starts of kernels, which shrink the far site's best share to the test's bound. A second cause is now shown, and is open: a site hears what to cache only if that is worked out before its job ends. | It runs in the quiet lane. |
 | `a_sites_nodes_pass_a_file_on…` | once, with 11 copies for 12 nodes | It demanded one of several legal outcomes. | Unchanged: its replacement has had too few runs. |
 | most of the fault suite | again and again, at loads of 300 to 700 | Its users' backlog had no bound. Not every record was read. | A user with a backlog cancels new jobs. |
 | `a_program_whose_rank_is_killed…` | once | [A fix went too far](bugs/series-overlooks-an-empty-file-in-a-writable-folder.md). | Fixed. |
@@ -31,32 +31,42 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `nodes_follow_their_site…` | once, at a load of 330 | Its 1,500 chunks went on steadily, and needed more than 120 s. | Unchanged. |
 | `a_minute_without_progress…` | once, at a load of 500 | Probably a first chunk of over 4 s: the alarm comes after 30 times that, and the test waits 120 s. **Not proved.** | Unchanged. |
 | `a_cancelled_job_saves_what_it_can…` | once, at a load of 500 | The job saved the user's whole file, where the test expects only the rank's part: the replicas had a blob of its six bytes. **Not found** is what read them before `mpirun` was killed. | The file has 20 MB. |
-| `a_site_and_its_replica_take_the_place…` | once, at a load of 500 | Two sites began one chunk at the moment that one of them joined, before the drain and the dismissal that the test is about. | It counts from the first drain on. The race itself is not mended. |
+| `a_site_and_its_replica_take_the_place…` | once, at a load of 500 | Two sites began one chunk at the moment that one of them joined, before the drain and the dismissal that the test is about. | It counts from the start again, after 40 clean runs beside other work. Whether that was a race or the repeat of a slow chunk was **not found**. |
 | two tests of `site/stores.rs` | 2 of 11, at a load of 420 | A repair was given up after 2 s of silence, and starved. | Fixed. |
 | `a_browser_shows…` | once, at a load of 480 | **Not found.** It assumes that a chunk of 3 s is among the slowest. | It runs in the quiet lane. |
 | `jobs_with_faults_leave_no…` | always, once gateways kept accounts | It took those for a job's leftovers. | It leaves that folder out, as it does the cache. Only its author has read the change. |
 | `test_a_signal_s_handler…`, and two cases of `test_a_wrong_argument…` | always, with leases and chains | A future took a wrapped client for a local job, and a message had lost a word. | Fixed in the package. |
 | `nothing_is_done_while_a_majority_s_syncs_fail` | once, in its first run since small results ride in the log | Its result of 16 KiB was in the log of a majority, so the job was rightly done although their stores could not sync. | That case has 48 KiB, and the two others are as they were. Only its author has read the change. |
 | `test_an_unsaved_step_has_the_bits…` | once | An earlier test's job still held slots, and it demanded certain sites. | It repeats the step until that has run directly. |
-| `narrow_chunks_do_not_starve…` | once, at a load of 570 | **Not found.** One of eight node sets ran, and then none for 65 s while the other job had the nodes. A slow first chunk may have used up its share. | It runs in the quiet lane. |
-| `a_site_and_its_replica_take_the_place…` | 1 of 5, at a load of 570 | The site was credited with 45 chunks and later with 42. At least three of its first had also run elsewhere, which fits a new scheduler giving them to the other site. **Not proved.** | It runs in the quiet lane. |
+| `narrow_chunks_do_not_starve…` | once, at a load of 570 | [A product bug](bugs/a-node-set-paid-many-times-for-its-first-chunk.md): a slow first chunk used up its share. | Fixed. |
+| `a_site_and_its_replica_take_the_place…` | 1 of 5, at a load of 570 | The site was credited with 45 chunks and later with 42. At least three of its first had also run elsewhere, and [a new scheduler gave them to the other site](bugs/new-scheduler-takes-chunks-from-a-sites-count.md). | Fixed. It stays in the quiet lane, since a slow chunk is rightly repeated elsewhere. |
 
 ## A second reading of the changed tests
 
-Somebody who wrote none of them read these changes, and ran nothing. They are still weaker than what they replaced:
+Somebody who wrote none of them read these changes, and found them weaker than what they replaced. These are strict again:
 
-| test | what it no longer shows |
-| --- | --- |
-| `a_cancelled_job_saves_what_it_can…` | a small file |
-| two tests of a model's broadcast | waste under 45%, where the payload is 1.02 copies |
-| `a_sites_nodes_pass_a_file_on…` | how many copies come from the gateways |
-| `a_ranks_last_output…` | the shared folder |
-| the test of an untraceable kernel | a 32-bit call |
-| `a_browser_shows…` | a busy machine |
-| `jobs_with_faults_leave_no…` | that the accounts stay small |
-| `test_an_unsaved_step_has_the_bits…` | how often steps run directly |
-| the tests of upgrades | an upgrade under load between two different codes |
-| `nodes_that_may_open_only_1024_files…` | a node that outlives a lack of descriptors, though it now takes more files |
-| `a_gateway_hands_over_a_stage_that_is_still_being_made` | that the stage is unfinished |
+| test | what it shows again | what that brought to light |
+| --- | --- | --- |
+| the tests of the caches | no fetch for a late attempt that never starts | [the bug that they had excused](bugs/chunk-crosses-again-for-an-attempt-that-never-starts.md) |
+| two tests of a model's broadcast | at most 1.1 copies of payload, and 1.2 across a change of leader, in place of 1.5 and 1.45 | |
+| `a_ranks_last_output…` | the shared folder too | [a frozen gateway held up a rank's end](bugs/frozen-gateway-holds-up-a-ranks-end.md) |
+| the test of an untraceable kernel | a 32-bit call, in a test of its own | On a node that has exports or lists a folder, such code is ended by `SIGSYS`, also under `--allow-untraced`. No test has a node without them. |
+| `jobs_with_faults_leave_no…` | that the accounts stay small | |
+| `a_restart_under_…_leaves_what_a_crash…` | a restart file that MPI-IO writes over without emptying it | |
+| the audit's part `third-party` | that LAMMPS's exit 5 is only for its standard output | |
+
+These are still weaker:
+
+| test | what it no longer shows | why it was left |
+| --- | --- | --- |
+| `a_cancelled_job_saves_what_it_can…` | a small file | The stray read was never found, and it changes the outcome. |
+| `a_sites_nodes_pass_a_file_on…` | how many copies come from the gateways | No metric tells those from probes and the cache's copies. |
+| `a_browser_shows…` | a busy machine | Which chunk is slowest depends on the load. |
+| `test_an_unsaved_step_has_the_bits…` | how often steps run directly | A late step rightly becomes a job, so any bound would time the machine. |
+| eight scenarios of the fault suite | a backlog of over three jobs a user | Without a bound, a slow machine falls ever further behind. They were not run again without it. |
+| `damaged_copies_are_pieced…` and `users_share_equally…` | a busy machine | Why the scheduler was silent for 5 s is still not known. |
+| the tests of upgrades | an upgrade under load between two different codes | This release talks to no earlier one. |
+| `nodes_that_may_open_only_1024_files…` | a node that outlives a lack of descriptors, though it now takes more files | not tried |
+| `a_gateway_hands_over_a_stage_that_is_still_being_made` | that the stage is unfinished | not tried |
 
 The simulator's time for tidying and the repeated submission in `only_the_outputs_of_a_lost_site…` are weaker too, but were judged right.
