@@ -31,7 +31,7 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `nodes_follow_their_site…` | once, at a load of 330 | Its 1,500 chunks went on steadily, and needed more than 120 s. | Unchanged. |
 | `a_minute_without_progress…` | once, at a load of 500 | Probably a first chunk of over 4 s: the alarm comes after 30 times that, and the test waits 120 s. **Not proved.** | Unchanged. |
 | `a_cancelled_job_saves_what_it_can…` | once, at a load of 500 | The job saved the user's whole file, where the test expects only the rank's part: the replicas had a blob of its six bytes. **Not found** is what read them before `mpirun` was killed. | The file has 20 MB. |
-| `a_site_and_its_replica_take_the_place…` | once, at a load of 500 | Two sites began one chunk at the moment that one of them joined, before the drain and the dismissal that the test is about. | It counts from the start again, after 40 clean runs beside other work. Whether that was a race or the repeat of a slow chunk was **not found**. |
+| `a_site_and_its_replica_take_the_place…` | once, at a load of 500 | Two sites began one chunk at the moment that one of them joined, before the drain and the dismissal that the test is about. | It counts from the first drain on. Counting from the start, it passed 40 runs beside other work, so whether that was a race or the repeat of a slow chunk was **not found**. |
 | two tests of `site/stores.rs` | 2 of 11, at a load of 420 | A repair was given up after 2 s of silence, and starved. | Fixed. |
 | `a_browser_shows…` | once, at a load of 480 | **Not found.** It assumes that a chunk of 3 s is among the slowest. | It runs in the quiet lane. |
 | `jobs_with_faults_leave_no…` | always, once gateways kept accounts | It took those for a job's leftovers. | It leaves that folder out, as it does the cache. Only its author has read the change. |

@@ -41,6 +41,8 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
         let elsewhere = ["a", "b", "d"].map(|site| world.runs_at(site)).concat();
         Vec::from_iter(world.runs_at("c").into_iter().filter(|chunk| elsewhere.contains(chunk)))
     };
+    // A site may start a chunk just as that moves to a newcomer.
+    let raced = done_again(&world);
 
     world.run("c/gateway/g0", "timeout 100 gridspan drain c");
     let drained_at = (world.runs_at("c"), world.chunks_at("c"));
@@ -63,7 +65,7 @@ fn a_site_and_its_replica_take_the_place_of_others_in_mid_job() {
     world.finish_job();
     assert_eq!(world.chunks_at("c"), credited);
     assert_eq!(world.runs_at("c"), drained_at);
-    assert_eq!(done_again(&world), [""; 0], "its work was done again");
+    assert_eq!(done_again(&world), raced, "its work was done again");
     // `result` is outside the exports, so it is uploaded to the replicas.
     let upload = "--input a:input --split bytes:1000000 --broadcast copy=result --reduce concat";
     world.run(USER, &format!("gridspan run {upload} -o again -- cat {{copy}}; cmp again result"));
