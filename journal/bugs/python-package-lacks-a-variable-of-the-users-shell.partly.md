@@ -8,7 +8,7 @@
 
 **Fix.** A variable that begins with a package's name is refused to that package, unless the node has it or it names a place, a cache or a level of logging.
 
-**What is left.** A setting under another name, such as JAX's `XLA_FLAGS`. It looks like `LANG` or `http_proxy`, which packages read too and every shell has.
+**What is left.** A package that lists the environment, as Numba and Dask do, looks like one that only copies it. A setting under another name, such as JAX's `XLA_FLAGS`. It looks like `LANG` or `http_proxy`, which packages read too and every shell has.
 
 **Test.** `test_a_program` with "an inherited variable that bears a package's name" and the next, in `crates/api/python/tests/test_exactness.py`.
 

@@ -7,7 +7,7 @@
 **Cause.** Only a package's public numbers and strings were compared with a fresh import's.
 
 **Fix.** `_settings.py` compares all plain values that the package holds, four steps deep, and sends [those that the program has set](../state-outside-the-users-modules.md). `_modes.py` sends the modes of `decimal` and NumPy.
-A table of plain values that the package makes at its first use is sent whole, if the user's code names one of its keys and the function that makes it does nothing else. That carries scikit-learn's `set_config`.
+A table of plain values that the package makes at its first use is sent whole, if the user's code names one of its keys and the function that makes it does nothing else. Only setters may store in it: a first version also sent a table of state, and the node skipped the package's set-up. That carries scikit-learn's `set_config`.
 
 **What is left.** A setting that is an object, that lies in any other object which the import does not make, or that a compiled library holds. Devito's `autotuning` is such.
 

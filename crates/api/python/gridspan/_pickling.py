@@ -430,7 +430,7 @@ def write(
             fresh = _fresh.imported(loaded, copies.own, copies.folder, env)
             changes = _changes.find(reader, fresh, names, may_be_retried)
             unknown, installed = fresh.failures, fresh.settings
-            endangered = fresh.endangered if is_local else []
+            endangered = list(filter(os.path.lexists, fresh.endangered)) if is_local else []
     _read_only.require_landlock(endangered)
     if pair := _views.parted(pickler.arrays.values(), (value for value, _ in changes.ways.values())):
         one, other = (f"a {type(array).__name__} of the shape {array.shape}" for array in pair)

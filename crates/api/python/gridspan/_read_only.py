@@ -61,9 +61,10 @@ def outside(scratch: str, copies: str) -> None:
 
 def endangered() -> list[str]:
     """What compiled code has tried to overwrite or remove since `outside`, and would reach in a local kernel too."""
-    # Such a kernel has a home of its own, and libraries keep their caches in its hidden folders.
-    caches = f"{os.path.realpath(os.path.expanduser('~'))}/."
-    return sorted({path for path in map(os.fspath, _native.spared_files()) if not path.startswith(caches)})
+    # Such a kernel has these of its own, and a home too, in whose hidden folders libraries keep their caches.
+    harmless = f"{os.path.realpath(os.path.expanduser('~'))}/.", *_prefixes(["/tmp", "/var/tmp", "/var/cache"])
+    paths = {f"{os.fspath(path)}/" for path in _native.spared_files()}
+    return sorted(path[:-1] for path in paths if not path.startswith(harmless) and "/__pycache__/" not in path)
 
 
 def require_landlock(files: Sequence[str]) -> None:

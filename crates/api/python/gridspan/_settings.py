@@ -8,6 +8,7 @@ that stores an argument there, and the package never gives it a value of its own
 import ast
 import functools
 import importlib
+import re
 import sys
 import threading
 from collections import defaultdict
@@ -32,6 +33,8 @@ _MOST_STEPS = 4
 # A larger dictionary is data or a cache.
 _LARGEST_TABLE = 1000
 _PLAIN = frozenset({type(None), bool, int, float, complex, str})
+# The ways to change a table that `_stores` does not see.
+_CHANGES_IN_PLACE = re.compile(r"\.update\((?!\*\*\w+\)|\w+\))|\.(setdefault|pop)\(|\[\w+\] *[-+|]?=(?!=)|\|=")
 _CASTS = frozenset({"bool", "float", "int", "str", "tuple", "list", "dtype"})
 # Among the values, it marks an object to which the program may have added some.
 _HOLDER = ...
@@ -172,7 +175,12 @@ def _is_later_table(place: Place, table: Any, words: Collection[str]) -> bool:
     if not all(type(key) is str for key in table) or not any(key in words for key in table):
         return False
     stores = _stores(module, steps[-1][1])
-    return bool(stores) and all(store.is_default for store in stores)
+    if not stores or not all(store.is_default for store in stores):
+        return False
+    # A table in which the package notes anything by itself is its state.
+    modules = [name for name in list(sys.modules) if name.partition(".")[0] == module.partition(".")[0]]
+    is_set = all(store.setter for name in modules for key in table for store in _stores(name, key))
+    return is_set and not _CHANGES_IN_PLACE.search(_words.source(_attributes(sys.modules.get(module)).get("__file__")))
 
 
 class _Store(NamedTuple):

@@ -1,5 +1,6 @@
 """Lists the words in the user's code, as evidence of what the program may have set."""
 
+import ast
 import functools
 import importlib.util
 import re
@@ -26,8 +27,19 @@ def of_the_user() -> frozenset[str]:
 
 @functools.lru_cache(4096)
 def _in_text(text: str) -> frozenset[str]:
-    lone = [LONE_INDEX] if re.search(r"\bs_\[(?!\s*(slice\b|tuple\b|\*))[^][,:]+(\[[^][]*\][^][,:]*)*\]", text) else []
+    lone = [LONE_INDEX] if re.search(r"\bs_\[", text) and _has_lone_index(text) else []
     return frozenset([*lone, *re.findall(r"\w+", text), *re.findall(r"\w[\w.-]*", text)])
+
+
+def _has_lone_index(text: str) -> bool:
+    with suppress(SyntaxError, ValueError):
+        for node in ast.walk(ast.parse(text)):
+            match node:
+                case ast.Subscript(value=ast.Name(id="s_") | ast.Attribute(attr="s_"), slice=index):
+                    is_box = ast.unparse(index).startswith(("...", "None", "slice(", "tuple("))
+                    if not is_box and not isinstance(index, (ast.Slice, ast.Tuple)):
+                        return True
+    return False
 
 
 @functools.lru_cache(4096)

@@ -137,7 +137,7 @@ def test_boxes_and_windows_mix_and_an_index_is_not_taken_for_a_first_cell():
         image(numpy.s_[1])
 
 
-@pytest.mark.parametrize(("place", "rows"), [("s_[%s]", None), ("s_[%s, :]", [0, 0, 2]), ("%s", [0, 2, 0])])
+@pytest.mark.parametrize(("place", "rows"), [("s_[%s]", None), ("s_[%s, :]", [0, 0, 2]), ("%s + 0 * len([s_[...], 's_[row]'])", [0, 2, 0])])
 def test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that(place, rows):
     job = f"gridspan.submit(lambda _: [({place % 2}, [1, 1])], tasks=1, dtype='i8', shape=(3, 2), windows=True, local=True)"
     script = f"import gridspan; from numpy import s_; print({job}.result().sum(axis=1).tolist())"

@@ -327,6 +327,15 @@ PROGRAMS = {
         },
         None,
     ),
+    "a table of state that a package makes at its first use": (
+        "import rocks\nloaded = rocks.load()\nlook = lambda: rocks.load()",
+        {
+            "site-packages/rocks.py": "_table, _weights = None, set()\ndef _state():\n    global _table\n"
+            "    if _table is None: _table = {'loaded': False}\n    return _table\n"
+            "def load():\n    if not _state()['loaded']: _weights.add(1)\n    _state()['loaded'] = True\n    return _weights"
+        },
+        None,
+    ),
     "a variable that names a package's settings": (
         "import os\nos.environ['ROCKS_CONFIG_DIR'] = '/a'\nos.unsetenv('ROCKS_CONFIG_DIR')\nfrom rocks import look",
         {"site-packages/rocks.py": "import os\ndef look(): return os.getenv('ROCKS_CONFIG_DIR')"},
