@@ -11,3 +11,5 @@
 **Test.** `so_is_one_whose_nodes_all_restart_at_one_instant`. `so_does_one_whose_only_partner_is_broken_or_lost` expected the old haste, and now demands the wait. The test of a lone host begins once that is over.
 
 **Cost.** A verified job ends up to five minutes later if its only second site has just lost its nodes for good.
+
+**A second find** was the same in the moment after a site had changed its leader, which has no nodes at first. The site is awaited from the election until three seconds after its nodes have come. `so_is_one_that_is_changing_its_leader` tries fifty instants.

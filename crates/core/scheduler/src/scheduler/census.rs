@@ -24,6 +24,8 @@ pub struct Census {
     departed: Vec<(Arc<Resources>, Time)>,
     /// Since when it has had no node at all.
     emptied_at: Option<Time>,
+    /// When that last ended.
+    refilled_at: Option<Time>,
     /// The most nodes that it has reported at once.
     pub most: u64,
     /// The latest revocation of its nodes, and when this scheduler learned of it.
@@ -46,7 +48,11 @@ impl Census {
     }
 
     pub fn note_kinds(&mut self, now: Time, kinds: &[Arc<Resources>]) {
-        self.emptied_at = self.emptied_at.or(Some(now)).filter(|_| kinds.is_empty());
+        if kinds.is_empty() {
+            self.emptied_at.get_or_insert(now);
+        } else if self.emptied_at.take().is_some() {
+            self.refilled_at = Some(now);
+        }
         if self.kinds.as_ref().is_some_and(|known| kinds.is_empty() || known == kinds) {
             return;
         }
@@ -73,9 +79,11 @@ impl Census {
         self.departed.iter().any(|(kind, at)| now - *at < RESTART_TIME && kind.slots(needs) > 0)
     }
 
-    /// The same for its last nodes, whose kinds it keeps.
-    pub fn has_just_emptied(&self, now: Time, needs: &Needs) -> bool {
-        self.emptied_at.is_some_and(|at| now - at < RESTART_TIME)
+    /// The same for its last nodes, whose kinds it keeps. A new leader `has_no_cores` before it names
+    /// any kinds, and counts a job's slots a moment after its nodes have come.
+    pub fn has_just_emptied(&self, now: Time, needs: &Needs, has_no_cores: bool) -> bool {
+        let is_refilling = self.refilled_at.is_some_and(|at| now - at < ABSENCE);
+        self.emptied_at.map_or(has_no_cores || is_refilling, |at| now - at < RESTART_TIME)
             && self.kinds.iter().flatten().any(|kind| kind.slots(needs) > 0)
     }
 

@@ -115,7 +115,9 @@ impl Sites {
 
     /// Whether all the site's nodes may be restarting, and would fit these needs.
     pub fn may_refill_soon(&self, now: Time, view: View, site: Site, needs: &Needs) -> bool {
-        self.censuses.get(&site).is_some_and(|census| census.has_just_emptied(now, needs))
+        self.censuses
+            .get(&site)
+            .is_some_and(|census| census.has_just_emptied(now, needs, self.cores(site) == 0))
             && self.most_nodes(view, site) >= needs.nodes.get().into()
     }
 
