@@ -6,8 +6,8 @@
 
 **Cause.** Room was judged only at the submission, when an empty file stood in for the result.
 
-**Fix.** The replica that finishes the description asks the same question of the gateways and compute hosts, and fails the job with the sizes.
+**Fix.** The replica that finishes the description asks the same question of the gateways, and fails the job with the sizes. It first asked the compute hosts too, and an independent test failed a sound job whose one large node was restarting. So a job still waits if that result fits no compute host.
 
 **Test.** `a_model_that_another_job_has_yet_to_make_fails_its_job_if_it_fits_no_gateway`, with a sound job beside it.
 
-**Cost.** Two round trips to every site, for such a job with over 8 MiB of results. Replicas may make these two calls.
+**Cost.** A round trip to every gateway, for such a job with over 8 MiB of results. Replicas may make these two calls.

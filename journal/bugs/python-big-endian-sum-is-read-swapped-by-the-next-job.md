@@ -6,7 +6,7 @@
 
 **Cause.** Reduced cells are saved little-endian, whatever the dtype. A first fix remembered such jobs only in the program that had submitted them.
 
-**Fix.** The job itself notes that its user takes the cells for big-endian. No job may read it, and neither `fetch` nor `output=` writes its bare bytes, in any program. Its array is right, also from `attach`, and C reads native cells. So such a job may have an `id` again.
+**Fix.** The job itself notes that its user takes the cells for big-endian. No job may read it, and neither `fetch` nor `output=` writes its bare bytes, in any program. Nor do C's calls, which an independent test found to have been left out. Its array is right, also from `attach`. So such a job may have an `id` again.
 
 **Test.** `test_another_program_gets_a_big_endian_sum_as_an_array_or_not_at_all`, and the test before it, in `crates/api/python/tests/test_cells.py`.
 

@@ -84,7 +84,7 @@ pub unsafe extern "C" fn gridspan_fetch(
     with_client(async |client| {
         // SAFETY: the header asks this of the caller.
         let id = unsafe { text(id) }?;
-        let status = client.status(&id).await?;
+        let status = status_for_bytes(&client, &id).await?;
         // SAFETY: as above.
         unsafe { collect(&client, &status, result, capacity) }.await
     })
@@ -104,7 +104,8 @@ pub unsafe extern "C" fn gridspan_fetch_named(
         // SAFETY: the header asks this of the caller.
         let (id, name, result_bytes) =
             unsafe { (text(id)?, text(name).map_err(|_| null("name"))?, result_bytes.as_mut()) };
-        let bytes = find_result(&client.status(&id).await?, &name).map(|it| it.end - it.start)?;
+        let bytes = find_result(&status_for_bytes(&client, &id).await?, &name)
+            .map(|it| it.end - it.start)?;
         result_bytes.into_iter().for_each(|length| *length = bytes);
         // SAFETY: as above.
         client.fetch_named(&id, &name, unsafe { buffer(result, capacity, bytes) }?).await
@@ -123,7 +124,7 @@ pub unsafe extern "C" fn gridspan_fetch_range(
 ) -> c_int {
     with_client(async |client| {
         // SAFETY: the header asks this of the caller.
-        let status = client.status(&unsafe { text(id) }?).await?;
+        let status = status_for_bytes(&client, &unsafe { text(id) }?).await?;
         // SAFETY: as above.
         let name = (!name.is_null()).then(|| unsafe { text(name) }).transpose()?;
         let end = offset.saturating_add(bytes as u64);
@@ -145,6 +146,7 @@ pub unsafe extern "C" fn gridspan_fetch_partial(
     with_client(async |client| {
         // SAFETY: the header asks this of the caller.
         let (id, result_bytes) = unsafe { (text(id)?, result_bytes.as_mut()) };
+        status_for_bytes(&client, &id).await?;
         let mut bytes = Vec::new();
         let outcome = client.fetch_partial(&id, &mut bytes).await.map(drop);
         outcome.clone().or_else(Error::unless_incomplete)?;
@@ -187,6 +189,12 @@ pub unsafe extern "C" fn gridspan_resume_with(
 pub unsafe extern "C" fn gridspan_cancel(id: *const c_char) -> c_int {
     // SAFETY: the header asks this of the caller.
     with_client(async |client| client.cancel(&unsafe { text(id) }?).await.map(drop))
+}
+
+/// The status of a job whose result is to be copied as bare bytes.
+async fn status_for_bytes(client: &Client, id: &str) -> Result<JobStatus, Error> {
+    let status = client.status(id).await?;
+    Client::require_users_byte_order(&status).map(|()| status)
 }
 
 /// Waits until the job has a saved result, which may lack chunks, or has kept its outputs.

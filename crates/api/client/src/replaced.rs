@@ -165,13 +165,19 @@ impl Client {
         self.spare_chain(vec![status.clone()], &replaced).await
     }
 
-    /// As [`check_output_path`](Self::check_output_path), for a file that is to get the result's bare bytes.
-    pub async fn check_result_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
+    /// For a result that is to be passed on as bare bytes.
+    pub fn require_users_byte_order(status: &JobStatus) -> Result<(), Error> {
         if let Some(Err(why)) =
             status.spec.work.divisible().map(|work| work.require_users_byte_order())
         {
             return Err(Error::Invalid(format!("job {}: {why}", status.spec.name)));
         }
+        Ok(())
+    }
+
+    /// As [`check_output_path`](Self::check_output_path), for a file that is to get the result's bare bytes.
+    pub async fn check_result_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
+        Self::require_users_byte_order(status)?;
         self.check_output_path(status, path).await
     }
 

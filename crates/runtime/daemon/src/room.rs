@@ -13,6 +13,15 @@ use crate::{calls, transfer::within};
 /// Why the job could never run, with the sizes.
 pub async fn objection(fabric: &Fabric, work: &Divisible) -> Option<String> {
     let gateways = Vec::from_iter(fabric.config().gateways().map(|(gateway, _)| gateway));
+    match lasting_objection(fabric, work).await {
+        None => objection_of_hosts(fabric, work, &gateways).await,
+        found => found,
+    }
+}
+
+/// The same without the compute hosts, of which a larger one may only be restarting.
+pub async fn lasting_objection(fabric: &Fabric, work: &Divisible) -> Option<String> {
+    let gateways = Vec::from_iter(fabric.config().gateways().map(|(gateway, _)| gateway));
     let answers =
         join_all(gateways.iter().map(|&gateway| ask(fabric, gateway, &Call::GreatestBudget))).await;
     let mut rooms = BTreeMap::new();
@@ -21,10 +30,7 @@ pub async fn objection(fabric: &Fabric, work: &Divisible) -> Option<String> {
         // A gateway that does not answer may have any room.
         *room = answer.unwrap_or(u64::MAX).max(*room);
     }
-    match objection_of_gateways(work, &rooms) {
-        None => objection_of_hosts(fabric, work, &gateways).await,
-        found => found,
-    }
+    objection_of_gateways(work, &rooms)
 }
 
 /// Some host that may compute must hold the files that are not cropped. If a site does not answer, or

@@ -177,7 +177,7 @@ async fn describe(
     }
     // Empty stand-ins were all that could be judged at the submission.
     if cut_bytes > WORTH_ASKING_BYTES
-        && let Some(why) = room::objection(&context.fabric, &work).await
+        && let Some(why) = room::lasting_objection(&context.fabric, &work).await
     {
         return Err(ApiError::Invalid(why).into());
     }
