@@ -12,4 +12,4 @@
 
 **Cost.** A verified job ends up to five minutes later if its only second site has just lost its nodes for good.
 
-**A second find** was the same in the moment after a site had changed its leader, which has no nodes at first. The site is awaited from the election until three seconds after its nodes have come. `so_is_one_that_is_changing_its_leader` tries fifty instants.
+**A second find** was the same in the moment after a site had changed its leader, which has no nodes at first. The site is awaited from the election until three seconds after its nodes have come. Only the script that showed it tests that: it held in three runs of three.
