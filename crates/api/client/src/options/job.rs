@@ -195,7 +195,7 @@ impl ValidJob {
         files: Vec<NamedFile>,
     ) -> Result<Divisible, Error> {
         let chunks = survey.input_chunks();
-        if !self.chain.is_waiting || self.earlier.is_empty() {
+        if !self.chain.is_waiting || self.earlier.is_empty() || self.as_before.is_some() {
             survey.require_chunks(self.expected_chunks).map_err(Error::Invalid)?;
         }
         let mut chain = self.chain.clone();
