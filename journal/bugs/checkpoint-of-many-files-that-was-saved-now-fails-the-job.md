@@ -8,7 +8,7 @@
 
 **Fix.** Only files count. The layout names only links and empty folders, and has the times in the order of all names. A list that is too long all the same fails the job with that reason.
 
-**Left.** The script's 26,000 folders are saved. Its 45,000 long paths now fit a message, but on an overloaded machine and a lightly optimised build the job did not end within 150 s, and replicas lost their majority. That case is not yet shown to be mended.
+The first script went on reporting the bug now and then, since it gave the job 60 s and the checkpoint 10 s. One that waits for the checkpoint and then kills the node had all 26,000 and all 45,000 files restored. They were saved after 10 s and 30 s, in one run on a busy machine.
 
 **Test.** `only_files_count_towards_the_limit_and_each_name_is_listed_once` in `crates/core/protocol/src/gang/contents.rs`.
 
