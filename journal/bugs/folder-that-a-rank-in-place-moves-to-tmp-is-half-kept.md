@@ -6,15 +6,14 @@
 
 **Cause.** The node copied such files back only when the ranks had ended, while their folders were being removed.
 
-**Fix.** The original no longer goes. Programs try `rename` before they copy and remove, so the ranks' library then links the file or the tree into `.left-by-job-…` in the user's folder, and fails the move if it cannot.
-When the ranks have ended, the node gives that folder a plain name. It removes it if they succeeded and have emptied their scratch folders or put a file in each one's place, which is the shared folder's rule.
-
-The copying remains for other files. The node now kills the ranks first, and keeps their folders until it has finished.
+**Fix.** The node kills the ranks first, and keeps their folders until it has copied all.
 An earlier attempt held only the sandbox, and failed 5 runs of 12: the sandbox's folder lies in the rank launcher's, which was removed all the same.
+Programs try `rename` before they copy and remove, so the ranks' library lists what they move to `$TMPDIR`, and the node copies that back too.
 
-To put a symbolic link in scratch and leave the file where it was would save the copy, but a later move back would move the link.
-A static program's move is not seen, nor is `cp` followed by `rm`. Their files in `/tmp` or a home are still copied back if the node lives, and those in `$TMPDIR` are not.
+To outlast a node's death, the library at first linked each original into a hidden folder of the user's. An independent test broke that within minutes: `find` met the moved files again, which gave a wrong answer, a move freed no room, and a move that failed left a second link. A link must lie on the ranks' own mount, so it cannot be hidden from them, and this was taken out.
 
-**Test.** `losses::a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel_or_the_node`, and `what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folder`.
+So a file is still lost if its node dies, or if it is in `/dev/shm`. In `$TMPDIR` it is if a static program has moved it, if it came by `cp` and `rm`, or if it has been given an unrelated name there.
 
-**Cost.** A link for each moved file and a sync for each folder, or a copy where no link is allowed. A move frees no room in the user's folder until the job ends. Not measured.
+**Test.** `losses::a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel`, and `what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folder`.
+
+**Cost.** What is left of moved files is copied once, even if ranks had made them. Not measured.

@@ -144,7 +144,7 @@ macro_rules! flush_before {
                 // SAFETY: the caller passes C strings.
                 let names = [$from, $to].map(|name| unsafe { CStr::from_ptr(name) }.to_bytes());
                 let [old, new] = names.map(|name| Path::new(OsStr::from_bytes(name)));
-                if let Err(error) = moves::keep_original(($from_in, old), ($to_in, new)) {
+                if let Err(error) = moves::note(($from_in, old), ($to_in, new)) {
                     return locks::failure(error.raw_os_error().unwrap_or(libc::EIO));
                 }
                 if let Some(watch) = watch().filter(|watch| watch.matches(new)) {

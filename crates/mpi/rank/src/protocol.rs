@@ -25,10 +25,9 @@ pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
 pub const COPY_VARIABLE: &str = "GRIDSPAN_FOLDER_COPY";
 /// Under `--in-place`: the user's folders that ranks may change, one a line.
 pub const IN_PLACE_VARIABLE: &str = "GRIDSPAN_IN_PLACE";
-/// Under `--in-place`: the folders that go with the job, one a line.
-pub const SCRATCH_VARIABLE: &str = "GRIDSPAN_IN_PLACE_SCRATCH";
-/// The name, in each of the former, of the folder that keeps what is moved to the latter.
-pub const KEPT_VARIABLE: &str = "GRIDSPAN_IN_PLACE_KEPT";
+/// Under `--in-place`: the file in `$TMPDIR` that lists the paths there to which ranks have moved
+/// the user's files. A zero byte ends each.
+pub const MOVES_VARIABLE: &str = "GRIDSPAN_IN_PLACE_MOVES";
 /// The site whose disks the shared folder shows.
 pub const FOLDER_SITE_VARIABLE: &str = "GRIDSPAN_FOLDER_SITE";
 /// The `ioctl` that asks a file in that folder or in an export for the stamp of the user's file whose

@@ -125,15 +125,12 @@ fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folde
     let user = User::at("north");
     let job = "timeout 300 gridspan mpirun --in-place --max-restarts 0 -n 1 sh -c";
     for (script, code, kept) in [
-        ("cp sur* /tmp; rm sur*", 5, "tmp/survey"),
-        ("mkdir ~/raw; cp sur* ~/raw; rm sur*", 1, "home/raw/survey"),
-        ("cp sur* /tmp; rm sur*; exit 3", 3, "tmp/survey"),
-        ("cp sur* /tmp; rm sur*; kill -9 $$", 1, "tmp/survey"),
-        ("mv sur* /tmp", 5, "moved/survey"),
-        ("mkdir ~/raw; mv sur* ~/raw", 1, "moved/survey"),
-        ("mv sur* $TMPDIR", 0, "moved/survey"),
-        ("mv sur* /dev/shm; echo new >survey; exit 3", 3, "moved/survey"),
-        ("mv sur* $TMPDIR; gzip $TMPDIR/sur*; kill -9 $$", 1, "moved/survey"),
+        ("mv sur* /tmp", 5, "tmp/survey"),
+        ("mkdir ~/raw; mv sur* ~/raw", 1, "home/raw/survey"),
+        ("mv sur* /tmp; exit 3", 3, "tmp/survey"),
+        ("mv sur* /tmp; kill -9 $$", 1, "tmp/survey"),
+        ("mv sur* $TMPDIR; [ -z \"$(find . -type f)\" ]", 0, "TMPDIR/survey"),
+        ("mv sur* $TMPDIR; mv $TMPDIR/survey $TMPDIR/survey.old; exit 3", 3, "TMPDIR/survey.old"),
     ] {
         user.run("rm -rf run; mkdir run; echo shots >run/survey");
         let said = user.run(&format!("cd run; {job} '{script}' 2>&1; echo $?"));
@@ -147,7 +144,7 @@ fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folde
     assert_eq!(found, format!("700\n{}\n1\n", 99 << 20));
     let sound = "echo 1 | tee $TMPDIR/scratch ~/.lesshst >result; : >/tmp/lock";
     assert_eq!(user.run(&format!("mkdir sound; cd sound; {job} '{sound}' && ls")), "result\n");
-    // A job that succeeds has meant to bring a file back, or to remove its copy too.
+    // Nothing is kept of a file that has been brought back, or removed there too.
     for (then, left) in
         [("echo 1 >$TMPDIR/log; mv $TMPDIR/result .", "result\n"), ("rm $TMPDIR/res*", "")]
     {
@@ -157,7 +154,7 @@ fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folde
 }
 
 #[test]
-fn a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel_or_the_node() {
+fn a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel() {
     let user = User::at("north");
     let fill = "rm -rf left-by-job-*; mkdir shots; seq 300 | split -l 1 - shots/";
     let count = |kept: &str| user.run(&format!("cat {kept}/shots/* 2>/dev/null | wc -l"));
@@ -169,17 +166,14 @@ fn a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel_or_the_nod
         job
     };
     for (id, script, kept) in [
-        ("copied", "cp -r shot[s] /tmp; rm -r shot[s]", "left-by-job-*/tmp"),
-        ("moved", "mv shot[s] $TMPDIR", "left-by-job-*/moved"),
+        ("own", "mv shot[s] /tmp", "left-by-job-*/tmp"),
+        ("moved", "mv shot[s] $TMPDIR", "left-by-job-*/TMPDIR"),
     ] {
         let mut job = start(id, script);
         user.run(&format!("gridspan cancel {id}"));
         job.expect_exit(1);
         wait_until(id, || count(kept) == "300\n");
     }
-    let _job = start("dead", "mv shot[s] /tmp");
-    user.lab.event(r#"{ do = "kill", what = "nodes", site = "north", fraction = 1.0 }"#);
-    assert_eq!(count(".left-by-job-*/moved"), "300\n");
 }
 
 #[test]

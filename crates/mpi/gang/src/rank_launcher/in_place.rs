@@ -22,12 +22,8 @@ use crate::{pin, tasks::blocking};
 const MOST_WITHHELD: usize = 1000;
 
 /// Opens to the ranks the folders that their user has marked, and so may write.
-/// Returns those that they may change, of which the working directory is the first.
-pub async fn grant(
-    launcher: &RankLauncher,
-    terms: &InPlace,
-    policy: &mut Policy,
-) -> Result<Vec<File>> {
+/// Returns the working directory.
+pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy) -> Result<File> {
     let name = launcher.spec.work.mark.clone().context("the job's folders are not marked")?;
     let folders = [&terms.writable[..], &terms.readable].concat();
     for folder in &folders {
@@ -40,11 +36,11 @@ pub async fn grant(
     }
     let marks = Marks { folders: folders.clone(), name: name.clone(), user: launcher.spec.owner };
     let pinned = blocking(move || pin(&marks)).await;
-    let (pinned, mut opened): (_, Vec<_>) =
+    let (pinned, opened): (_, Vec<_>) =
         pinned.context("this node does not see the job's folders")?.into_iter().unzip();
     policy.pinned = pinned;
-    opened.truncate(terms.writable.len());
-    ensure!(!opened.is_empty(), "the job has no working directory");
+    let directory = opened.into_iter().next().filter(|_| !terms.writable.is_empty());
+    let directory = directory.context("the job has no working directory")?;
     // The node's account may see keys that the user, who has looked too, does not.
     let writable = terms.writable.clone();
     if let Some(folder) =
@@ -62,7 +58,7 @@ pub async fn grant(
     }
     policy.writable.extend(terms.writable.iter().cloned());
     policy.readable.extend(terms.readable.iter().cloned());
-    Ok(opened)
+    Ok(directory)
 }
 
 /// Keeps from the ranks what the account that made the `mark` could not read or change itself.

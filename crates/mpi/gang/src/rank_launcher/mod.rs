@@ -10,7 +10,6 @@ mod folder;
 mod in_place;
 mod listing;
 mod node;
-mod originals;
 #[cfg(feature = "planted")]
 mod planted;
 mod printing;
@@ -292,8 +291,8 @@ impl RankLauncher {
     }
 
     /// Called when the ranks have ended.
-    async fn publish_files(&self, have_succeeded: bool) {
-        rescue::run(self, have_succeeded).await;
+    async fn publish_files(&self) {
+        rescue::run(self).await;
         if let Some(folder) = self.folder.get() {
             let is_cancelled = self.is_cancelled().await;
             // A file that was cut short in `$TMPDIR` may have been moved into the folder.

@@ -70,7 +70,7 @@ pub async fn run(
     while tasks.next().await.is_some() {}
     launcher.stop.cancelled().await;
     reads::note_stop(launcher);
-    launcher.publish_files(false).await;
+    launcher.publish_files().await;
     super::snapshots::list_strays(launcher).await;
     launcher.say(FromRankLauncher::Stopped).await;
     std::future::pending().await
@@ -152,8 +152,7 @@ async fn run_ranks<'a>(
         ranks.check_all_called_init().await;
     }
     drop(charge);
-    let have_succeeded = ranks.stages.values().all(|&stage| stage == Stage::Exited);
-    tokio::join!(launcher.publish_files(have_succeeded), reads::finish(launcher, sandbox));
+    tokio::join!(launcher.publish_files(), reads::finish(launcher, sandbox));
     let waiting = lock(&launcher.waiting).values().copied().sum();
     launcher.say(FromRankLauncher::Finished(waiting)).await;
     Ok(())

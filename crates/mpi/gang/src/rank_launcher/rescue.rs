@@ -1,38 +1,44 @@
 //! Under `--in-place` a rank may have left the only copy of a file in its own `/tmp` or home. So
-//! whatever a job would be told that it has lost there is put in its working folder.
+//! whatever a job would be told that it has lost there is put in its working folder. So is what
+//! ranks have moved from the user's folders to `$TMPDIR`.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::BTreeSet,
+    ffi::OsStr,
     fs::File,
     io::{self, Read},
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    os::{
+        fd::OwnedFd,
+        unix::{ffi::OsStrExt, fs::MetadataExt},
+    },
     path::{Component, Path, PathBuf},
     sync::{Arc, Mutex},
 };
 
 use anyhow::{Context, Result};
-use gridspan_executor::sandbox::{Isolation, Sandbox, TEMPORARY_FOLDERS, View};
-use gridspan_rank::protocol::{IN_PLACE_VARIABLE, KEPT_VARIABLE, SCRATCH_VARIABLE};
+use gridspan_executor::sandbox::{Sandbox, View};
+use gridspan_rank::protocol::{IN_PLACE_VARIABLE, MOVES_VARIABLE};
 use rustix::fs::{Mode, OFlags, SeekFrom, fsync, mkdirat, openat, seek};
+use walkdir::WalkDir;
 
-use super::{
-    RankLauncher,
-    originals::{self, End, likeness},
-    private::PrivateFolders,
-    scratch::Scratch,
-    snapshots::print_note,
-};
+use super::{RankLauncher, private::PrivateFolders, scratch::Scratch, snapshots::print_note};
 use crate::{lock, tasks::blocking};
+
+/// The name of the list in `$TMPDIR`.
+const MOVES: &str = ".gridspan-moves";
+
+/// Room for a million paths.
+const MAX_LIST_BYTES: u64 = 256 << 20;
 
 /// Where one node's ranks leave files, and where those go.
 pub struct Rescue {
-    /// The working directory and the shares, as they were opened when their marks were checked.
-    folders: Vec<File>,
+    /// The working directory, as it was opened when its mark was checked.
+    directory: File,
     name: PathBuf,
     private: Arc<PrivateFolders>,
     view: View,
     /// The sandbox's folders lie in this, and would go with it.
-    _scratch: Arc<Scratch>,
+    scratch: Arc<Scratch>,
     /// The ranks' own names of the files that have been taken in hand. It is locked while any are.
     taken: Mutex<BTreeSet<PathBuf>>,
 }
@@ -44,50 +50,50 @@ pub struct LastRescue(pub Arc<Rescue>, pub Arc<Sandbox>);
 impl Rescue {
     pub fn new(
         launcher: &RankLauncher,
-        folders: Vec<File>,
+        directory: File,
         private: Arc<PrivateFolders>,
         view: View,
     ) -> Self {
         let (gang, rank) = (launcher.gang, launcher.spec.ranks.keys().next().unwrap_or(&0));
         let name = format!("left-by-job-{}.{}-rank-{rank}", gang.job.0, gang.incarnation.0).into();
-        let _scratch = launcher.scratch.clone();
-        Self { folders, name, private, view, _scratch, taken: Mutex::default() }
+        let scratch = launcher.scratch.clone();
+        Self { directory, name, private, view, scratch, taken: Mutex::default() }
     }
 
-    /// What the ranks' library needs to keep the originals of the files that they move to scratch.
-    pub fn variables(&self, launcher: &RankLauncher, sandbox: &Sandbox) -> [(String, String); 3] {
-        let lines = |folders: &[PathBuf]| {
-            Vec::from_iter(folders.iter().map(|folder| folder.to_string_lossy())).join("\n")
+    /// What the ranks' library needs to list the files that they move to `$TMPDIR`.
+    pub fn variables(&self, launcher: &RankLauncher) -> [(String, String); 2] {
+        let users = launcher.spec.work.in_place.iter().flat_map(|terms| &terms.writable);
+        let users = Vec::from_iter(users.map(|folder| folder.to_string_lossy())).join("\n");
+        let list = self.scratch.temporary().join(MOVES).display().to_string();
+        [(IN_PLACE_VARIABLE.into(), users), (MOVES_VARIABLE.into(), list)]
+    }
+
+    /// The name and the path of each of those, also if it has since been given an ending such as `.gz`.
+    fn moved_files(&self) -> Vec<(PathBuf, PathBuf)> {
+        let (temporary, mut list) = (self.scratch.temporary(), Vec::new());
+        let Ok(file) = self.view.open(&temporary.join(MOVES)) else { return Vec::new() };
+        let _ = file.take(MAX_LIST_BYTES).read_to_end(&mut list);
+        let places = list.split(|&byte| byte == 0).map(|path| Path::new(OsStr::from_bytes(path)));
+        let places = BTreeSet::from_iter(places);
+        let is_listed =
+            |path: &Path| places.contains(path) || places.contains(&*path.with_extension(""));
+        let entries = WalkDir::new(&temporary).follow_root_links(false).into_iter().flatten();
+        let named = |path: PathBuf| {
+            let inside = path.strip_prefix(&temporary).ok()?;
+            let name = Path::new("TMPDIR").join(inside);
+            let is_moved = path.ancestors().take(inside.iter().count()).any(is_listed);
+            is_moved.then_some((name, path))
         };
-        let mut scratch = vec![launcher.scratch.root().into(), sandbox.home(), sandbox.temporary()];
-        if launcher.node.isolation == Isolation::Namespaces {
-            scratch.extend(TEMPORARY_FOLDERS.map(PathBuf::from));
-        }
-        let users = launcher.spec.work.in_place.as_ref().map(|terms| lines(&terms.writable));
-        [
-            (IN_PLACE_VARIABLE.into(), users.unwrap_or_default()),
-            (SCRATCH_VARIABLE.into(), lines(&scratch)),
-            (KEPT_VARIABLE.into(), originals::hidden(&self.name)),
-        ]
+        entries.filter_map(|entry| named(entry.into_path())).collect()
     }
 
     /// Returns whether anything has been kept. One file that cannot be does not cost the others.
-    fn keep(&self, have_succeeded: bool) -> Result<bool> {
+    fn keep(&self) -> Result<bool> {
         let mut taken = lock(&self.taken);
-        let end = match have_succeeded {
-            true => End::Succeeded { has_emptied_scratch: self.private.sizes_left().is_empty() },
-            false => End::Unfinished,
-        };
-        let (mut moved, mut outcome) = (HashSet::new(), Ok(()));
-        for folder in &self.folders {
-            let settled = originals::settle(folder, &self.name, end).map(|kept| moved.extend(kept));
-            outcome = outcome.and(settled.with_context(|| originals::hidden(&self.name)));
-        }
-        let mut has_kept = !moved.is_empty();
-        for (name, path) in self.private.files() {
+        let (mut has_kept, mut outcome) = (false, Ok(()));
+        for (name, path) in self.moved_files().into_iter().chain(self.private.files()) {
             let Ok(about) = path.symlink_metadata() else { continue };
-            let is_new = about.is_file() && about.len() > 0 && taken.insert(name.clone());
-            if is_new && likeness(&path, &about).is_none_or(|file| !moved.contains(&file)) {
+            if about.is_file() && about.len() > 0 && taken.insert(name.clone()) {
                 let to = self.name.join(kept_name(&name));
                 let copied = self.view.open(&path).and_then(|from| self.copy(from, &path, &to));
                 outcome = outcome.and(copied.with_context(|| to.display().to_string()));
@@ -103,7 +109,7 @@ impl Rescue {
         let enter = |folder: &OwnedFd, name: &Path| {
             openat(folder, name, flags | OFlags::DIRECTORY, Mode::empty())
         };
-        let mut folder = enter(&self.folders[0].try_clone()?.into(), ".".as_ref())?;
+        let mut folder = enter(&self.directory.try_clone()?.into(), ".".as_ref())?;
         let depth = to.iter().count() - 1;
         for (level, name) in to.iter().take(depth).enumerate() {
             // The first two levels are no folders that ranks have made.
@@ -134,7 +140,7 @@ impl Drop for LastRescue {
         sandbox.kill_all();
         let _ = std::thread::Builder::new().spawn(move || {
             sandbox.wait_until_empty();
-            if let Err(error) = rescue.keep(false) {
+            if let Err(error) = rescue.keep() {
                 tracing::warn!("not all that ranks left in /tmp or at home is kept: {error:#}");
             }
         });
@@ -169,10 +175,10 @@ fn kept_name(name: &Path) -> PathBuf {
 }
 
 /// The ranks have ended.
-pub async fn run(launcher: &RankLauncher, have_succeeded: bool) {
+pub async fn run(launcher: &RankLauncher) {
     let Some(rescue) = launcher.rescue.get().cloned() else { return };
     let name = rescue.name.display().to_string();
-    let note = match blocking(move || rescue.keep(have_succeeded)).await {
+    let note = match blocking(move || rescue.keep()).await {
         Ok(false) => return,
         Ok(true) => format!("what ranks left in folders that go with the job is kept in {name}"),
         Err(why) => format!("not all that ranks left in /tmp or at home is kept: {why:#}"),

@@ -132,9 +132,9 @@ impl Workspace {
                 .insert(program, Program::locate(launcher, words, search_path, &directory).await?);
         }
         let sandbox = Arc::new(sandbox);
-        let _rescue = in_place.map(|folders| {
-            let rescue = Rescue::new(launcher, folders, private.clone(), sandbox.view().clone());
-            environment.extend(rescue.variables(launcher, &sandbox));
+        let _rescue = in_place.map(|directory| {
+            let rescue = Rescue::new(launcher, directory, private.clone(), sandbox.view().clone());
+            environment.extend(rescue.variables(launcher));
             LastRescue(launcher.rescue.get_or_init(|| rescue.into()).clone(), sandbox.clone())
         });
         Ok(Self { programs, environment, directory, _rescue, sandbox, slots: Vec::new() })
