@@ -225,6 +225,11 @@ fn no_nodes_are_asked_for_a_waiting_job_nor_at_once_by_a_new_leader() {
     let start = "exec gridspan node --data $GRIDSPAN_HOME.data --cores 1 --tag used 2>/dev/null";
     world.adopt(node, world.shell(node, start).spawn().unwrap());
     wait_for_a_review(&world, "1");
+    // Nodes are asked for only once two reviews running have wanted them.
+    world.kill(node);
+    wait_for_a_review(&world, "0");
+    world.adopt(node, world.shell(node, start).spawn().unwrap());
+    wait_for_a_review(&world, "1");
     assert!(!world.path("used").exists(), "the earlier leader's request may still be under way");
 }
 

@@ -72,6 +72,8 @@ pub struct Context {
     pub home: Home,
     /// For files that need not outlive the process. It is emptied at each start.
     pub data: PathBuf,
+    /// The batch script for nodes. It outlives the process, and its date is that of the last `submit`.
+    nodes_script: PathBuf,
     pub store: Store,
     site_proxies: SiteProxies,
     folder_clients: base::Clients,
@@ -134,6 +136,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         fabric,
         home,
         data,
+        nodes_script: folder.join(".gridspan-nodes.sbatch"),
         site_proxies: SiteProxies::default(),
         folder_clients: <_>::default(),
         scheduler: watch::Sender::default(),

@@ -25,9 +25,6 @@ use crate::gateway::{Context, relay};
 pub const NODES_SCRIPT: &str =
     include_str!("../../../../../../packaging/services/gridspan-nodes.sbatch");
 
-/// In the data folder, where it is written before each `submit`.
-const SCRIPT_NAME: &str = "gridspan-nodes.sbatch";
-
 const INTERVAL: Duration = Duration::from_secs(2);
 
 /// A batch system serves a whole centre, so it is asked no more often than this.
@@ -107,7 +104,7 @@ async fn handover(context: &Context, is_first_leader: bool) -> Duration {
     if !is_first_leader && !super::all_partners(context).is_empty() {
         return COMMAND_PATIENCE;
     }
-    let written = tokio::fs::metadata(context.data.join(SCRIPT_NAME)).await;
+    let written = tokio::fs::metadata(&context.nodes_script).await;
     let Ok(last_submit) = written.and_then(|about| about.modified()) else { return Duration::ZERO };
     COMMAND_PATIENCE.saturating_sub(last_submit.elapsed().unwrap_or_default())
 }
@@ -186,8 +183,8 @@ impl Requester {
         let order = Amendment::Invite { site, invitee: Invitee::Nodes, valid_for: INVITATION_LIFE };
         let invited = gridspan_identity::request_amendment(&context.home, order, INTERVAL);
         let invitation = invited.await?.context("the gateway has made no invitation")?;
-        let script = context.data.join(SCRIPT_NAME);
-        tokio::fs::write(&script, NODES_SCRIPT).await.context("cannot write the batch script")?;
+        let script = &context.nodes_script;
+        tokio::fs::write(script, NODES_SCRIPT).await.context("cannot write the batch script")?;
         let tags = self.allocation.resources(<_>::default()).tags;
         let tags = String::from_iter(tags.iter().map(|tag| format!(" --tag={tag}")));
         let options = format!("--idle-limit={}s{tags}", self.allocation.idle_limit_s);
