@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use gridspan_model::workload::Victim;
+
 use super::{
     mishaps::{counting, under_every_pair},
     *,
@@ -106,6 +108,19 @@ fn so_is_one_whose_nodes_all_restart_at_one_instant() {
             true => world.fails_naming("a", 60.0),
             false => assert_eq!(world.is_right_within(60.0), Ok(())),
         }
+    }
+}
+
+#[test]
+fn so_is_one_that_is_changing_its_leader() {
+    for tenths in 0..50 {
+        let mut world = consortium(&[4, 4, 0], 1);
+        world.alter(0, write_rubbish);
+        let leader = world.victims(Victim::Leader, Some(world.topology.sites[1].name), None);
+        world.pause_all(leader, Some(seconds(6.0)));
+        world.run_for(seconds(f64::from(tenths) / 10.0));
+        verified(100.0, 2, 0.01).follow(&mut world);
+        world.fails_naming("a", 30.0);
     }
 }
 
