@@ -6,8 +6,8 @@
 
 **Cause.** The two were described alike, so the first one's headers led.
 
-**Fix.** The description says if the binary header lacks the length or the interval. Headers that have it then lead.
+**Fix.** The description says if the binary header lacks the length or the interval. It also says if traces leave one to that header, and only then do later headers lead. A first version let them lead whenever they had more, which changed sound files' text headers.
 
 **Test.** `a_binary_header_that_lacks_a_figure_does_not_stand_before_traces_that_may_need_it` in `crates/api/seismic/tests/headers.rs`.
 
-**Cost.** Two outputs are refused if each one's binary header lacks a figure that the other's has.
+**Cost.** Two outputs are refused if each one's binary header lacks a figure that the other's traces need.

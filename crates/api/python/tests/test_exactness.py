@@ -563,6 +563,7 @@ def test_kernels_do_not_share_the_numbers_of_a_generator_that_was_given_none_to_
 
 
 COMPILED_WIPES = ["ctypes.CDLL(None).fopen(b{!r}, b'w')", "ctypes.CDLL(None).system(b'rm {0}; touch {0}')"]
+COMPILED_WIPES += ["ctypes.CDLL(None).system(b'draft=$(mktemp {0}.XXXX) && mv $draft {0}')"]
 
 
 @pytest.mark.parametrize("wipe", ["os.truncate({!r}, 0)", "os.system(': > {}')", "os.popen(': > {}').read()", *COMPILED_WIPES])
@@ -586,7 +587,7 @@ def test_compiled_code_spares_the_user_s_files_without_landlock(wipe, tmp_path):
         )
         done = run(tmp_path, script, files, PYTHONPATH=str(tmp_path / "site"))
         assert Path(log.name).read_text() == "work"
-        assert f"compiled code opens {log.name}" in done.stderr
+        assert f"compiled code opens {Path.home().resolve()}" in done.stderr
 
 
 def test_a_method_named_eval_does_not_tie_a_job_to_the_script_s_names(tmp_path):

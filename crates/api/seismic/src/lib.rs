@@ -25,7 +25,7 @@ mod traces;
 
 pub use error::Error;
 pub use key::{Key, Value};
-pub use likeness::{Body, are_alike, begins_as_segy, body, positions};
+pub use likeness::{Body, are_alike, begins_as_segy, body, positions, with_traces_of};
 pub use samples::{Separated, has_dead_traces, join, revive, separate};
 pub use scan::{By, Layout, Run, each_trace, first_key, scan, scan_with_keys};
 pub use segy::{ChunkHeaders, chunk_headers};

@@ -16,9 +16,14 @@ const PLACES: [&str; 4] = ["bins", "receivers", "sources", "offsets"];
 const UNLESS_STATED: &str = " samples unless they say otherwise";
 
 /// What ends the words for a file whose binary header leaves a figure to the traces' own. It cannot
-/// stand before traces that may leave that figure to theirs.
+/// stand before traces that leave that figure to theirs, whose words end in one of [`NEEDED`].
 const UNSTATED: [&str; 2] =
     [", with no length in the binary header", ", with no interval in the binary header"];
+
+const NEEDED: [&str; 2] = [
+    ", with the length only in the binary header",
+    ", with the interval only in the binary header",
+];
 
 /// One of [`PLACES`], over a file's traces.
 ///
@@ -136,6 +141,7 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
     // The least and the most of the traces' lengths, their intervals, and the file's interval.
     let mut spans = None;
     let mut needs_fixed_length = false;
+    let mut needs = [false; NEEDED.len()];
     while let Some(trace) = match traces.next() {
         Err(Error::NoTraces) => None,
         next => next?,
@@ -143,7 +149,9 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
         body.traces.end += trace.bytes;
         let [own, of_file] = Meaning::new(&shape, trace.headers).intervals();
         // In a file whose traces have junk for a length, their intervals are junk too.
-        let stated = Sampling::of(shape.order, trace.headers).samples;
+        let Sampling { samples: stated, interval } = Sampling::of(shape.order, trace.headers);
+        needs[0] |= stated == 0 && shape.samples != 0;
+        needs[1] |= interval == 0 && shape.interval != 0.0;
         let is_belied = shape.fixed_length && ![0, trace.samples].contains(&stated);
         needs_fixed_length |= is_belied;
         let numbers = [trace.samples as f64, if is_belied { of_file } else { own }, of_file];
@@ -172,8 +180,10 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
         }
         // The greatest interval is zero if no trace states one either.
         let lacks = [shape.samples == 0, shape.interval == 0.0 && spans[1][1] != 0.0];
-        let lacking = UNSTATED.into_iter().zip(lacks).filter(|&(_, lacks)| lacks && !shape.is_su());
-        words.extend(lacking.map(|(figure, _)| figure));
+        let endings = UNSTATED.into_iter().zip(lacks).chain(NEEDED.into_iter().zip(needs));
+        words.extend(
+            endings.filter(|&(_, holds)| holds && !shape.is_su()).map(|(ending, _)| ending),
+        );
         words
     });
     Ok(body)
@@ -183,15 +193,25 @@ pub fn body(file: impl Read + Seek, format: Format) -> Result<Body, Error> {
 /// Descriptions that releases up to 0.5 stored have a word for the flag of a fixed length, which does
 /// not keep traces apart.
 pub fn are_alike(other: &str, leading: &str) -> bool {
-    if UNSTATED.iter().any(|figure| leading.contains(figure) && !other.contains(figure)) {
+    if UNSTATED
+        .iter()
+        .zip(NEEDED)
+        .any(|(lack, need)| leading.contains(lack) && other.contains(need))
+    {
         return false;
     }
     let [other, leading] = [other, leading].map(|words| {
-        UNSTATED
-            .iter()
-            .fold(words.replace("exactly ", ""), |words, figure| words.replace(figure, ""))
+        let endings = UNSTATED.iter().chain(&NEEDED);
+        endings.fold(words.replace("exactly ", ""), |words, ending| words.replace(ending, ""))
     });
     other == leading || Some(other) == of_usual_traces(&leading)
+}
+
+/// The words for a file that has the `leading` one's headers, and the `other`'s traces too.
+pub fn with_traces_of(leading: String, other: &str) -> String {
+    let added = NEEDED.into_iter().filter(|need| other.contains(need) && !leading.contains(need));
+    let added = String::from_iter(added);
+    leading + &added
 }
 
 /// For a file whose traces vary in length, the words for some that all have its usual length.

@@ -270,7 +270,10 @@ fn a_binary_header_that_lacks_a_figure_does_not_stand_before_traces_that_may_nee
         let lacking = encoding(shots(leading(lacking), 1, 100, &[]));
         assert!(!gridspan_seismic::are_alike(&needing, &lacking), "{lacking}");
         assert!(gridspan_seismic::are_alike(&lacking, &needing), "{lacking}");
-        assert!(gridspan_seismic::are_alike(&lacking, &lacking));
+        let stating = encoding(shots(leading(&[(3221, 2, 100), REVISION_1]), 1, 100, &[]));
+        assert!(gridspan_seismic::are_alike(&stating, &lacking), "{lacking}");
+        let both = gridspan_seismic::with_traces_of(stating, &needing);
+        assert!(!gridspan_seismic::are_alike(&both, &lacking), "{both}");
     }
 }
 

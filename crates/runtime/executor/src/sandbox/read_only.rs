@@ -19,7 +19,7 @@ use super::{
 };
 
 /// `writable` are real paths. `note` is given each file whose bytes a refused call could have
-/// destroyed. Fails if this host cannot pass calls on, or if a sandbox has them already.
+/// destroyed, or the folder of such files. Fails if this host cannot pass calls on, or if a sandbox has them already.
 pub fn write_only_in(
     writable: Vec<PathBuf>,
     note: impl Fn(&Path) + Send + 'static,
@@ -55,6 +55,9 @@ fn judge(target: Target, writable: &[PathBuf], note: impl Fn(&Path)) -> Result<(
     }
     if target.change != Change::Makes && !target.appends() {
         note(&path);
+    } else if target.flags & libc::O_EXCL != 0 {
+        // It may be a draft, which would have been renamed over any file beside it.
+        path.parent().into_iter().for_each(note);
     }
     Err(if there.is_none() && target.change == Change::Removes {
         Errno::NOENT

@@ -46,7 +46,7 @@ pub(super) struct Target {
     pub(super) path: Result<PathBuf, Errno>,
     pub(super) change: Change,
     /// As `open` takes them.
-    flags: c_int,
+    pub(super) flags: c_int,
 }
 
 impl Target {

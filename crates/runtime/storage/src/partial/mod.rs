@@ -222,7 +222,10 @@ impl Partials {
                 Output::Traces { .. } => writer.append(&trace_headers::of_sum(parts)?)?,
                 _ => part.read(part.headers(), |bytes| writer.append(bytes))?,
             }
-            contents.likeness.clone_from(&part.contents().likeness);
+            let all = parts.iter().filter_map(|part| part.contents().likeness.as_deref());
+            let leading = part.contents().likeness.clone();
+            contents.likeness =
+                leading.map(|words| all.fold(words, gridspan_seismic::with_traces_of));
         }
         contents.inputs = parts.iter().map(|part| part.contents().inputs).sum();
         contents.first_nan = parts.iter().find_map(|part| part.contents().first_nan);
