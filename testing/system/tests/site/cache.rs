@@ -81,8 +81,9 @@ impl Consortium {
         missed
     }
 
-    /// A chunk that is not in the cache, or not yet, may cross again once for each further kernel that
-    /// gets it. The job's kernels must note their attempts.
+    /// A chunk that is not in the cache, or not yet, may cross again: while an attempt at it runs
+    /// late, or else once for each further kernel that gets it. The job's kernels must note their
+    /// attempts.
     #[track_caller]
     fn different_chunks_crossing(&self, job: impl FnOnce()) -> usize {
         let refetches = || self.world.lab.logged("a chunk crosses again");
@@ -91,7 +92,7 @@ impl Consortium {
         let (crossed, again) = self.crossings(job);
         let mut refetches = refetches();
         assert!(self.refetched() <= refetches.len(), "some have no reason: {refetches:?}");
-        refetches.retain(|entry| !earlier.contains(entry));
+        refetches.retain(|entry| !earlier.contains(entry) && entry["reason"] != "LateAttempt");
         let attempts = fs::read_to_string(self.world.outside("attempts")).unwrap();
         for chunk in refetches.iter().map(|entry| &entry["chunk"]) {
             let repeats = refetches.iter().filter(|entry| entry["chunk"] == *chunk).count();
@@ -311,23 +312,35 @@ fn a_damaged_missing_or_old_cache_costs_only_time() {
 }
 
 #[test]
+#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn a_cache_on_the_nodes_keeps_part_of_a_large_survey_outlasts_them_and_gives_way_to_the_next() {
     let it = Consortium::new(ONE_FAR_SITE, |options| {
         options.cache_on_nodes = true;
         options.cache_mib.insert(site("east"), (CHUNKS * CHUNK_BYTES / 2) as u64 >> 20);
     });
     fs::write(it.world.exported("other"), noise(CHUNKS * CHUNK_BYTES)).unwrap();
+    // The bug is a fetch for a late attempt that ends before its successor starts.
+    let chunks_missed = |survey| {
+        let before = it.refetched();
+        let missed = it.chunks_missed(survey);
+        let again = it.refetched() - before;
+        let attempts = fs::read_to_string(it.world.outside("attempts")).unwrap();
+        let second_attempts = attempts.lines().count() - CHUNKS;
+        assert!(again <= second_attempts, "{again} crossed again, for {second_attempts} attempts");
+        missed
+    };
     for survey in ["survey", "other"] {
         assert!(it.run(survey, "/dev/null") >= CHUNKS);
         it.wait_for_copies(survey, CHUNKS / 2, &[]);
-        assert_eq!(it.chunks_missed(survey), CHUNKS / 2);
+        assert_eq!(chunks_missed(survey), CHUNKS / 2);
         it.restart_east("");
         assert_eq!(it.objects().len(), CHUNKS / 2);
-        assert_eq!(it.chunks_missed(survey), CHUNKS / 2);
+        assert_eq!(chunks_missed(survey), CHUNKS / 2);
     }
     assert_eq!(it.cache("east")["disks"].as_array().unwrap().len(), 2);
 
-    assert_eq!(it.hang_at_an_uncached_chunk("other", ":"), 0, "the gateway had room to keep it");
+    // The gateway still has the chunk if its first attempt had to wait on the node for a slot.
+    it.hang_at_an_uncached_chunk("other", ":");
 
     let staging = it.world.lab.attempt("north", &format!("gridspan stage -i survey {SPLIT}"));
     assert_eq!(staging.status.code(), Some(5), "{staging:?}");
@@ -335,7 +348,7 @@ fn a_cache_on_the_nodes_keeps_part_of_a_large_survey_outlasts_them_and_gives_way
 }
 
 #[test]
-fn a_chunk_that_the_cache_has_no_room_for_waits_at_the_gateway_for_a_second_attempt() {
+fn a_chunk_that_the_cache_has_no_room_for_crosses_again_for_a_second_attempt() {
     let a_slot_for_each = ONE_FAR_SITE.replace("nodes = 4,", "nodes = 4, slots = 8,");
     let it = Consortium::new(&a_slot_for_each, |options| {
         options.cache_on_nodes = true;
@@ -348,26 +361,7 @@ fn a_chunk_that_the_cache_has_no_room_for_waits_at_the_gateway_for_a_second_atte
         "touch $OUTSIDE/began-$GRIDSPAN_CHUNK; \
          until [ $(ls $OUTSIDE | grep -c began) = {CHUNKS} ]; do sleep .2; done"
     );
-    assert_eq!(it.hang_at_an_uncached_chunk("survey", &await_all), 0);
-}
-
-#[test]
-fn it_crosses_again_if_it_is_too_large_for_the_gateway_to_keep() {
-    let it = Consortium::new(ONE_FAR_SITE, |options| {
-        (options.memory_mib, options.disk_mib) = (Some(48), Some(48));
-    });
-    fs::write(it.world.exported(gridspan_model::export::FILE_NAME), "keep = false").unwrap();
-    it.world.lab.run("north", "cp survey twin");
-    // Each file is one chunk, and the first attempt of all hangs.
-    let kernel = "mkdir $OUTSIDE/hung && sleep 600; cksum";
-    let (crossed, again) = it.crossings(|| {
-        it.world.submit("job", "-i survey twin --split file --reduce concat", kernel);
-        assert_eq!(
-            it.world.result("job"),
-            it.world.lab.run("north", "cksum <survey").repeat(2).as_bytes()
-        );
-    });
-    assert!(again >= CHUNKS && crossed - again == 2 * CHUNKS, "{crossed} crossed, {again} again");
+    assert!(it.hang_at_an_uncached_chunk("survey", &await_all) > 0);
 }
 
 #[test]

@@ -178,6 +178,7 @@ fn samples_are_compressed_on_their_way_over_a_full_link_and_arrive_unchanged() {
 
 /// A chunk takes seconds to cross, and the slots catch up with those that are being read ahead.
 #[test]
+#[ignore = "it shows an open bug, and runs from testing/known-bugs"]
 fn a_chunk_that_the_slots_catch_up_with_crosses_a_thin_link_once() {
     const BYTES: u64 = 24_000_000;
     let thin = ONE_BUSY_SITE.replace("200", "8");

@@ -14,7 +14,6 @@ mod oversized;
 mod placement;
 mod review;
 mod runs;
-mod spares;
 mod terms;
 #[cfg(test)]
 mod tests;
@@ -109,8 +108,6 @@ pub struct SiteJob {
     has_lost_chunks: bool,
     /// The retries and speculative attempts whose input is at the gateway.
     repeats: BTreeSet<Chunk>,
-    /// The running chunks whose input the gateway keeps although their nodes have it.
-    spares: BTreeSet<Chunk>,
     runs: Runs,
     candidates: [Candidates; 2],
     /// The node that got the latest first attempt.
@@ -178,7 +175,6 @@ impl SiteJob {
             is_crowded: false,
             has_lost_chunks: false,
             repeats: BTreeSet::new(),
-            spares: BTreeSet::new(),
             runs: Runs::default(),
             candidates: Default::default(),
             last_node: None,
@@ -271,7 +267,6 @@ impl SiteJob {
         self.unplaced = std::mem::take(&mut self.unplaced).with(&to_repeat).without(&exhausted);
         self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
         self.counts.waiting = self.unplaced.count() + self.runs.count();
-        self.review_spares(cx);
 
         let expected = |chunk| {
             [&self.unplaced, self.runs.chunks(), self.attempts.live_chunks()]

@@ -20,7 +20,6 @@ impl SiteJob {
         let hello = &cx.node_table.get(node).expect("only known nodes get chunks").hello;
         self.attempts.begin(cx.site.now, chunk, hello);
         cx.node_table.assign(node, &self.request, chunk);
-        self.spares.remove(&chunk);
         self.stop_waiting(chunk..chunk + 1);
     }
 
@@ -35,10 +34,7 @@ impl SiteJob {
 
     fn end_attempt(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) -> Option<Attempt> {
         self.dismiss_helpers(cx, chunk, node);
-        let attempt = self.attempts.end(chunk, node)?;
-        cx.node_table.end(node, cx.job, chunk);
-        self.release_spare(cx, chunk);
-        Some(attempt)
+        self.attempts.end(chunk, node).inspect(|_| cx.node_table.end(node, cx.job, chunk))
     }
 
     /// Stops an attempt, which is nobody's fault. The chunk waits again unless it is not needed.
@@ -78,7 +74,7 @@ impl SiteJob {
             let took = cx.site.now - attempt.since;
             self.loading_time = took.min(self.loading_time + took / LOADING_INERTIA);
             if self.attempts.live_at(chunk).count() == 1 && !self.unplaced.contains(chunk) {
-                self.spare_or_release(cx, chunk);
+                self.prefetcher.release(cx, chunk);
             }
         }
     }
