@@ -234,9 +234,14 @@ def test_each_chunk_gets_its_box_and_an_edit_is_computed_alone(local):
         assert (result["image"][:, 5:] == model[:, 5:]).all() and not result["image"][:, :5].any()
         return result["started"]
 
-    first = run()
+    began = time.time()
+    run()
     model[13, 20] = -1
-    assert list(numpy.flatnonzero(run() != first)) == (list(range(10)) if local else [3])
+    # A slow chunk may have run twice, and the attempt that is kept need not be the one in the first result.
+    edited = time.time()
+    started = run()
+    assert list(numpy.flatnonzero(started > edited)) == (list(range(10)) if local else [3])
+    assert began < started.min() and started.max() < time.time()
 
 
 def test_a_retry_attaches_whatever_the_order_of_its_sets():
