@@ -7,7 +7,7 @@ import dis
 import fnmatch
 import functools
 import hashlib
-import importlib.util
+import importlib.machinery
 import itertools
 import os
 import re
@@ -193,7 +193,8 @@ def _is_a_package_s(variable: str) -> bool:
     if not ("_" in variable and package.isidentifier()) or package in _STANDARD:
         return False
     # A folder that merely has this name is no package. The function may import one that the program has not.
-    return package in sys.modules or getattr(importlib.util.find_spec(package), "origin", None) is not None
+    # Other finders are not asked, since setuptools' takes a look for `pip` as a reason to switch itself off.
+    return package in sys.modules or getattr(importlib.machinery.PathFinder.find_spec(package), "origin", None) is not None
 
 
 def _script() -> str:

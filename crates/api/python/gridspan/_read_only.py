@@ -64,7 +64,9 @@ def endangered() -> list[str]:
     # Such a kernel has these of its own, and a home too, in whose hidden folders libraries keep their caches.
     harmless = f"{os.path.realpath(os.path.expanduser('~'))}/.", *_prefixes(["/tmp", "/var/tmp", "/var/cache"])
     paths = {f"{os.fspath(path)}/" for path in _native.spared_files()}
-    return sorted(path[:-1] for path in paths if not path.startswith(harmless) and "/__pycache__/" not in path)
+    # Git takes a lock in its folder even to tell a version.
+    own = "/__pycache__/", "/.git/"
+    return sorted(path[:-1] for path in paths if not path.startswith(harmless) and not any(it in path for it in own))
 
 
 def require_landlock(files: Sequence[str]) -> None:

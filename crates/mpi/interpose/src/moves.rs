@@ -17,7 +17,7 @@ static FOLDERS: OnceLock<Folders> = OnceLock::new();
 
 struct Folders {
     users: Vec<PathBuf>,
-    /// It lies in `$TMPDIR`.
+    /// Its path is that of `$TMPDIR`, with an extension.
     list: PathBuf,
 }
 
@@ -37,7 +37,8 @@ pub fn note(from: Name, to: Name) -> io::Result<()> {
     let Some(folders) = FOLDERS.get().filter(|_| !is_within_a_folder) else { return Ok(()) };
     let (Some(from), Some(to)) = (real_path(from), real_path(to)) else { return Ok(()) };
     let is_users = folders.users.iter().any(|folder| from.starts_with(folder));
-    let is_to_scratch = to.ancestors().skip(1).any(|above| Some(above) == folders.list.parent());
+    let temporary = folders.list.with_extension("");
+    let is_to_scratch = to.ancestors().skip(1).any(|above| above == temporary);
     // `mv` begins by trying the name of the folder that it moves a file into.
     if is_users && is_to_scratch && (from.is_dir() || !to.is_dir()) {
         let mut list = File::options().append(true).create(true).open(&folders.list)?;

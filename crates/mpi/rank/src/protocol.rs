@@ -25,7 +25,7 @@ pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
 pub const COPY_VARIABLE: &str = "GRIDSPAN_FOLDER_COPY";
 /// Under `--in-place`: the user's folders that ranks may change, one a line.
 pub const IN_PLACE_VARIABLE: &str = "GRIDSPAN_IN_PLACE";
-/// Under `--in-place`: the file in `$TMPDIR` that lists the paths there to which ranks have moved
+/// Under `--in-place`: the file beside `$TMPDIR` that lists the paths in it to which ranks have moved
 /// the user's files. A zero byte ends each.
 pub const MOVES_VARIABLE: &str = "GRIDSPAN_IN_PLACE_MOVES";
 /// The site whose disks the shared folder shows.

@@ -171,12 +171,12 @@ impl Runner {
         stderr: String,
     ) -> Result<String, Error> {
         let written = output.metadata()?;
-        kernel.has_written |= written.len() > 0 || gridspan_kernel::is_declared_empty(&written);
+        kernel.has_written |= written.len() > 0;
+        let is_message = kernel.has_written || gridspan_kernel::is_declared_empty(&written);
         match kernel.process.take_stdout() {
             Stdout::Nothing => Ok(stderr),
             Stdout::Text => {
-                task.has_only_printed
-                    .store(!kernel.has_written, std::sync::atomic::Ordering::Relaxed);
+                task.has_only_printed.store(!is_message, std::sync::atomic::Ordering::Relaxed);
                 Ok(stderr)
             }
             Stdout::Data => Err(Error::Kernel(with_stderr(STRAY_OUTPUT, &stderr))),

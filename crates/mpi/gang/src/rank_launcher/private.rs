@@ -87,7 +87,8 @@ impl PrivateFolders {
             .ranks
             .keys()
             .flat_map(|&rank| [scratch.checkpoint(rank), scratch.directory(rank)]);
-        let mut exempt: BTreeSet<_> = checkpoints.chain([scratch.temporary()]).collect();
+        let mut exempt: BTreeSet<_> =
+            checkpoints.chain([scratch.temporary(), scratch.moves()]).collect();
         let mut folders =
             vec![(scratch.root().to_owned(), "..".into()), (home.clone(), "~".into())];
         let temporary = sandbox.view().temporary().to_owned();

@@ -24,9 +24,6 @@ use walkdir::WalkDir;
 use super::{RankLauncher, private::PrivateFolders, scratch::Scratch, snapshots::print_note};
 use crate::{lock, tasks::blocking};
 
-/// The name of the list in `$TMPDIR`.
-const MOVES: &str = ".gridspan-moves";
-
 /// Room for a million paths.
 const MAX_LIST_BYTES: u64 = 256 << 20;
 
@@ -64,14 +61,14 @@ impl Rescue {
     pub fn variables(&self, launcher: &RankLauncher) -> [(String, String); 2] {
         let users = launcher.spec.work.in_place.iter().flat_map(|terms| &terms.writable);
         let users = Vec::from_iter(users.map(|folder| folder.to_string_lossy())).join("\n");
-        let list = self.scratch.temporary().join(MOVES).display().to_string();
+        let list = self.scratch.moves().display().to_string();
         [(IN_PLACE_VARIABLE.into(), users), (MOVES_VARIABLE.into(), list)]
     }
 
     /// The name and the path of each of those, also if it has since been given an ending such as `.gz`.
     fn moved_files(&self) -> Vec<(PathBuf, PathBuf)> {
         let (temporary, mut list) = (self.scratch.temporary(), Vec::new());
-        let Ok(file) = self.view.open(&temporary.join(MOVES)) else { return Vec::new() };
+        let Ok(file) = self.view.open(&self.scratch.moves()) else { return Vec::new() };
         let _ = file.take(MAX_LIST_BYTES).read_to_end(&mut list);
         let places = list.split(|&byte| byte == 0).map(|path| Path::new(OsStr::from_bytes(path)));
         let places = BTreeSet::from_iter(places);

@@ -42,6 +42,11 @@ impl Scratch {
         self.root.path().join(".tmp")
     }
 
+    /// Where ranks list what they move to `$TMPDIR`. They find that by leaving out its extension.
+    pub fn moves(&self) -> PathBuf {
+        self.temporary().with_extension("moves")
+    }
+
     pub fn private(&self) -> &Path {
         self.private.path()
     }

@@ -136,7 +136,7 @@ pub async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         fabric,
         home,
         data,
-        nodes_script: folder.join(".gridspan-nodes.sbatch"),
+        nodes_script: std::path::absolute(&folder)?.join(".gridspan-nodes.sbatch"),
         site_proxies: SiteProxies::default(),
         folder_clients: <_>::default(),
         scheduler: watch::Sender::default(),
