@@ -218,3 +218,4 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Three ways to the user's files, and one way back](three-ways-to-the-users-files.md)
 - [Keeping what a kernel compiles](compiled-code.md)
 - [Sharing a GPU](sharing-a-gpu.md)
+- [Where the documents disagreed, and the promises that were weakened](where-the-documents-disagreed.md)

@@ -46,4 +46,4 @@ That failure's logs also show 128 chunks of one job that crossed again with no a
 - A repeat for a late attempt is excused even if no further kernel starts, which is the set-aside bug below. Only `chunks_missed` bounds their number. Counts of zero stay exact.
 - A stall of some seconds changes a site's leader, and tests with exact counts do not allow for that.
 - Six tests inject a fault in no observed phase, and pass if it misses: two in `kept_work.rs`, and one each in `many_files.rs`, `sharing.rs`, `sick.rs` and `cache.rs`. They cannot fail a run for it.
-- Two tests were set aside, since a gateway let go of a chunk once its node had it. [It now keeps running chunks while it has room](bugs/chunk-crosses-again-for-an-attempt-that-never-starts.md), and a repeat for a late attempt is no longer excused.
+- Two tests are still set aside. A gateway lets go of a chunk once its node has it, so a speculative attempt must fetch it again, perhaps in vain. [Keeping running chunks was tried, and undone](bugs/chunk-crosses-again-for-an-attempt-that-never-starts.partly.md).

@@ -7,7 +7,10 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `damaged_copies_are_pieced_together_over_slow_links_too` | once, at a load of 300 | **Not found.** The scheduler did not answer a fetch twice within 5 s, over full links of 10 Mb/s, and was not deposed. The stalled `ring` night ends with the same words. [The queue on the way back](the-queue-on-the-way-back.md) may be the cause. | It runs in the quiet lane, and the limit of 5 s is gone. |
 | `links_choked_in_mid_reduce…` | once, after 20 clean runs and one more | **Not found.** [The fix of Raft's patience](a-queue-that-the-receiver-sees.md) is not enough at 1 Mb/s. | [Control now passes such links](control-always-passes.md). It is back, after 21 clean runs. |
 | two tests of `gridspan.Lab` | always | Nodes had begun to refuse an export above their keys, and `$TMPDIR` lay in it. | The lab puts its folder elsewhere. |
-| `slow_gateways_are_named_as_the_limit` | twice beside other labs, and once beside builds | A known bug. | It runs alone. |
+| `slow_gateways_are_named_as_the_limit` | twice beside other labs, and once beside builds | A known bug. | It ran alone, and failed once there too. [Fixed](bugs/the-gateways-test-names-another-limit-on-a-busy-machine.md). |
+| `test_each_chunk_gets_its_box…` | once, at a load of 120 | Its kernel writes the time, and a slow chunk ran twice. The first result had one attempt, and the work that was kept had the other. | It demands that only the edited chunk began after the edit, and that all others began in the first run. |
+| `no_nodes_are_asked_for_a_waiting_job…` | once, at a load of 200 | [A product bug](bugs/restarted-gateway-asks-for-nodes-beside-its-own-request.md). | Fixed. |
+| the simulator's `a_new_scheduler_launches_the_ranks…` | always, once a new entry in the log had moved its random draws | Probably its user was drawn at the site that it cuts off. | It cuts the site off once the job is accepted, and checks that the ranks have not begun. |
 | `a_large_broadcast_enters_each_site_once` | once, with 1.021 copies | Its new bound left out the broadcast's allowance for duplicates. | The bound is 1.025. |
 | `a_series_reuses_only…`, `all_leaders_are_frozen…`, `caches_rot_vanish…` | once each, at a load of 300 | Their users submit faster than a starved machine computes. The records of two show it, and the first was stopped before it left one. | They run in the quiet lane. |
 | the simulator's seed 900000059 | always, once the cross-check had gone | A cancelled job had 280 MB of finished work, and its sites keep it until that is saved. Over a link of 95 Mb/s that takes longer than the 10 s allowed for tidying. | The 10 s run from the last partial's arrival. Only its author has checked that this is as strict. |
@@ -47,7 +50,6 @@ Somebody who wrote none of them read these changes, and found them weaker than w
 
 | test | what it shows again | what that brought to light |
 | --- | --- | --- |
-| the tests of the caches | no fetch for a late attempt that never starts | [the bug that they had excused](bugs/chunk-crosses-again-for-an-attempt-that-never-starts.md) |
 | two tests of a model's broadcast | at most 1.1 copies of payload, and 1.2 across a change of leader, in place of 1.5 and 1.45 | |
 | `a_ranks_last_output…` | the shared folder too | [a frozen gateway held up a rank's end](bugs/frozen-gateway-holds-up-a-ranks-end.md) |
 | the test of an untraceable kernel | a 32-bit call, in a test of its own | On a node that has exports or lists a folder, such code is ended by `SIGSYS`, also under `--allow-untraced`. No test has a node without them. |
@@ -59,6 +61,7 @@ These are still weaker:
 
 | test | what it no longer shows | why it was left |
 | --- | --- | --- |
+| the tests of the caches | no fetch for a late attempt that never starts | [Its fix was undone](bugs/chunk-crosses-again-for-an-attempt-that-never-starts.partly.md). |
 | `a_cancelled_job_saves_what_it_can…` | a small file | The stray read was never found, and it changes the outcome. |
 | `a_sites_nodes_pass_a_file_on…` | how many copies come from the gateways | No metric tells those from probes and the cache's copies. |
 | `a_browser_shows…` | a busy machine | Which chunk is slowest depends on the load. |

@@ -13,3 +13,8 @@
 **Test.** `an_intermediate_output_that_fits_no_gateway_fails_its_job_with_the_sizes`. The other two cases have only the scripts that showed them.
 
 **Cost.** None.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `intermediate-output-that-fits-no-gateway-beside-the-model-hangs-its-job`: An `--intermediate` output that does not fit its gateway beside the job's model hangs the job, and `status` says that chunks are running.
+- `intermediate-output-that-fits-only-the-standby-gateway-hangs-its-job`: So does one that fits only a gateway that does not lead.

@@ -17,3 +17,16 @@ So a file is still lost if its node dies, or if it is in `/dev/shm`. In `$TMPDIR
 **Test.** `losses::a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel`, and `what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folder`.
 
 **Cost.** What is left of moved files is copied once, even if ranks had made them. Not measured.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `rank-in-place-finds-again-the-shots-that-it-has-moved-to-scratch`: Under --in-place, `find .` still finds a file that a rank has moved to $TMPDIR, so the job can count it, with exit 0.
+- `rank-in-place-cannot-move-a-third-folder-of-one-name-to-scratch`: Under --in-place, a rank's third `mv` of a folder of one name to scratch fails.
+- `rank-in-place-fills-the-users-disk-with-what-it-has-removed-in-scratch`: Under --in-place, every file that ranks make, move to $TMPDIR and remove there stays on your disk, also after success if scratch holds any file.
+- `file-in-tmp-is-not-kept-if-a-moved-one-has-its-name-length-and-date`: Under --in-place, a file left in /tmp is not kept if a moved one has its name, length and date.
+- `moved-file-is-lost-if-its-own-nodes-ranks-succeed-and-the-job-fails`: Under --in-place, a moved file is dropped once its own node's ranks have succeeded, even if the job then fails.
+- `moved-file-is-lost-if-the-rank-in-place-then-moves-all-that-it-lists`: Under --in-place, moved files are lost if the rank then moves all that it lists, which includes the hidden folder that keeps them.
+- `file-that-a-rank-in-place-has-not-moved-after-all-keeps-a-second-link`: Under --in-place, a file that `mv -n` or a failed rename has left in place has a second hard link, so gzip refuses it.
+- `folder-that-a-rank-in-place-moves-to-scratch-and-links-back-is-lost`: Under --in-place, a folder that a rank moves to $TMPDIR and replaces with a link is lost, with exit 0.
+- `folder-that-a-rank-in-place-moves-to-tmp-is-half-kept-after-a-cancel`: Under --in-place, a cancel keeps only the first few hundred of the files that ranks have moved to their own /tmp, and says nothing. (About 500 of 5,000.)
+- `folder-that-a-rank-in-place-moves-to-tmp-is-half-kept-if-a-gateway-dies`: The same if the job's gateway restarts: exactly 128 of 400 files are kept, and nothing is said. Same cause.

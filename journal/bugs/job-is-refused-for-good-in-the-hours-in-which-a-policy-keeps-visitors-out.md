@@ -11,3 +11,7 @@
 **Test.** `a_user_is_barred_for_good_only_if_no_minute_of_the_week_admits_her`, on 343 policies.
 
 **Cost.** None.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `job-of-a-barred-user-waits-for-ever-if-others-may-run-at-night`: The job of a user whom a policy bars for good is accepted and waits for ever, if a later rule for everybody has hours.

@@ -11,3 +11,7 @@
 **Test.** `changes::a_last_checkpoint_cuts_a_file_and_adds_to_a_log_that_is_followed`.
 
 **Cost.** None.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `last-checkpoint-leaves-out-that-a-file-was-cut-short`: A job that ends with a checkpoint's files does not shorten or lengthen a file of yours that it had only truncated, and does not name it.

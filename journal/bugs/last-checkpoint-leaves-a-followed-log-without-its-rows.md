@@ -11,3 +11,7 @@
 **Test.** `changes::a_last_checkpoint_cuts_a_file_and_adds_to_a_log_that_is_followed`.
 
 **Cost.** None.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `last-checkpoint-takes-its-rows-out-of-a-log-that-was-followed`: A job that ends with a checkpoint's files takes the rows that it had appended out of your log again, puts them in NAME.from-ID and says that the log 'changed meanwhile'.

@@ -11,3 +11,7 @@
 **Test.** `test_another_program_gets_a_big_endian_sum_as_an_array_or_not_at_all`, and the test before it, in `crates/api/python/tests/test_cells.py`.
 
 **Cost.** A job's description has one more field. One that release 0.5 made lacks it, and is read as before.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `c-fetch-gives-a-big-endian-sum-swapped`: C's `gridspan_fetch` gives a sum with a big-endian `dtype` as bare little-endian bytes, where `gridspan fetch` refuses it.

@@ -14,3 +14,8 @@ A row's number that is a multiple of its length is also the first cell of anothe
 **Test.** `test_boxes_and_windows_mix_and_an_index_is_not_taken_for_a_first_cell` and `test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that` in `crates/api/python/tests/test_cells.py`.
 
 **Cost.** A window that is meant so must be cut in two.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `python-row-whose-number-is-a-multiple-of-its-length-is-misplaced`
+- `python-window-is-refused-if-any-code-has-a-box-of-an-ellipsis`: A window of one row, given by its first cell, fails the job if your code has `numpy.s_[...]`, or `s_[N]` in a comment or string.

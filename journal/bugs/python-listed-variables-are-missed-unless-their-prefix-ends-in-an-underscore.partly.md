@@ -13,3 +13,7 @@
 **Test.** `test_a_program` with "variables that are picked from a listing", in `crates/api/python/tests/test_exactness.py`.
 
 **Cost.** None.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `python-listed-variables-are-missed-unless-a-prefix-picks-them`

@@ -15,3 +15,7 @@ A third compilation rules out code that differs by itself. Numba 0.58 and 0.68 w
 **Test.** `test_a_global_that_numba_has_frozen_is_refused_once_it_has_changed` and `test_cells_that_numba_has_frozen_are_refused_once_they_have_changed` in `crates/api/python/tests/test_exactness.py`, which need Numba.
 
 **Cost.** One more compilation for each such function in a program: 0.07 to 0.5 s for five small ones, in one run on a busy machine.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `python-numba-compiles-from-the-later-cells-of-an-array`

@@ -17,3 +17,8 @@ Two other ways were weighed and not built. To import in a bound thread would bre
 **Test.** `test_a_submission_spares_the_files_that_a_module_prepares_as_it_is_imported` and `test_a_local_kernel_s_import_spares_the_user_s_files` in `crates/api/python/tests/test_exactness.py`. `test_compiled_code_spares_the_user_s_files_without_landlock` is beside them.
 
 **Cost.** Two more imports, in turn, if a module fails in the others. Not measured. A local function cannot write outside its own folders if a module opens a database for writing as it is imported.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `python-local-kernel-cannot-write-its-log-if-an-import-runs-a-command-that-writes-to-tmp`: A local function cannot write to your folders if a module's import has a command write in /tmp, or has compiled code remove a file that is not there.
+- `python-local-kernels-import-replaces-a-file-that-compiled-code-saves-by-a-rename`: Under local=True, compiled code that saves a file by mkstemp and rename as your module is imported still replaces it.

@@ -11,3 +11,7 @@
 **Test.** `programs::a_restart_of_mpich_lacks_no_row_of_another_stream_or_of_a_child`.
 
 **Cost.** A program that takes checkpoints and refuses to write to a terminal needs a redirection, as in 0.5.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `restart-loses-rows-that-the-filter-of-a-rank-of-mpich-holds`: A restart loses rows, with exit 0, that a program linked to MPICH prints through a Perl or Python filter.

@@ -11,3 +11,7 @@
 **Test.** `a_retry_attaches_once_the_jobs_that_it_read_are_removed`.
 
 **Cost.** None.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `retry-with-costs-ignores-expect-chunks-once-its-input-job-is-removed`: A retry with `--costs` or `--crop` ignores `--expect-chunks` once the job that made its input is removed.

@@ -8,7 +8,7 @@
 
 **Fix:** Gateways are named if the links are *measured* to fill them, and the plan is bound by those links or by the nodes behind them. Each of 16 labs then named them in 7 to 10 answers, at a load of 87. A first attempt judged by the plan's traffic, and left 7 of 16 with none.
 
-The expected failure ran 32 labs at once, and demanded the name in each. That was wrong: at a load of 1,200 the jobs took 22 to 30 s, so the gateways carried a quarter of what they can, and were not the limit. It is gone.
+The expected failure, `busy-machine-hides-that-gateways-are-the-limit`, ran 32 labs at once, and demanded the name in each. That was wrong: at a load of 1,200 the jobs took 22 to 30 s, so the gateways carried a quarter of what they can, and were not the limit. It is gone.
 
 **Test:** `gateways_that_are_all_but_full_are_named_for_what_is_measured_behind_them` in `crates/core/planner/src/tests.rs`. `every_gateway_brings_in_its_part_of_a_survey_and_they_are_named_as_the_limit` demands the name again, and no test runs alone.
 

@@ -13,3 +13,7 @@
 **Cost.** A verified job ends up to five minutes later if its only second site has just lost its nodes for good.
 
 **A second find** was the same in the moment after a site had changed its leader, which has no nodes at first. The site is awaited from the election until three seconds after its nodes have come. Only the script that showed it tests that: it held in three runs of three.
+
+Independent tests found these too, in the same code or in earlier forms of this fix. The script of each held afterwards, and is deleted. Not all have a case in the tests above.
+
+- `verify-counts-one-sites-rubbish-while-the-other-changes-its-leader`: `--verify` lets two hosts of one site agree in the moment after the only other site has changed its leading gateway.
