@@ -66,19 +66,24 @@ pub async fn prepare_replacement(
     require_no_last_copy(home, gateway).await
 }
 
-async fn require_no_last_copy(home: &Home, gateway: Peer) -> Result<()> {
-    let site = MemberPattern { site: gateway.site, role: None, name: None };
-    let mut at_risk = Err(anyhow!("the named stages were not counted in time"));
-    // The gateway may just have been stopped, and the scheduler with it.
+/// As [`needy`], but outlasts an election: a gateway may just have stopped, and cut off the scheduler.
+async fn patiently_needy(home: &Home, whom: MemberPattern) -> Result<Vec<StageCopies>> {
+    let mut stages = Err(anyhow!("the named stages were not counted in time"));
     let counting = async {
         while {
-            at_risk = needy(home, site, Scrutiny::Listed).await;
-            at_risk.is_err()
+            stages = needy(home, whom, Scrutiny::Listed).await;
+            stages.is_err()
         } {
             sleep(REST).await;
         }
     };
     _ = timeout(TIME_TO_COUNT, counting).await;
+    stages
+}
+
+async fn require_no_last_copy(home: &Home, gateway: Peer) -> Result<()> {
+    let site = MemberPattern { site: gateway.site, role: None, name: None };
+    let mut at_risk = patiently_needy(home, site).await;
     if let Ok(stages) = &mut at_risk {
         stages.retain(|stage| !stage.is_lost && !stage.can_spare(gateway.into()));
     }
@@ -104,7 +109,7 @@ pub async fn release(operator: &Operator, home: &Home, whom: MemberPattern) -> R
     drop(root);
     // A reserve takes a site's place only once that has gone, so a wait might never end.
     if whom.role.is_none() {
-        match needy(home, whom, Scrutiny::Listed).await {
+        match patiently_needy(home, whom).await {
             Ok(stages) if stages.is_empty() => {}
             outcome => bail!(last_copy(whom, outcome)),
         }
