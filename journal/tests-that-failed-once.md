@@ -9,6 +9,7 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | two tests of `gridspan.Lab` | always | Nodes had begun to refuse an export above their keys, and `$TMPDIR` lay in it. | The lab puts its folder elsewhere. |
 | `slow_gateways_are_named_as_the_limit` | twice beside other labs, and once beside builds | A known bug. | It ran alone, and failed once there too. [Fixed](bugs/the-gateways-test-names-another-limit-on-a-busy-machine.md). |
 | `a_reserve_that_has_no_room…` | once, in `make test` | [A product bug](bugs/dismissal-is-refused-during-an-election.md). | Fixed. |
+| `a_gateway_hands_over_a_stage_that_is_still_being_made` | 1 of 6, beside other labs | [A product bug](bugs/finished-stage-is-shown-with-fewer-chunks-saved-than-computed.md). | Fixed. |
 | `test_each_chunk_gets_its_box…` | once, at a load of 120 | Its kernel writes the time, and a slow chunk ran twice. The first result had one attempt, and the work that was kept had the other. | It demands that only the edited chunk began after the edit, and that all others began in the first run. |
 | `no_nodes_are_asked_for_a_waiting_job…` | once, at a load of 200 | [A product bug](bugs/restarted-gateway-asks-for-nodes-beside-its-own-request.md). | Fixed. |
 | the simulator's `a_new_scheduler_launches_the_ranks…` | always, once a new entry in the log had moved its random draws | Probably its user was drawn at the site that it cuts off. | It cuts the site off once the job is accepted, and checks that the ranks have not begun. |

@@ -163,9 +163,12 @@ impl LeaderView<'_> {
             Some(Outcome::Incomplete { skipped, .. }) => skipped.clone(),
             _ => entry.kept.skipped.clone(),
         };
+        // A result can be made before the scheduler has heard that its partials are saved.
+        let has_result = entry.ending.as_ref().is_some_and(|it| it.outcome.result().is_some());
+        let saved = if has_result { progress.chunks } else { progress.saved };
         // The scheduler counts a skipped chunk as saved.
         let [computed, saved] =
-            [progress.computed, progress.saved].map(|it| it.saturating_sub(skipped.count()));
+            [progress.computed, saved].map(|it| it.saturating_sub(skipped.count()));
         let survey = survey(entry);
         let skipped = survey.map(|it| it.numbers_of(&skipped)).unwrap_or_default();
         let first_nan = survey.zip(progress.first_nan).map(|(it, chunk)| it.number_of(chunk));
