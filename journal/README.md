@@ -55,6 +55,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [One partial at the end](one-partial-at-the-end.md)
 - [Keeping finished work when nodes are taken](lent-nodes.md)
 - [The night on separate machines](the-night-on-separate-machines.md)
+- [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 
 ## Large results
 
