@@ -128,8 +128,8 @@ pub fn spec(name: &str, work: Work) -> Arc<JobSpec> {
         step_of: None,
         keep: None,
         is_lease: false,
-submission: Default::default(),
-globs: Default::default(),
-programs: Default::default(),
+        submission: Default::default(),
+        globs: Default::default(),
+        programs: Default::default(),
     })
 }

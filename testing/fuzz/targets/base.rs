@@ -29,9 +29,20 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let path = parts
         .iter()
         .fold(work.clone(), |path, &it| path.join(PARTS[usize::from(it) % PARTS.len()]));
-    let server =
-        Server { site: "a".parse().unwrap(), roots: vec![work.clone()], exports: Vec::new(), secrets: Secrets::default() };
-    let access = Access { user: "ada@a".parse().unwrap(), sites: <_>::default(), may_relay: false, on_touch: <_>::default(), held: None, is_kept: false };
+    let server = Server {
+        site: "a".parse().unwrap(),
+        roots: vec![work.clone()],
+        exports: Vec::new(),
+        secrets: Secrets::default(),
+    };
+    let access = Access {
+        user: "ada@a".parse().unwrap(),
+        sites: <_>::default(),
+        may_relay: false,
+        on_touch: <_>::default(),
+        held: None,
+        is_kept: false,
+    };
     let stamp = path.metadata().map_or(0, |it| stamp(&it));
     let with_stamp = match what {
         Question::Extent { extent, wants_bytes, .. } => {

@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../../crates/runtime/daemon/src/cache/log.rs"]
+#[path = "../../../crates/runtime/store/src/cache/log.rs"]
 mod log;
 #[path = "../../../crates/runtime/daemon/src/packing.rs"]
 mod packing;
@@ -11,7 +11,7 @@ use std::io::Write;
 
 use gridspan_fuzz::values;
 use gridspan_protocol::cache::Change;
-use gridspan_scheduler::cache::Index;
+use gridspan_site::cache::Index;
 use log::Log;
 
 #[derive(serde::Serialize, serde::Deserialize)]

@@ -53,7 +53,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let was = there.filter(|_| step.is_known);
         Change { origin, ..Change::new(path(step.path), was, step.now.map(entry)) }
     };
-    let changes = ChangeSet { changes: values(input).take(6).map(change).collect(), ..ChangeSet::default() };
+    let changes =
+        ChangeSet { changes: values(input).take(6).map(change).collect(), ..ChangeSet::default() };
     // The second is a fetch into the folder that the first has left.
     for is_own in [true, false] {
         let target = Target::new(&yard.inside, "job", Secrets::default());

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use gridspan_catalog::message::Message;
 use gridspan_fuzz::{CHUNKS, network, peer, site, spec, values, work};
 use gridspan_model::{
     ChunkSet, Epoch, HostId, JobId, NodeId, Role, Time, job::Work, version::ProtocolVersion,
@@ -10,10 +11,7 @@ use gridspan_model::{
 use gridspan_protocol::message::{
     Computed, Directive, FromNode, Hello, JobDirective, Leadership, Reducers, Serial,
 };
-use gridspan_scheduler::{
-    gateway::{Effect, Event, Gateway},
-    message::Message,
-};
+use gridspan_site::gateway::{Effect, Event, Gateway};
 
 const JOB: JobId = JobId(1);
 
@@ -36,7 +34,10 @@ fn direct(count: u64, order: JobDirective) -> Event {
         serial: Serial { term: 1, count },
         leadership: Some(Leadership { gateway: peer(0, Role::Gateway), epoch: Epoch(1) }),
         leaders: (0..3).map(|n| (site(n), peer(n, Role::Gateway))).collect(),
-        reducers: Reducers { needed: [0, 1].map(|n| peer(n, Role::Replica)).into(), ..Reducers::default() },
+        reducers: Reducers {
+            needed: [0, 1].map(|n| peer(n, Role::Replica)).into(),
+            ..Reducers::default()
+        },
         next_job: JobId(2),
         version: ProtocolVersion::NEWEST,
         open: vec![JOB],

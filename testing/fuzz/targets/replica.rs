@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use gridspan_catalog::{Ticket, message::Message};
 use gridspan_fuzz::{network, peer, spec, values, work};
 use gridspan_model::{
     JobId, Role, Time,
@@ -16,10 +17,7 @@ use gridspan_protocol::{
     message::{Holdings, JobReport, Report, Serial},
     request::Request,
 };
-use gridspan_scheduler::{
-    message::Message,
-    replica::{Durable, Effect, Event, Replica, Start, Ticket},
-};
+use gridspan_scheduler::replica::{Durable, Effect, Event, Replica, Start};
 
 #[derive(serde::Serialize, serde::Deserialize)]
 enum Step {
@@ -127,8 +125,8 @@ fn mpi() -> Work {
         outage_limit: Duration::from_secs(5),
         folder: Default::default(),
         programs: Default::default(),
-inherited: Default::default(),
-in_place: None,
+        inherited: Default::default(),
+        in_place: None,
         counts_restarts_anew: Default::default(),
         umask: Default::default(),
         stack_bytes: Default::default(),
@@ -153,8 +151,15 @@ libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, see
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (me, now) = (peer(0, Role::Replica), Time::default());
     let disk = Durable::found(me, [me]);
-    let start =
-        Start { me, listed: [me].into(), disk, trust_disk: false, disk_current_at: None, clocks: <_>::default(), seed: 0 };
+    let start = Start {
+        me,
+        listed: [me].into(),
+        disk,
+        trust_disk: false,
+        disk_current_at: None,
+        clocks: <_>::default(),
+        seed: 0,
+    };
     let replica = Replica::new(now, start);
     let mut lone = Lone { replica, now, serial: Serial::default(), tickets: 0 };
     while lone.serial == Serial::default() {

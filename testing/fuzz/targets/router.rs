@@ -70,8 +70,15 @@ fn connected() -> Router {
         };
         let (incarnation, neighbours) =
             (session.incarnation, [0, 3 - number].map(adjacency).into());
-        let advert =
-            Advert { peer, incarnation, version: 1, throughput: None, neighbours, dead: vec![], sick: vec![] };
+        let advert = Advert {
+            peer,
+            incarnation,
+            version: 1,
+            throughput: None,
+            neighbours,
+            dead: vec![],
+            sick: vec![],
+        };
         receive(&mut router, now, number, false, Header::Advert(Arc::new(advert)), 0);
     }
     router

@@ -11,6 +11,7 @@ mod gang;
 
 use std::fmt::Debug;
 
+use gridspan_catalog::{Catalog, Command, message::Message};
 use gridspan_collective::broadcast::Piece;
 use gridspan_identity::{EnrolmentRequest, EnrolmentResult, Invitation};
 use gridspan_model::{ChunkSet, Network, base, codec, folder::*, membership::Membership};
@@ -25,11 +26,7 @@ use gridspan_protocol::{
     thumbnail::{Grid, Sampler},
 };
 use gridspan_rank::protocol as rank;
-use gridspan_scheduler::{
-    catalog::{Catalog, Command},
-    gateway::{SourceFault, UploadFault},
-    message::Message,
-};
+use gridspan_site::gateway::{SourceFault, UploadFault};
 use gridspan_transport::wire;
 use serde::{Serialize, de::DeserializeOwned};
 

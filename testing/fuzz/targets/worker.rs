@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridspan_fuzz::{CHUNKS, peer, values, work};
 use gridspan_model::{Epoch, Extent, JobId, Resources, Role};
 use gridspan_protocol::message::{Computed, ToNode};
-use gridspan_scheduler::worker::{Effect, Event, Worker};
+use gridspan_site::worker::{Effect, Event, Worker};
 
 #[derive(serde::Serialize, serde::Deserialize)]
 enum Step {

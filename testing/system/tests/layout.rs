@@ -56,7 +56,8 @@ fn the_decisions_depend_on_no_machinery() {
 fn clients_and_enrolment_do_without_the_scheduler_and_raft() {
     for folder in ["crates/api/client", "crates/runtime/identity"] {
         let reached = reached_from(folder);
-        let is_barred = |it: &String| it.ends_with("/scheduler") || it.ends_with("/consensus");
+        let barred = ["/catalog", "/scheduler", "/site", "/reduce", "/consensus"];
+        let is_barred = |it: &String| barred.iter().any(|name| it.ends_with(name));
         assert!(!reached.iter().any(is_barred), "{folder} reaches {reached:?}");
     }
 }

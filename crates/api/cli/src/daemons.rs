@@ -7,32 +7,12 @@ use std::{
     time::Duration,
 };
 
-use gridspan_daemon::{
-    gateway, node, private,
-    replica::{self, stores},
-};
+use gridspan_daemon::private;
 use gridspan_model::{Name, Role, config::NodeConfig, membership::majority_site};
-use gridspan_transport::{Credentials, Home};
-use tokio::{
-    runtime::Builder,
-    signal::unix::{SignalKind, signal},
-};
+use gridspan_node as node;
+use gridspan_replica as replica;
+use gridspan_transport::Home;
 use tracing_subscriber::EnvFilter;
-
-/// Enough for several Gb/s. A gateway gets one thread for each so much of its memory bound if that is
-/// more, since higher rates need both.
-const WORKER_THREADS: usize = 4;
-const MEMORY_BYTES_A_THREAD: u64 = 128 << 20;
-
-/// Smaller blocks of memory come from the heap, which covers all that bulk passes through.
-const MAPPED_FROM_BYTES: i32 = 8 << 20;
-
-/// The free memory that a node's heap keeps, and the part of its bound that a gateway's does.
-const NODE_KEEPS_BYTES: u64 = 8 << 20;
-const GATEWAY_KEEPS_PARTS: u64 = 32;
-
-/// How often a gateway or a replica looks whether its home has been given another key.
-const KEY_POLL: Duration = Duration::from_secs(2);
 
 /// The commands that run a daemon.
 #[derive(clap::Subcommand)]
@@ -155,24 +135,13 @@ impl Command {
             Self::Replica(arguments) => arguments.run(),
             Self::Store(StoreArguments { folders, replica }) => {
                 let home = folders.load(Role::Store)?;
-                let options = stores::Options { data: folders.data, replica };
-                until_stopped(
-                    many_threads(WORKER_THREADS),
-                    until_replaced(home.credentials.clone(), stores::run(home, options)),
-                )
+                let options = gridspan_storehost::Options { data: folders.data, replica };
+                gridspan_storehost::main(home, options)
             }
             Self::Gateway(folders) => {
                 let home = folders.load(Role::Gateway)?;
                 folders.require_unshown(&home, None)?;
-                let memory_bytes = home.config.memory().bytes;
-                share_one_heap();
-                keep_freed_memory(memory_bytes / GATEWAY_KEEPS_PARTS);
-                until_stopped(
-                    many_threads(
-                        WORKER_THREADS.max((memory_bytes / MEMORY_BYTES_A_THREAD) as usize),
-                    ),
-                    until_replaced(home.credentials.clone(), gateway::run(home, folders.data)),
-                )
+                gridspan_gateway::main(home, folders.data)
             }
             Self::Node(NodeArguments {
                 folders,
@@ -199,12 +168,7 @@ impl Command {
                     time_limit,
                     leave_early,
                 };
-                keep_freed_memory(NODE_KEEPS_BYTES);
-                let mut file_lister = None;
-                let mut runtime = one_thread();
-                runtime.max_blocking_threads(node::blocking_threads(&home.config.node));
-                until_stopped(runtime, node::run(home.clone(), options, &mut file_lister))?;
-                file_lister.map_or(Ok(()), |file_lister| withdraw(&home, file_lister))
+                node::main(home, options)
             }
         }
     }
@@ -219,23 +183,9 @@ impl ReplicaArguments {
             replica::refound(&home, &data)
         } else {
             let options = replica::Options { data, trust_disk: self.trust_disk };
-            until_stopped(
-                many_threads(WORKER_THREADS),
-                until_replaced(home.credentials.clone(), replica::run(home, options)),
-            )
+            replica::main(home, options)
         }
     }
-}
-
-/// Tells the gateways which of this node's exports are empty, as it leaves. Further signals are
-/// ignored, because Slurm sends several.
-fn withdraw(home: &Home, file_lister: node::FileLister) -> anyhow::Result<()> {
-    let runtime = one_thread().enable_all().build()?;
-    if let Err(error) = runtime.block_on(node::withdraw_empty(home, file_lister)) {
-        tracing::warn!(%error, "no gateway has heard which exports are empty");
-    }
-    runtime.shutdown_background();
-    Ok(())
 }
 
 impl Folders {
@@ -266,76 +216,4 @@ fn start_logging() {
     let filter = EnvFilter::try_from_env("GRIDSPAN_LOG").unwrap_or_else(|_| "info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     if io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
-}
-
-/// Bulk bytes are allocated on one thread and freed on another. With a heap for each thread, every
-/// heap would grow to its own peak, and together they would break the gateway's memory bound.
-fn share_one_heap() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it only sets a parameter, and no other thread runs yet.
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
-    }
-}
-
-/// By default the heap gives pages back as soon as a few blocks are free, and the next blocks pay for
-/// having them cleared and mapped again.
-fn keep_freed_memory(bytes: u64) {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: they only set parameters, and no other thread runs yet.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_FROM_BYTES);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, bytes.try_into().unwrap_or(i32::MAX));
-    }
-}
-
-fn many_threads(most: usize) -> Builder {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(cores.clamp(2, most));
-    builder
-}
-
-fn one_thread() -> Builder {
-    Builder::new_current_thread()
-}
-
-/// A new key voids a gateway's or a replica's old one, so the daemon ends, for systemd to start again.
-async fn until_replaced(
-    credentials: Credentials,
-    daemon: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
-    let watch = async {
-        loop {
-            tokio::time::sleep(KEY_POLL).await;
-            let credentials = credentials.clone();
-            let is_replaced = tokio::task::spawn_blocking(move || credentials.has_been_replaced());
-            anyhow::ensure!(!is_replaced.await?, "its home has a new key: start it again");
-        }
-    };
-    tokio::select! {
-        outcome = daemon => outcome,
-        outcome = watch => outcome,
-    }
-}
-
-/// Runs a daemon until a signal comes. That drops every task, and with them the sessions and the
-/// kernels that they own.
-fn until_stopped(
-    mut builder: Builder,
-    daemon: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<()> {
-    let runtime = builder.enable_all().build()?;
-    let outcome = runtime.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        tokio::select! {
-            outcome = daemon => return outcome,
-            _ = terminate.recv() => {}
-            _ = tokio::signal::ctrl_c() => {}
-        }
-        tracing::info!("leaving");
-        Ok(())
-    });
-    runtime.shutdown_timeout(Duration::from_secs(1));
-    outcome
 }

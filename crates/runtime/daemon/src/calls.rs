@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use futures::TryFutureExt;
+use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_protocol::call::Call;
 use gridspan_transport::{Fabric, Stream, heartbeat, wire};
@@ -11,8 +12,6 @@ use tokio::{
     io::{AsyncRead, AsyncWriteExt},
     sync::mpsc,
 };
-
-use crate::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
 
 /// Reads the call that opens a stream, and refuses one that the caller may not make.
 pub async fn accept(

@@ -3,13 +3,12 @@
 use std::{fs, io, path::Path, time::SystemTime};
 
 use futures::future::join_all;
+use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_model::{Peer, Role, config::Config, version::ProtocolVersion};
 use gridspan_protocol::health::{DialFailure, DialFailureKind, Disk, GatewayHealth, Health};
 use gridspan_transport::{Credentials, Fabric};
 
-use crate::transfer::{INTRA_SITE_STALL, within};
-
-pub(crate) async fn of(fabric: &Fabric, data: &Path) -> Health {
+pub async fn of(fabric: &Fabric, data: &Path) -> Health {
     let gateway = (fabric.peer().role == Role::Gateway).then(|| GatewayHealth {
         standing: <_>::default(),
         links: fabric.traffic(),
@@ -66,17 +65,17 @@ fn own_gateways(credentials: &Credentials) -> Vec<Peer> {
 }
 
 /// `None` if the file system does not say.
-pub(crate) fn free_bytes(folder: &Path) -> Option<u64> {
+pub fn free_bytes(folder: &Path) -> Option<u64> {
     disk(folder).filter(|disk| disk.bytes > 0).map(|disk| disk.free_bytes)
 }
 
-pub(crate) fn host_name() -> String {
+pub fn host_name() -> String {
     fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().into()
 }
 
 /// The bytes that the host's busiest interface has received and sent. A sum would count a bond
 /// and its members twice.
-pub(crate) fn interface_bytes() -> [u64; 2] {
+pub fn interface_bytes() -> [u64; 2] {
     let table = fs::read_to_string("/proc/net/dev").unwrap_or_default();
     let interfaces = table.lines().filter_map(|line| line.split_once(':'));
     let counters = interfaces.filter(|(name, _)| name.trim() != "lo").filter_map(|(_, columns)| {
@@ -86,7 +85,7 @@ pub(crate) fn interface_bytes() -> [u64; 2] {
     counters.fold([0; 2], |most, it| [most[0].max(it[0]), most[1].max(it[1])])
 }
 
-pub(crate) fn disk(folder: &Path) -> Option<Disk> {
+pub fn disk(folder: &Path) -> Option<Disk> {
     let found = rustix::fs::statvfs(folder).ok()?;
     Some(Disk {
         folder: folder.display().to_string(),

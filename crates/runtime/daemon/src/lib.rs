@@ -1,31 +1,16 @@
-//! The three roles. Each drives a state machine of `gridspan-scheduler` with real sockets and
-//! files.
+//! What all daemons have in common: their process, folders, calls, health and metrics.
 
-mod backoff;
-mod blob_store;
-mod cache;
-mod calls;
-mod claims;
-mod download;
-mod file_lister;
-pub mod gateway;
-mod get;
+pub mod backoff;
+pub mod calls;
+pub mod claims;
+pub mod get;
 pub mod health;
-mod held;
-mod listed_rules;
-mod metrics;
-pub mod node;
-mod packing;
-mod partial_files;
+pub mod metrics;
+pub mod packing;
 pub mod private;
-mod reading;
+pub mod process;
 pub mod records;
-pub mod replica;
-mod room;
-#[cfg(test)]
-mod schemas;
-mod scratch;
-mod session;
-mod vitals;
-
-use gridspan_io::{tasks, transfer};
+pub mod room;
+pub mod scratch;
+pub mod session;
+pub mod vitals;

@@ -9,7 +9,8 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use gridspan_model::{Link, LinkTraffic, Peer};
-use gridspan_scheduler::{gateway::Event, replica::Replica};
+use gridspan_scheduler::replica::Replica;
+use gridspan_site::gateway::Event;
 use gridspan_transport::Fabric;
 use prometheus::{
     Gauge, GaugeVec, IntCounter, IntCounterVec, IntGauge, Opts, Registry, TEXT_FORMAT, TextEncoder,

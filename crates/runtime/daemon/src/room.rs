@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use gridspan_catalog::files::WholeFiles;
+use gridspan_io::transfer::within;
 use gridspan_model::{Peer, Priority, Site, job::Divisible};
 use gridspan_protocol::call::Call;
-use gridspan_scheduler::gateway::files::WholeFiles;
 use gridspan_transport::{Fabric, heartbeat, wire};
 
-use crate::{calls, transfer::within};
+use crate::calls;
 
 /// Why the job could never run, with the sizes.
 pub async fn objection(fabric: &Fabric, work: &Divisible) -> Option<String> {

@@ -10,12 +10,10 @@ use std::{
 
 use anyhow::Context;
 use gridspan_blob::{Budget, Store};
+use gridspan_io::tasks::{blocking, ticks};
 use gridspan_model::config::Config;
 
-use crate::{
-    claims, health, private,
-    tasks::{blocking, ticks},
-};
+use crate::{claims, health, private};
 
 /// Starts empty: a disk may have been rolled back or damaged since the process last ran.
 pub fn wipe(data: &Path) -> anyhow::Result<PathBuf> {

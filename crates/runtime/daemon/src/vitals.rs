@@ -16,6 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_model::{HostPart, Rate, Role, SickHost, SickPart, config::Config};
 use gridspan_protocol::health::{Examination, Pong};
 use gridspan_transport::{Fabric, Stream, wire};
@@ -29,10 +30,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{
-    health,
-    transfer::{INTRA_SITE_STALL, within},
-};
+use crate::health;
 
 /// What one probe or ping moves: enough that its time shows a rate.
 pub const PROBE_BYTES: usize = 256 << 10;

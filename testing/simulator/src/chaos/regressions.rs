@@ -3,6 +3,7 @@
 
 use std::{rc::Rc, time::Duration};
 
+use gridspan_catalog::tuning::LONG_WAIT;
 use gridspan_model::{
     Role,
     status::Outcome,
@@ -10,14 +11,15 @@ use gridspan_model::{
 };
 use gridspan_nemesis::Phase;
 use gridspan_protocol::request::Request;
-use gridspan_scheduler::tuning::LONG_WAIT;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::repairs;
-use super::tests::{
-    CHUNKS, await_outcome, consortium, outcome, submit, submit_from, submit_sized, submit_timed,
-    warmed_up,
+use super::{
+    repairs,
+    tests::{
+        CHUNKS, await_outcome, consortium, outcome, submit, submit_from, submit_sized,
+        submit_timed, warmed_up,
+    },
 };
 use crate::{process::Death, world::World};
 

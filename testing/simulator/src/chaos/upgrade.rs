@@ -5,10 +5,10 @@
 
 use std::{fmt::Debug, time::Duration};
 
+use gridspan_catalog::Catalog;
 use gridspan_model::{Role, codec::Encoded, version::ProtocolVersion, workload::Victim};
 use gridspan_nemesis::Fault;
 use gridspan_protocol::request::{Operation, Request, Response};
-use gridspan_scheduler::catalog::Catalog;
 use rand::seq::SliceRandom;
 use serde::Serialize;
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use gridspan_catalog::Ticket;
 use gridspan_model::{Peer, Role};
 use gridspan_protocol::request::{Request, Response};
-use gridspan_scheduler::replica::{Event, Ticket};
+use gridspan_scheduler::replica::Event;
 use rand::seq::IndexedRandom;
 
 use super::{Callback, user};

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::Ticket;
 use gridspan_checkers::{Answer, Call, ClientCall, Inspection, State};
 use gridspan_model::{
     JobId, Peer, Priority, Role,
@@ -22,7 +23,6 @@ use gridspan_protocol::{
     carried::Carried,
     request::{JobStatus, Request, Response},
 };
-use gridspan_scheduler::replica::Ticket;
 
 use self::client_api::Exchange;
 use crate::{

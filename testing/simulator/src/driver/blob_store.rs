@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use gridspan_catalog::ways;
 use gridspan_model::{Peer, Priority, Role, job::Blob};
 use gridspan_protocol::message::LARGE_BYTES;
 use gridspan_scheduler::replica::{
     self,
     scrubber::{Effect, Event},
 };
-use gridspan_scheduler::ways;
 
 use super::{COMBINE_RATE, WRITE_RATE};
 use crate::{job::Partial, process::Incarnation, world::World};

@@ -13,7 +13,7 @@ use gridspan_model::{
 use gridspan_protocol::cache::{
     self, Change, Dataset, DatasetId, Export, Host, Key, Kind, Placement, Put, Terms, Version,
 };
-use gridspan_scheduler::{
+use gridspan_site::{
     cache::{Directory, Index, Lookup},
     gateway::{Event, SourceFault},
 };

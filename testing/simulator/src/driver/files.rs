@@ -18,7 +18,7 @@ use gridspan_model::{
     job::Origin,
 };
 use gridspan_nemesis::Phase;
-use gridspan_scheduler::{
+use gridspan_site::{
     gateway::{Event::Fetched, SourceFault},
     worker::{Event, Upstreams},
 };

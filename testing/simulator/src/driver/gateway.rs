@@ -2,12 +2,10 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
+use gridspan_catalog::message::Message;
 use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
 use gridspan_protocol::{gang::GangId, message::priority_of_partial};
-use gridspan_scheduler::{
-    gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault},
-    message::Message,
-};
+use gridspan_site::gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault};
 
 use super::{
     cache::{Ready, View},

@@ -7,7 +7,7 @@ use std::{
 
 use gridspan_model::{HostPart, NodeId, Peer, Role};
 use gridspan_protocol::message::{FromNode, ToNode};
-use gridspan_scheduler::{gateway, worker};
+use gridspan_site::{gateway, worker};
 
 use crate::{
     net::INTRA_SITE_DELAY,

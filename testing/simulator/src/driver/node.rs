@@ -9,7 +9,7 @@ use std::{
 use gridspan_model::{Chunk, Digest, JobId, NodeId, PartialId, Peer, Resources};
 use gridspan_nemesis::{Fault, Phase};
 use gridspan_protocol::message::{ChunkFault, CombineFault, Computed, Hello, Part};
-use gridspan_scheduler::worker::{Effect, Event, TICK, Worker};
+use gridspan_site::worker::{Effect, Event, TICK, Worker};
 use rand::Rng;
 
 use super::{

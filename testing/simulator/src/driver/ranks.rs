@@ -18,7 +18,8 @@ use gridspan_protocol::gang::{
     Contents, Failure, FileGroup, FileSet, FolderId, GangCommand, GangId, GangStatus, Launch,
     RECOVERY_TIME,
 };
-use gridspan_scheduler::{gang::GangEffect, gateway, replica::scrubber, worker};
+use gridspan_scheduler::replica::scrubber;
+use gridspan_site::{gang::GangEffect, gateway, worker};
 
 use crate::{
     job::Partial,

@@ -2,14 +2,13 @@
 
 use std::{collections::btree_map::Entry, time::Duration};
 
+use gridspan_catalog::Collection;
 use gridspan_model::{ChunkSet, Extent, JobId, PartialId, Peer, Priority};
 use gridspan_nemesis::Phase;
 use gridspan_protocol::message::CombineFault;
-use gridspan_scheduler::{
-    gateway::UploadFault,
-    reducer::{Effect, Event},
-    replica::{self, Collection, Restock, Restocked, Stock},
-};
+use gridspan_reduce::reducer::{Effect, Event};
+use gridspan_scheduler::replica::{self, Restock, Restocked, Stock};
+use gridspan_site::gateway::UploadFault;
 
 use super::{COMBINE_RATE, WRITE_RATE};
 use crate::{job::Partial, process::Incarnation, world::World};

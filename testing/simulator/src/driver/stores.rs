@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use gridspan_catalog::Collection;
 use gridspan_model::{
     ChunkSet, Digest, JobId, PartialId, Peer, Role,
     job::Blob,
@@ -13,11 +14,11 @@ use gridspan_model::{
     workload,
 };
 use gridspan_protocol::message::CombineFault;
-use gridspan_scheduler::{
+use gridspan_reduce::{
     reducer::{Effect, Event, TileOrder},
-    replica::{self, Collection, scrubber},
     stores::{Output, Placement, Shares},
 };
+use gridspan_scheduler::replica::{self, scrubber};
 
 use crate::{
     job::Partial,

@@ -11,7 +11,7 @@ use gridspan_model::{
 };
 use gridspan_nemesis::Phase;
 use gridspan_protocol::message::CombineFault;
-use gridspan_scheduler::reducer::{Event, TileFault, TileOrder, Wanted};
+use gridspan_reduce::reducer::{Event, TileFault, TileOrder, Wanted};
 
 use super::{COMBINE_RATE, WRITE_RATE};
 use crate::{job::Partial, net::StreamId, process::Incarnation, world::World};

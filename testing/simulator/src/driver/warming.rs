@@ -4,8 +4,7 @@ use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use gridspan_model::{Chunk, ChunkSet, Priority, Role, export::Access};
 use gridspan_protocol::cache::{self, Assignment, Offer, Warming};
-use gridspan_scheduler::cache::assign;
-use gridspan_scheduler::gateway::Event;
+use gridspan_site::{cache::assign, gateway::Event};
 
 use super::cache::{View, dataset, place};
 use crate::{

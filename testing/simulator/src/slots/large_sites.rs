@@ -3,7 +3,7 @@
 //! Work is counted as the bytes that it allocates, which every copy of a set, list of nodes and
 //! message shows in.
 
-use gridspan_scheduler::tuning::SLICE;
+use gridspan_catalog::tuning::SLICE;
 
 use super::*;
 

@@ -1,12 +1,12 @@
 //! Reports on jobs, for people.
 
+use gridspan_catalog::copies::are_at_two_sites;
 use gridspan_client::{ClusterStatus, JobStatus};
 use gridspan_model::{
     job::{Blob, Work},
     mpi::MpiProgress,
     status::{NoteKind, Outcome, Progress, Stall, list_chunks},
 };
-use gridspan_scheduler::copies::are_at_two_sites;
 use indicatif::DecimalBytes;
 
 use super::json::state;

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use gridspan_catalog::copies::tally::{Tallied, Tally};
 use gridspan_model::{Peer, Role};
 use gridspan_protocol::{
     call::Call,
     health::Health,
     request::{ClusterStatus, ReplicaStatus},
 };
-use gridspan_scheduler::copies::tally::{Tallied, Tally};
 use gridspan_transport::Home;
 use tokio::time::{Instant, sleep};
 

@@ -17,9 +17,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use gridspan_daemon::{records, replica};
+use gridspan_daemon::records;
 use gridspan_identity::{self as membership, Invitation, ListedMember, SiteSecret};
 use gridspan_model::{Role, config::Config};
+use gridspan_replica as replica;
 use gridspan_transport::{Credentials, Home, SignedMembership};
 use tokio::{
     net::TcpStream,

@@ -5,10 +5,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use gridspan_catalog::copies::tally::Tally;
 use gridspan_identity::Amendment;
 use gridspan_model::{Peer, Role, membership::site_with_half};
 use gridspan_protocol::{call::Call, health::Health, request::ReplicaStatus};
-use gridspan_scheduler::{copies::tally::Tally, replica::objection_to_retiring};
+use gridspan_scheduler::replica::objection_to_retiring;
 use gridspan_transport::Home;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -90,7 +90,7 @@ impl Site {
                     .map_err(|why| anyhow!("{}: {why}", file.display()))?;
                 terminal::print(&policy.describe(at.load()?.credentials.peer().site));
             }
-            Self::Script => terminal::print(gridspan_daemon::gateway::NODES_SCRIPT),
+            Self::Script => terminal::print(gridspan_gateway::NODES_SCRIPT),
         }
         Ok(())
     }

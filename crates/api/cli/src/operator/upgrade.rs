@@ -6,13 +6,13 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use gridspan_catalog::copies::tally::Tally;
 use gridspan_model::{Peer, Role, version::ProtocolVersion};
 use gridspan_protocol::{
     call::Call,
     health::Health,
     request::{ClusterStatus, Operation, Response},
 };
-use gridspan_scheduler::copies::tally::Tally;
 use gridspan_transport::Home;
 use tokio::time::{Instant, sleep};
 

@@ -5,11 +5,12 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::View;
 use gridspan_model::{JobId, Needs, Peer, Role, Site, Time, mpi::Mpi};
+use gridspan_protocol::gang::Availability;
 
 use super::grant::Grant;
-use crate::{View, scheduler::fit};
-use gridspan_protocol::gang::Availability;
+use crate::scheduler::fit;
 
 /// A gateway that has missed ten reports is taken to be out of reach.
 pub const FRESHNESS: Duration = Duration::from_millis(1500);

@@ -2,14 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridspan_catalog::{Catalog, Class, Command, View};
 use gridspan_model::{JobId, Peer, Time, job::Work, status::JobRecord};
+use gridspan_protocol::gang::{Availability, GangDirective, Report};
 
 use super::{availability::AvailabilityTable, job::GangJob};
-use crate::{
-    View,
-    catalog::{Catalog, Class, Command},
-};
-use gridspan_protocol::gang::{Availability, GangDirective, Report};
 
 /// Queues MPI jobs, places them on sites and supervises them.
 #[derive(Default)]

@@ -1,9 +1,8 @@
 //! How many of an MPI job's ranks a site's terms allow.
 
+use gridspan_catalog::View;
 use gridspan_model::{Capacity, JobId, Needs, Site};
 use gridspan_protocol::gang::Availability;
-
-use crate::View;
 
 /// A thousand sites' worth still add up within 32 bits.
 const MOST_SLOTS: u32 = 1 << 20;

@@ -2,11 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use gridspan_catalog::{Command, Ending, View, tuning::SLOW_ROUND};
 use gridspan_model::{
     JobId, Peer, Time,
     job::JobSpec,
     mpi::{Incarnation, MapBy, Mpi, MpiProgress},
     status::{JobRecord, Note, NoteKind, Outcome},
+};
+use gridspan_protocol::gang::{
+    EXPORT_CLOSED, FileSet, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
 };
 
 use super::{
@@ -14,16 +18,7 @@ use super::{
     incarnation::{LiveIncarnation, Verdict},
     placement,
 };
-use crate::stopwatch::Stopwatch;
-use crate::tuning::SLOW_ROUND;
-use crate::{
-    View,
-    catalog::{Command, Ending},
-    scheduler::dismissals,
-};
-use gridspan_protocol::gang::{
-    EXPORT_CLOSED, FileSet, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
-};
+use crate::{scheduler::dismissals, stopwatch::Stopwatch};
 
 /// Faults often come together. A restart waits this long, so that it is not placed on a node that
 /// is about to fail too.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
+use gridspan_catalog::{Catalog, Command, View};
 use gridspan_model::{
     Digest, Epoch, JobId, Needs, Network, Peer, Resources, Role, Time,
     folder::SharedFolder,
@@ -10,14 +11,10 @@ use gridspan_model::{
     status::Outcome,
     version::Since,
 };
-use gridspan_protocol::gang::*;
+use gridspan_protocol::{gang::*, message::Leadership};
+use gridspan_site::gang::{GangEffect, SiteAgent};
 
 use super::{placement::place, *};
-use crate::{
-    View,
-    catalog::{Catalog, Command},
-};
-use gridspan_protocol::message::Leadership;
 
 const JOB: JobId = JobId(1);
 const ROUND: Duration = Duration::from_millis(150);

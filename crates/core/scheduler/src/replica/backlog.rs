@@ -1,12 +1,10 @@
 //! The work that waits for slots, for the sites that can ask their batch systems for more.
 
+use gridspan_catalog::{Catalog, Entry};
 use gridspan_model::{JobId, Needs, job::Work};
 use gridspan_protocol::site::Backlog;
 
-use crate::{
-    catalog::{Catalog, Entry},
-    scheduler::Scheduler,
-};
+use crate::scheduler::Scheduler;
 
 /// No batch system brings a node sooner.
 const LEAST_TIME_LEFT_S: f64 = 30.0;

@@ -6,16 +6,16 @@
 
 use std::collections::BTreeSet;
 
-use gridspan_model::Time;
-use gridspan_protocol::carried::{Carried, MOST_CARRIED_BYTES};
-
-use super::{Effect, Replica};
-use crate::{
-    catalog::{Catalog, Command},
+use gridspan_catalog::{
+    Catalog, Command,
     copies::{is_saved, roll_call::Subject},
     message::Message,
     tuning::SLOW_ROUND,
 };
+use gridspan_model::Time;
+use gridspan_protocol::carried::{Carried, MOST_CARRIED_BYTES};
+
+use super::{Effect, Replica};
 
 /// Bounds what the catalog grows by while the stores take nothing. It is several seconds of jobs.
 pub(super) const MOST_CARRIED_BLOBS: usize = 4096;

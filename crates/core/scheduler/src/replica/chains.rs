@@ -1,13 +1,13 @@
 //! Answers the daemons that move chains on.
 
+use gridspan_catalog::{Catalog, Class, Command, validate_divisible};
 use gridspan_model::{JobId, Peer, Role};
 use gridspan_protocol::{
     chain::{ChainRequest, ChainStep},
     request::Response,
 };
 
-use super::{operations::Next, responses::LeaderView, validate::validate_divisible};
-use crate::catalog::{Catalog, Class, Command};
+use super::{operations::Next, responses::LeaderView};
 
 /// `None` while there is nothing to answer.
 pub(super) fn advance(

@@ -1,30 +1,18 @@
 //! What a replica's driver tells it, and does for it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
+use gridspan_catalog::{Collection, Ticket, message::Message};
 use gridspan_consensus::{Write, WriteNumber};
-use gridspan_model::{JobId, Network, Peer, job::Divisible, membership::Membership};
-
-use super::{Restock, Restocked, scrubber};
-use crate::{
-    catalog::{Catalog, Class},
-    message::Message,
-    reducer,
-    scheduler::{Answers, Questions},
-};
+use gridspan_model::{JobId, Network, Peer, membership::Membership};
 use gridspan_protocol::{
     carried::Carried,
-    recovery::Inheritance,
     request::{Request, Response},
 };
+use gridspan_reduce::reducer;
 
-/// The driver's name for one request, never used twice in a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket(pub u64);
+use super::{Restock, Restocked, scrubber};
+use crate::scheduler::{Answers, Questions};
 
 /// What a replica's driver tells it.
 #[derive(Clone, Debug)]
@@ -91,42 +79,4 @@ pub enum Effect {
     Plan(Questions),
     /// All that the log carries, whenever that changes. Serve these, and store those that are new.
     Carried(Carried),
-}
-
-/// The jobs whose partials a replica holds.
-#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
-pub struct Collection {
-    /// Those whose partials come and go.
-    pub open: BTreeMap<JobId, Arc<Divisible>>,
-    /// What some of them take over from other jobs' folders, as they are opened.
-    pub inheritances: BTreeMap<JobId, Arc<Inheritance>>,
-    /// Those that may be resumed. `None` while the replica does not know, and so removes nothing.
-    pub stopped: Option<BTreeSet<JobId>>,
-    /// Those that are done, and whose partials the next job of their series may reuse. They can be
-    /// computed again, so a replica that is short of room drops them.
-    pub reusable: BTreeSet<JobId>,
-}
-
-impl Collection {
-    pub(super) fn of(catalog: &Catalog) -> Self {
-        let mut collection = Self::default();
-        for (job, entry, work) in catalog.collected_jobs() {
-            collection.open.insert(job, work.clone());
-            collection.inheritances.extend(entry.kept.inheritance.clone().map(|it| (job, it)));
-        }
-        let reusable = catalog.of_class(Class::HasBlocks);
-        collection.reusable = reusable.map(|(job, _)| job).collect();
-        Self { stopped: Some(catalog.stopped_jobs().collect()), ..collection }
-    }
-
-    pub(crate) fn has_the_jobs_of(&self, other: &Self) -> bool {
-        self.open.keys().eq(other.open.keys())
-            && (&self.stopped, &self.reusable) == (&other.stopped, &other.reusable)
-    }
-
-    pub fn keeps(&self, job: JobId) -> bool {
-        self.open.contains_key(&job)
-            || self.reusable.contains(&job)
-            || self.stopped.as_ref().is_none_or(|it| it.contains(&job))
-    }
 }

@@ -5,11 +5,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use gridspan_catalog::{Catalog, Class};
 use gridspan_consensus::Index;
 use gridspan_model::{ChunkSet, JobId, Peer, Time, job::Divisible};
 
 use super::scrubber::SCRUB_ROUND;
-use crate::catalog::{Catalog, Class};
 
 /// Between two attempts at one job.
 const RETRY_AFTER: Duration = Duration::from_secs(2);

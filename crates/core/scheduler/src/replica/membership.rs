@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use gridspan_catalog::{Command, Entry};
 use gridspan_model::{
     Peer, Role, Time,
     job::JobSpec,
@@ -11,7 +12,6 @@ use gridspan_model::{
 };
 
 use super::{Replica, operations::cancellation};
-use crate::catalog::{Command, Entry};
 
 /// Nothing here is urgent, and each round looks at every open job.
 const INTERVAL: Duration = Duration::from_millis(500);

@@ -13,13 +13,11 @@ mod requests;
 mod responses;
 mod retry;
 mod roll_calls;
-pub(crate) mod room;
 pub mod scrubber;
 mod sealing;
 mod sharing;
 #[cfg(test)]
-pub(crate) mod tests;
-mod validate;
+mod tests;
 mod watchdog;
 
 use std::{
@@ -28,38 +26,35 @@ use std::{
     time::Duration,
 };
 
-use gridspan_consensus::{self as consensus, Consensus, Index};
-pub use gridspan_consensus::{
-    Durable, HEARTBEAT, Readings, Start, Write, WriteNumber, objection_to_retiring,
-};
-use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
-pub use interface::*;
-pub use kept_work::{Restock, Restocked, Stock};
-pub(crate) use validate::validate_divisible;
-pub use validate::{validate, validate_survey};
-
-use self::{
-    kept_work::KeptWork, requests::Requests, room::Rooms, scrubber::Scrubber, sealing::Seals,
-    watchdog::Watchdog,
-};
-use crate::{
-    View,
+use gridspan_catalog::{
+    Catalog, Collection, Command, Ticket, View,
     bounds::Bounded,
-    catalog::{Catalog, Command},
     copies::{
         Copies, Report,
         roll_call::{RollCalls, Subject},
     },
     message::Message,
-    reducer::{self, Reducer},
-    scheduler::{self, Scheduler},
+    room::{self, Rooms},
     tuning::SLOW_ROUND,
 };
+use gridspan_consensus::{self as consensus, Consensus, Index};
+pub use gridspan_consensus::{
+    Durable, HEARTBEAT, Readings, Start, Write, WriteNumber, objection_to_retiring,
+};
+use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 use gridspan_protocol::{
     carried::Carried,
     gang::Step,
     request::{Request, Response},
 };
+use gridspan_reduce::reducer::{self, Reducer};
+pub use interface::*;
+pub use kept_work::{Restock, Restocked, Stock};
+
+use self::{
+    kept_work::KeptWork, requests::Requests, scrubber::Scrubber, sealing::Seals, watchdog::Watchdog,
+};
+use crate::scheduler::{self, Scheduler};
 
 /// A replica's state machine.
 pub struct Replica {

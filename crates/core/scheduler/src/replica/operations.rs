@@ -5,22 +5,20 @@
 
 use std::collections::BTreeMap;
 
+use gridspan_catalog::{Catalog, Command, Entry};
 use gridspan_model::{
     JobId, Peer, Role, User,
     job::JobSpec,
     status::Progress,
     version::{InForce, ProtocolVersion, Requires},
 };
-
-use super::responses::LeaderView;
-use crate::{
-    catalog::{Catalog, Command, Entry},
-    scheduler::Scheduler,
-};
 use gridspan_protocol::{
     gang::{GangId, Step},
     request::{Operation, Queue, QueuedJob, Response},
 };
+
+use super::responses::LeaderView;
+use crate::scheduler::Scheduler;
 
 /// Keeps an answer within a frame's limit.
 const LISTED_JOBS: usize = 10_000;

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use gridspan_catalog::{Catalog, Class};
 use gridspan_model::{Digest, Peer};
 use gridspan_protocol::request::{NOT_SENT, Response};
-
-use crate::catalog::{Catalog, Class};
 
 /// For files that no gateway remembers the user to have sent. If they are refused, the client sends them again.
 pub fn may_name(catalog: &Catalog, user: Peer, files: &[Digest]) -> Response {

@@ -1,31 +1,22 @@
 //! A user's request on the leader: confirm the majority, propose if need be, and answer.
 
-use std::collections::BTreeSet;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
+use gridspan_catalog::{
+    Catalog, Class, Command, Ending, Entry,
+    copies::roll_call::{PAGE_BLOBS, Question, RollCalls, Standing, Subject},
+    validate, validate_reuse,
+};
 use gridspan_consensus::{Confirmation, Consensus, Index};
 use gridspan_model::{
     Digest, FileId, JobId, Peer, Role, Site, Time,
     job::{Blob, JobSpec, NamedFile, Origin, Work},
     status::{JobRecord, Outcome},
     version::Requires,
-};
-
-use super::{
-    Effect, Environment, Replica, Ticket,
-    carrying::can_carry_more,
-    operations::{self, Next},
-    ownership::may_name,
-    responses::LeaderView,
-    retry::difference,
-    room::{self, require_fair_share, require_room, require_two_sites},
-    scrubber::UPLOAD_LEASE,
-    validate::{validate, validate_reuse},
-};
-use crate::{
-    catalog::{Catalog, Class, Command, Ending, Entry},
-    copies::roll_call::{PAGE_BLOBS, Question, RollCalls, Standing, Subject},
-    scheduler::fit::Refusal,
 };
 use gridspan_protocol::{
     carried::{Carried, MOST_CARRIED_BYTES},
@@ -39,6 +30,18 @@ use gridspan_protocol::{
     },
     series::Series,
 };
+
+use super::{
+    Effect, Environment, Replica, Ticket,
+    carrying::can_carry_more,
+    operations::{self, Next},
+    ownership::may_name,
+    responses::LeaderView,
+    retry::difference,
+    room::{self, require_fair_share, require_room, require_two_sites},
+    scrubber::UPLOAD_LEASE,
+};
+use crate::scheduler::fit::Refusal;
 
 /// A new job is proposed on the strength of a confirmation this recent. A client looks its name up
 /// just before it submits, so this saves a round trip at the start of every job.

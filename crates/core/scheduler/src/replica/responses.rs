@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use gridspan_catalog::{Catalog, Class, Entry, copies::Copies};
 use gridspan_consensus::Consensus;
 use gridspan_model::{
     ChunkSet, Digest, JobId, Network, Peer, Role, Site, Time,
@@ -9,16 +10,12 @@ use gridspan_model::{
     membership::Membership,
     status::{JobRecord, Outcome, Progress},
 };
-
-use super::{scrubber::Scrubber, sealing::Seals, watchdog::Watchdog};
-use crate::copies::Copies;
-use crate::{
-    catalog::{Catalog, Class, Entry},
-    scheduler::{BEHIND_OTHERS, Scheduler},
-};
 use gridspan_protocol::request::{
     ClusterStatus, JobStatus, JobSummary, ReplicaStatus, Response, SiteStatus, StalledJob,
 };
+
+use super::{scrubber::Scrubber, sealing::Seals, watchdog::Watchdog};
+use crate::scheduler::{BEHIND_OTHERS, Scheduler};
 
 /// A screenful or two, and far below a frame's limit.
 const LISTED_JOBS: usize = 200;

@@ -165,10 +165,10 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use gridspan_catalog::examples::spec;
     use gridspan_model::job::{Keeping, Split, Stage};
 
     use super::*;
-    use crate::replica::tests::spec;
 
     #[test]
     fn a_stage_of_release_0_5_is_attached_to() {

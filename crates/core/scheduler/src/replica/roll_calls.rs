@@ -3,11 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_consensus::RollCallSupport;
-use gridspan_model::{Peer, Role, Time};
-
-use super::{Effect, Replica, kept_work::Sources};
-use crate::{
+use gridspan_catalog::{
     copies::{
         Epoch, Report,
         roll_call::{PAGE_BLOBS, Question, Subject},
@@ -15,6 +11,10 @@ use crate::{
     message::Message,
     tuning::SLOW_ROUND,
 };
+use gridspan_consensus::RollCallSupport;
+use gridspan_model::{Peer, Role, Time};
+
+use super::{Effect, Replica, kept_work::Sources};
 
 /// Each report looks at every blob.
 const REPORT_EVERY: Duration = Duration::from_millis(500);
@@ -25,7 +25,7 @@ impl Replica {
         self.catalog().is_some() && self.environment.copies.has_recovered(self.me)
     }
 
-    /// What this replica has at this moment, for an operator's [tally](crate::copies::tally). `None`
+    /// What this replica has at this moment, for an operator's [tally](gridspan_catalog::copies::tally). `None`
     /// until it has the log.
     pub fn count_copies(&mut self, now: Time) -> Option<Report> {
         self.scrubber.follow(now, self.log.state()?.0, self.applied);

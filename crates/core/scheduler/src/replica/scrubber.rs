@@ -7,16 +7,15 @@ use std::{
     time::Duration,
 };
 
-use gridspan_consensus::Index;
-use gridspan_model::{JobId, Rate, Time, job::Blob, tiles::BLOCK_BYTES};
-
-use crate::{
-    catalog::Catalog,
+use gridspan_catalog::{
+    Catalog,
     copies::{
-        Report,
+        Prospect, Report,
         roll_call::{Answer, CopyState, Question},
     },
 };
+use gridspan_consensus::Index;
+use gridspan_model::{JobId, Rate, Time, job::Blob, tiles::BLOCK_BYTES};
 
 /// How long an upload is kept for the job that is about to name it. A blob that is found at a start
 /// gets the same, since it may be one, until the log is seen to name it.
@@ -84,19 +83,6 @@ pub enum Effect {
     /// Read all of it, against its hash.
     Scrub(Blob),
     Drop(Blob),
-}
-
-/// What the other replicas have of a blob that is missing here.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Prospect {
-    /// It is at two sites.
-    Safe,
-    /// It is at one.
-    AtRisk,
-    /// None that has answered has it.
-    Unseen,
-    /// All have answered, and none has it.
-    Lost,
 }
 
 #[derive(Default)]

@@ -5,17 +5,16 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{JobId, Rate, Time, planted::Bug};
-use gridspan_protocol::gang::{FileSet, GangId, Step};
-
-use crate::{
-    catalog::{Catalog, Command},
+use gridspan_catalog::{
+    Catalog, Command,
     copies::{
         are_at_two_sites,
         roll_call::{RollCalls, Standing, Subject},
     },
     tuning::{ABSENCE, LONG_WAIT},
 };
+use gridspan_model::{JobId, Rate, Time, planted::Bug};
+use gridspan_protocol::gang::{FileSet, GangId, Step};
 
 /// Files that the replicas copy more slowly than this, in megabits a second, are taken to be lost.
 const LEAST_MBIT: f64 = 4.0;

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use gridspan_catalog::{Catalog, Command};
 use gridspan_model::{JobId, Peer, User, job::Work};
 use gridspan_protocol::request::{Request, Response};
 
 use super::{operations::Next, responses::LeaderView};
-use crate::catalog::{Catalog, Command};
 
 /// Bounds what one job adds to a snapshot.
 const MOST_READERS: usize = 256;

@@ -12,17 +12,16 @@ use std::{
     collections::{BTreeMap, BTreeSet, btree_set},
 };
 
+use gridspan_catalog::{
+    Command, Entry, View,
+    room::{self, Reservations},
+    shares::Demand,
+    tuning::{NEXT_IN_LINE, ROUNDS_IN_HAND},
+};
 use gridspan_model::{Capacity, JobId, Needs, Site, User};
 use gridspan_protocol::message::Entitlement;
 
 use super::{fairness::OpenJob, gateway_room::GatewayRoom, loans::Lenders};
-use crate::{
-    View,
-    catalog::{Command, Entry},
-    replica::room::{self, Reservations},
-    shares::Demand,
-    tuning::{NEXT_IN_LINE, ROUNDS_IN_HAND},
-};
 
 /// What a job that has not been admitted is waiting for.
 pub(crate) const BEHIND_OTHERS: &str = "earlier jobs are still running";

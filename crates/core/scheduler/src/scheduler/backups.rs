@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::tuning::{JITTER, LONG_WAIT, PARTIALS_AT_ONCE, SLICE, SPEED_RANGE};
 use gridspan_model::{
     Chunk, Network, Site, Time,
     cost::{Pace, scaled},
@@ -20,7 +21,6 @@ use gridspan_model::{
 use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{forecast::Routes, job::ScheduledJob, share::Share};
-use crate::tuning::{JITTER, LONG_WAIT, PARTIALS_AT_ONCE, SLICE, SPEED_RANGE};
 
 /// While nothing has been timed, a chunk is copied to no more sites than this, its own included.
 const MOST_BLIND_SITES: usize = 3;

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::tuning::{AVERAGING_ROUNDS, GREATEST_CORRECTION, ROUND};
+use gridspan_catalog::tuning::{AVERAGING_ROUNDS, GREATEST_CORRECTION, ROUND};
 
 /// A user among the users, or a job among its user's, that could use more than its share.
 #[derive(Clone, Copy, Default)]

@@ -6,9 +6,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use gridspan_catalog::tuning::ENOUGH_TIMINGS;
 use gridspan_model::{Chunk, ChunkSet, Site, cost::Costs};
-
-use crate::tuning::ENOUGH_TIMINGS;
 
 /// The belief that a remembered pace was right counts as much as this many chunks.
 const TRUST: f64 = 0.5;

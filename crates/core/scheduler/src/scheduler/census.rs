@@ -2,12 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use gridspan_catalog::{View, tuning::ABSENCE};
 use gridspan_model::{
     Needs, Resources, Site, Time,
     membership::{Revocation, Version},
 };
-
-use crate::{View, tuning::ABSENCE};
 
 /// A host that restarts is back within this time.
 const RESTART_TIME: Duration = Duration::from_secs(300);

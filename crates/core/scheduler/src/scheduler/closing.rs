@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
+use gridspan_catalog::{View, tuning::REPORT_TIMEOUT};
 use gridspan_model::{Site, Time};
 use gridspan_protocol::reads::{Finding, Reads};
 
 use super::{job::ScheduledJob, sites::Sites};
-use crate::{View, tuning::REPORT_TIMEOUT};
 
 /// One job's closing check.
 #[derive(Default)]

@@ -3,13 +3,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use gridspan_catalog::{Command, Credits, View};
 use gridspan_model::{ChunkSet, JobId, Time};
 
 use super::{job::ScheduledJob, share::Share};
-use crate::{
-    View,
-    catalog::{Command, Credits},
-};
 
 /// One small entry for all the jobs. `drain` waits longer, so a site that leaves keeps its count.
 pub const INTERVAL: Duration = Duration::from_secs(2);
@@ -56,8 +53,9 @@ impl ScheduledJob {
 
 #[cfg(test)]
 mod tests {
+    use gridspan_catalog::examples::spec;
+
     use super::*;
-    use crate::replica::tests::spec;
 
     #[test]
     fn a_new_scheduler_leaves_a_site_the_chunks_that_another_had_computed_before_it() {

@@ -1,10 +1,10 @@
 //! Jobs that can never end, because a site that they need has been dismissed. A site that is merely
 //! out of reach may come back, and is awaited.
 
+use gridspan_catalog::View;
 use gridspan_model::Site;
 
 use super::job::ScheduledJob;
-use crate::View;
 
 /// Why a job that is confined to these sites can never run, if that is so. An empty list stands for all.
 pub fn of_all<'a>(view: View, sites: impl IntoIterator<Item = &'a Site>) -> Option<String> {

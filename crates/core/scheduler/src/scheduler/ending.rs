@@ -2,11 +2,18 @@
 
 use std::sync::Arc;
 
+use gridspan_catalog::{
+    Command, Ending, View,
+    copies::is_saved,
+    tuning::{ABSENCE, SLOW_ROUND},
+};
 use gridspan_model::{
     ChunkSet, InputDigest, Peer, Time,
     job::Blob,
     status::{JobRecord, Outcome},
 };
+use gridspan_protocol::{carried::Carried, message::TAINTED, recovery::TOUCHED};
+use gridspan_reduce::reducer::Inventory;
 
 use super::{
     job::ScheduledJob,
@@ -14,14 +21,6 @@ use super::{
     share::Share,
     verification::{self, Verdict},
 };
-use crate::{
-    View,
-    catalog::{Command, Ending},
-    copies::is_saved,
-    reducer::Inventory,
-    tuning::{ABSENCE, SLOW_ROUND},
-};
-use gridspan_protocol::{carried::Carried, message::TAINTED, recovery::TOUCHED};
 
 impl ScheduledJob {
     /// Whether to delay the job's end for the sites' counts of chunks, which go into its record. A

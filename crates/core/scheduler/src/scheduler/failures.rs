@@ -9,6 +9,10 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::{
+    View,
+    tuning::{HUNG, LONG_WAIT},
+};
 use gridspan_model::{Chunk, ChunkSet, Site, Time, planted::Bug};
 use gridspan_protocol::message::FailureCause;
 
@@ -19,8 +23,6 @@ use super::{
     sites::Sites,
     thrashing::TrialSites,
 };
-use crate::View;
-use crate::tuning::{HUNG, LONG_WAIT};
 
 /// What the scheduler remembers of one job's failures.
 #[derive(Default)]
@@ -395,11 +397,11 @@ impl ScheduledJob {
 
 #[cfg(test)]
 mod tests {
+    use gridspan_catalog::examples::spec;
     use gridspan_model::JobId;
     use gridspan_protocol::message::{GivenUp, JobReport};
 
     use super::*;
-    use crate::replica::tests::spec;
 
     #[test]
     fn sites_that_lack_a_chunks_file_do_not_condemn_it_before_a_third_has_tried() {

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{Capacity, JobId, Needs, Time, User, job::Work};
-
-use super::balance::{Contender, Corrections};
-use crate::{
-    catalog::{Catalog, Class},
+use gridspan_catalog::{
+    Catalog, Class,
     shares::{self, Demand},
 };
+use gridspan_model::{Capacity, JobId, Needs, Time, User, job::Work};
 use gridspan_protocol::message::Entitlement;
+
+use super::balance::{Contender, Corrections};
 
 /// What admission and fair shares need to know of an open job.
 pub struct OpenJob<'a> {

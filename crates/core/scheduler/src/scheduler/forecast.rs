@@ -2,15 +2,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use gridspan_catalog::{
+    View,
+    tuning::{
+        INPUT_PER_PARTIAL, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
+    },
+};
 use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
 use gridspan_planner::{FinaleChoice, Flows, Move, Plan, Problem, Slots, open_links};
 use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
-use crate::View;
-use crate::tuning::{
-    INPUT_PER_PARTIAL, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
-};
 
 /// How many of each site's paces are kept. The next job starts from their median.
 const MOST_PACES: usize = 256;

@@ -6,10 +6,10 @@
 
 use std::collections::BTreeMap;
 
+use gridspan_catalog::files::WholeFiles;
 use gridspan_model::{Site, job::Divisible};
 
 use super::admission::Consortium;
-use crate::gateway::files::WholeFiles;
 
 /// What the jobs that have been considered so far take at each site.
 pub struct GatewayRoom<'a> {

@@ -1,10 +1,8 @@
 //! Holds a job's inherited chunks back while the replicas check their partials, so that those are
 //! not computed again.
 
+use gridspan_catalog::{Entry, tuning::DEFAULT_WAIT};
 use gridspan_model::{ChunkSet, Time};
-
-use crate::catalog::Entry;
-use crate::tuning::DEFAULT_WAIT;
 
 /// The chunks whose partials a job takes over from an earlier one.
 #[derive(Default)]

@@ -6,6 +6,10 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::{
+    View,
+    tuning::{ABSENCE, SLICE},
+};
 use gridspan_model::{
     Capacity, Chunk, ChunkSet, InputDigest, JobId, Peer, Site, Time, Tree,
     cost::{Costs, Measurements},
@@ -17,7 +21,11 @@ use gridspan_planner::{
     Learner, Plan,
     tuning::{INPUT_PER_SAMPLE, SAMPLES},
 };
-use gridspan_protocol::estimate::Estimate;
+use gridspan_protocol::{
+    estimate::Estimate,
+    message::{Entitlement, JobDirective, JobReport, Preempted},
+};
+use gridspan_reduce::reducer::{Inventory, first_nan};
 
 use super::{
     closing::Closing,
@@ -36,12 +44,6 @@ use super::{
     thrashing::FruitlessMoves,
     verify::Verifier,
 };
-use crate::tuning::{ABSENCE, SLICE};
-use crate::{
-    View,
-    reducer::{Inventory, first_nan},
-};
-use gridspan_protocol::message::{Entitlement, JobDirective, JobReport, Preempted};
 
 /// All that the scheduler knows of one open divisible job.
 pub struct ScheduledJob {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridspan_catalog::View;
 use gridspan_model::{
     Site, Time,
     status::{
@@ -10,10 +11,10 @@ use gridspan_model::{
     },
     version::Since,
 };
+use gridspan_protocol::{gang::Availability, message::JobReport};
 
 use super::{job::ScheduledJob, share::Share};
-use crate::{View, stopwatch::Stopwatch};
-use gridspan_protocol::{gang::Availability, message::JobReport};
+use crate::stopwatch::Stopwatch;
 
 /// A job record goes into the log when its job ends, so it stays within about 100 kB.
 const MOST_SAMPLES: usize = 160;

@@ -3,11 +3,11 @@
 //! Each site says how many slots are within the user's fair share there, and the lease takes the
 //! nearest. Nothing of that is in the log, so a new scheduler gives every holder the full time again.
 
+use gridspan_catalog::View;
 use gridspan_model::{JobId, Site, Time};
 use gridspan_protocol::lease::{Grant, LEASE_TIME};
 
 use super::{Scheduler, job::ScheduledJob};
-use crate::View;
 
 /// What the scheduler knows of a job that is a lease.
 pub struct Lease {

@@ -6,9 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridspan_catalog::{Catalog, Class};
 use gridspan_model::JobId;
-
-use crate::catalog::{Catalog, Class};
 
 /// For each open job that running ranks depend on, their MPI jobs.
 pub type Lenders = BTreeMap<JobId, BTreeSet<JobId>>;

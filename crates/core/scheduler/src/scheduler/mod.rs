@@ -48,22 +48,27 @@ use std::{
 };
 
 pub(crate) use admission::BEHIND_OTHERS;
+use gridspan_catalog::{
+    Command, View,
+    message::Message,
+    tuning::{REPORT_TIMEOUT, ROUND, SLOW_ROUND},
+};
 use gridspan_model::{
     Capacity, JobId, Needs, Peer, Resources, Role, Site, Time, User, planted::Bug,
     status::JobRecord,
 };
-use job::ScheduledJob;
-pub use planning::{Answers, Questions};
-use sites::Sites;
-
-use crate::tuning::{REPORT_TIMEOUT, ROUND, SLOW_ROUND};
-use crate::{View, catalog::Command, gang::GangScheduler, message::Message, reducer::Reducer};
 use gridspan_protocol::{
     carried::Carried,
     chain::ChainStep,
     message::{Directive, Report, Serial},
     reads::Finding,
 };
+use gridspan_reduce::reducer::Reducer;
+use job::ScheduledJob;
+pub use planning::{Answers, Questions};
+use sites::Sites;
+
+use crate::gang::GangScheduler;
 
 pub const TICK: Duration = Duration::from_millis(50);
 

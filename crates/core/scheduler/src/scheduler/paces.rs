@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use gridspan_catalog::tuning::{FEW_ROUNDS, OUTLIER, SLOW, SPEED_RANGE};
 use gridspan_model::{
     Chunk, ChunkSet, Site,
     cost::{Costs, Measurements, Pace},
@@ -9,7 +10,6 @@ use gridspan_model::{
 use gridspan_protocol::message::{JobReport, Straggler};
 
 use super::{calibration::Calibration, job::ScheduledJob, share::Share};
-use crate::tuning::{FEW_ROUNDS, OUTLIER, SLOW, SPEED_RANGE};
 
 impl Share {
     /// What its own chunks have shown, if any has ended.

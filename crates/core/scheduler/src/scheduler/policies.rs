@@ -2,17 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use gridspan_catalog::{Catalog, Command, tuning::SLOW_ROUND};
 use gridspan_model::{
     Capacity, JobId, Peer, Site, Time, User, policy::Edition, version::ProtocolVersion,
 };
 use gridspan_protocol::{
     message::{JobDirective, Report},
     site::PolicyFacts,
-};
-
-use crate::{
-    catalog::{Catalog, Command},
-    tuning::SLOW_ROUND,
 };
 
 /// What the gateways have reported.

@@ -5,11 +5,10 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::{View, copies::is_saved, tuning::SLOW};
 use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
-
-use crate::tuning::SLOW;
-use crate::{View, copies::is_saved, reducer::Inventory};
 use gridspan_protocol::message::Reducers;
+use gridspan_reduce::reducer::Inventory;
 
 /// How often the flows from the sites to the replicas are worked out again.
 const FLOW_INTERVAL: Duration = Duration::from_secs(2);

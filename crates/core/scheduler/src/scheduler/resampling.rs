@@ -4,10 +4,10 @@
 //! finds them ordinary and itself slow. That is common where sites are many and shares are short. Its
 //! chunks would then move to other sites as ordinary ones, and run there last.
 
+use gridspan_catalog::tuning::SLOW;
 use gridspan_model::Site;
 
 use super::job::ScheduledJob;
-use crate::tuning::SLOW;
 
 /// Of one site. Each costs a chunk's time and a partial.
 const MOST_RESAMPLED: usize = 4;

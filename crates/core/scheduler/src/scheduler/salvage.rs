@@ -8,16 +8,15 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::{
+    Command, View,
+    tuning::{ABSENCE, SALVAGE_TIMEOUT, SLOW_ROUND},
+};
 use gridspan_model::{ChunkSet, JobId, Peer, Site, Time, job::JobSpec};
+use gridspan_protocol::message::{JobDirective, JobReport, Leadership};
+use gridspan_reduce::reducer::{Inventory, Reducer};
 
 use super::{inheritance::Inherited, reducers};
-use crate::tuning::{ABSENCE, SALVAGE_TIMEOUT, SLOW_ROUND};
-use crate::{
-    View,
-    catalog::Command,
-    reducer::{Inventory, Reducer},
-};
-use gridspan_protocol::message::{JobDirective, JobReport, Leadership};
 
 /// Time for a site's leader to be missed, and for the next to hear what its nodes hold.
 const CHANGE_OF_LEADER: Duration = ABSENCE.saturating_mul(3);

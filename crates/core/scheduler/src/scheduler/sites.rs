@@ -6,18 +6,17 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::{
+    Catalog, Command, View,
+    tuning::{ANSWER_TIME, LONG_WAIT, REPORT_TIMEOUT, SLOW_ROUND},
+};
 use gridspan_model::{
     Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec,
     planted::Bug, version::Requires,
 };
+use gridspan_protocol::message::{Leadership, Report, Serial};
 
 use super::census::Census;
-use crate::tuning::{ANSWER_TIME, LONG_WAIT, REPORT_TIMEOUT, SLOW_ROUND};
-use crate::{
-    View,
-    catalog::{Catalog, Command},
-};
-use gridspan_protocol::message::{Leadership, Report, Serial};
 
 /// Larger descriptions are sent only so many bytes at a time, and again only once they could have
 /// crossed such a link. They would otherwise choke it, or make a directive too large to send.

@@ -6,10 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use gridspan_catalog::{Command, View, tuning::SLOW_ROUND};
 use gridspan_model::{Chunk, ChunkSet, JobId, Time, status::too_many_failures};
-
-use crate::tuning::SLOW_ROUND;
-use crate::{View, catalog::Command};
 
 /// One job's condemned chunks.
 #[derive(Default)]

@@ -8,10 +8,10 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::{View, tuning::SLOW_ROUND};
 use gridspan_model::{Site, Time};
 
 use super::{job::ScheduledJob, sites::Sites};
-use crate::{View, tuning::SLOW_ROUND};
 
 /// More input than this is worth sending by the best routes, or taking from the caches.
 const MOST_INPUT_BYTES: u64 = 256 << 10;

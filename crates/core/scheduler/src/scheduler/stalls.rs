@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridspan_catalog::{
+    View,
+    files::{NO_ROOM, WholeFiles},
+    tuning::{ABSENCE, LONG_WAIT},
+};
 use gridspan_model::{JobId, Site, Time, job::Earlier};
 
 use super::{job::ScheduledJob, share::Share, sites::Sites};
-use crate::{
-    View,
-    gateway::files::{NO_ROOM, WholeFiles},
-    tuning::{ABSENCE, LONG_WAIT},
-};
 
 /// Whether a job is unable to progress, and since when.
 #[derive(Default)]

@@ -5,12 +5,12 @@
 //! in small blocks. So a job has a budget of such partials. While that is spent, it falls back on
 //! work stealing: a site gets chunks only when it runs low, and then in one large block.
 
+use gridspan_catalog::tuning::{INPUT_PER_PARTIAL, MOVES_PER_SITE, ROUND, TOLERANCE};
 use gridspan_model::{ChunkSet, Site, Time};
 use gridspan_planner::Move;
 use gridspan_protocol::message::LARGE_BYTES;
 
 use super::job::ScheduledJob;
-use crate::tuning::{INPUT_PER_PARTIAL, MOVES_PER_SITE, ROUND, TOLERANCE};
 
 impl ScheduledJob {
     /// The sites' reports are of different moments, so a site may look late for just one plan. If

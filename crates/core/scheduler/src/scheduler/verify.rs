@@ -3,11 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridspan_catalog::{View, tuning::LONG_WAIT};
 use gridspan_model::{Chunk, ChunkSet, Digest, Site, Time};
 use gridspan_protocol::message::{Comparisons, OutputDigest, TAINTED};
 
 use super::{job::ScheduledJob, share::Share, sites::Sites};
-use crate::{View, tuning::LONG_WAIT};
 
 /// What has been compared in one job.
 #[derive(Default)]

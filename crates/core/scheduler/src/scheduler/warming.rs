@@ -1,10 +1,10 @@
 //! Tells each site, as a job ends, what it should have cached before the next one on that survey.
 
+use gridspan_catalog::View;
 use gridspan_model::{ChunkSet, Site};
 use gridspan_planner::{InitialState, open_links};
 
 use super::{job::ScheduledJob, planning::Question};
-use crate::View;
 
 /// A shorter job has too little to gain to be worth two more plans.
 const SHORTEST_JOB_S: f64 = 2.0;

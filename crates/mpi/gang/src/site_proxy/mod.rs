@@ -25,7 +25,7 @@ use std::{
 
 use gridspan_model::{NodeId, Peer, mpi::Rank};
 use gridspan_protocol::gang::{Failure, GangCall, GangId, GangStatus, Launch, PartSet};
-use gridspan_scheduler::gang::GangEffect;
+use gridspan_site::gang::GangEffect;
 use gridspan_transport::Stream;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;

@@ -6,12 +6,13 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
+use gridspan_io::transfer::{INTRA_SITE_STALL, STEP_BYTES, within};
 use gridspan_protocol::{
     cache::Terms,
     call::Call,
     get::{BlobName, Get},
 };
-use gridspan_scheduler::gateway::SourceFault;
+use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -19,10 +20,7 @@ use super::{
     Head, PACKED, PATIENCE, Refusal, Response, accept, connections::Keeper, out_of_reach,
     send_fault, step_frame,
 };
-use crate::{
-    packing,
-    transfer::{INTRA_SITE_STALL, STEP_BYTES, within},
-};
+use crate::packing;
 
 /// The bytes of a request that has been accepted, as they come.
 pub struct Answer {

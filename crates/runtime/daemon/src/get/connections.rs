@@ -7,20 +7,18 @@ use std::{
 };
 
 use bytes::Bytes;
+use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_model::{Priority, Role, Route};
 use gridspan_protocol::{
     call::{Call, Machine},
     get::Get,
 };
-use gridspan_scheduler::gateway::SourceFault;
+use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Fabric, Stream, wire};
 use serde::de::DeserializeOwned;
 
 use super::{Answer, Refusal, out_of_reach};
-use crate::{
-    calls,
-    transfer::{INTRA_SITE_STALL, within},
-};
+use crate::calls;
 
 /// A few to each gateway, and to each of the hosts from which bytes have lately come.
 const MOST_IDLE: usize = 32;

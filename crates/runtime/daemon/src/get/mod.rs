@@ -15,7 +15,7 @@ mod send;
 use std::time::Duration;
 
 use gridspan_protocol::{cache::Terms, get::BlobName};
-use gridspan_scheduler::gateway::SourceFault;
+use gridspan_site::gateway::SourceFault;
 use serde::{Deserialize, Serialize};
 
 pub use self::{

@@ -4,13 +4,13 @@ use std::{io, ops::Range};
 
 use bytes::{Buf, BufMut, BytesMut};
 use gridspan_blob::Blob;
+use gridspan_io::transfer::{STEP_BYTES, within};
 use gridspan_protocol::{cache::Terms, get::Get};
-use gridspan_scheduler::gateway::SourceFault;
+use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{Head, LENGTH_BYTES, PACKED, PATIENCE, Refusal, Response, out_of_reach};
-use crate::transfer::{STEP_BYTES, within};
 
 /// Says that so many bytes follow.
 pub async fn accept(stream: &mut Stream, bytes: u64, terms: Option<Terms>) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! What the scrubber keeps, repairs and drops.
 
+use gridspan_catalog::{Catalog, Command, Ending};
 use gridspan_model::{
     Digest, JobId,
     job::{Blob, NamedFile, Origin},
@@ -7,10 +8,7 @@ use gridspan_model::{
 };
 
 use super::*;
-use crate::{
-    catalog::{Catalog, Command, Ending},
-    replica::scrubber::{self, Scrubber},
-};
+use crate::replica::scrubber::{self, Scrubber};
 
 const RESULT: Blob = Blob { digest: Digest([1; 32]), bytes: 1000 };
 

@@ -1,10 +1,10 @@
 //! Absurd figures from a peer.
 
 use gridspan_model::{Epoch, JobId, version::ProtocolVersion};
+use gridspan_protocol::message::{Directive, JobDirective, JobReport, Leadership, Report};
+use gridspan_site::gateway::{self, Gateway};
 
 use super::*;
-use crate::gateway::{self, Gateway};
-use gridspan_protocol::message::{Directive, JobDirective, JobReport, Leadership, Report};
 
 /// Found by fuzzing: sums of a report's counts overflowed.
 #[test]

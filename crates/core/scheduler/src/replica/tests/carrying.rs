@@ -1,14 +1,15 @@
 //! Small files and results that the log holds itself.
 
+use gridspan_catalog::Catalog;
 use gridspan_model::{
     Extent, JobId, PartialId, codec,
     job::{Blob, NamedFile, Origin},
     status::Outcome,
 };
 use gridspan_protocol::carried::{Carried, MOST_CARRIED_BYTES};
+use gridspan_reduce::reducer;
 
 use super::*;
-use crate::{catalog::Catalog, reducer};
 
 fn small(bytes: &[u8]) -> (Blob, Carried) {
     let mut carried = Carried::default();

@@ -1,5 +1,6 @@
 //! Which copies count: for a new job, for an MPI job's seal, and for a replica's recovery.
 
+use gridspan_catalog::Command;
 use gridspan_model::{
     Digest, JobId,
     config::SiteConfig,
@@ -13,14 +14,13 @@ use gridspan_protocol::{
 };
 
 use super::*;
-use crate::{
-    catalog::Command,
-    replica::scrubber::{
+use crate::replica::{
+    Restocked, Stock,
+    scrubber::{
         Effect::{Drop, Repair, Rescue, Scrub},
         Event::{Found, Leased, Lost, Repaired, Scrubbed},
         UPLOAD_LEASE,
     },
-    replica::{Restocked, Stock},
 };
 
 const BLOB: Blob = Blob { digest: Digest([1; 32]), bytes: 1000 };

@@ -1,9 +1,9 @@
 //! Results that are kept only for a time.
 
+use gridspan_catalog::{Catalog, Command, Ending};
 use gridspan_model::{Digest, JobId, job::Blob, status::Outcome};
 
 use super::*;
-use crate::catalog::{Catalog, Command, Ending};
 
 #[test]
 fn a_result_goes_once_its_time_has_passed_under_any_leader_and_nothing_else_does() {

@@ -1,13 +1,11 @@
 //! What a long queue may cost.
 
+use gridspan_catalog::{Catalog, Class, Command};
 use gridspan_model::{Extent, JobId, PartialId, codec};
+use gridspan_reduce::reducer;
 
 use super::*;
-use crate::{
-    catalog::{Catalog, Class, Command},
-    reducer,
-    replica::requests::{MOST_OPEN_JOBS_A_USER, STARTED_AT_ONCE},
-};
+use crate::replica::requests::{MOST_OPEN_JOBS_A_USER, STARTED_AT_ONCE};
 
 fn with_queue(jobs: usize, accept: fn(Arc<JobSpec>) -> Command) -> Cluster {
     let mut cluster = Cluster::new();

@@ -11,66 +11,22 @@ mod requests;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use gridspan_catalog::{
+    examples::{peer, spec, user},
+    message::Message,
+};
 use gridspan_model::{
     Network, Peer, Role, Time,
-    job::{Divisible, Input, JobSpec, Kernel, Output, Run, SiteFile, Survey, Work},
+    job::{Divisible, JobSpec, Output, SiteFile},
     membership::Membership,
 };
-
-use super::{Durable, Effect, Event, Replica, Start, Ticket, scrubber};
-use crate::{message::Message, scheduler::TICK};
 use gridspan_protocol::{
     message::Serial,
     request::{Request, Response},
 };
 
-pub fn peer(site: &str, role: Role, name: &str) -> Peer {
-    Peer { site: site.parse().unwrap(), role, name: name.parse().unwrap() }
-}
-
-fn user(name: &str) -> Peer {
-    peer("a", Role::User, name)
-}
-
-pub fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
-    let file = SiteFile { site: user("ada").site, path: "/in".into(), bytes: 100, stamp: 0 };
-    let mut work = Divisible {
-        costs: None,
-        crops: Vec::new(),
-        series: None,
-        software_essence: Default::default(),
-        chain: Default::default(),
-        acceptance: Default::default(),
-        needs: Default::default(),
-        survey: Survey::of(&[Input {
-            file,
-            header_bytes: 0,
-            runs: vec![Run { bytes: 10, repeat: 10 }],
-        }]),
-        files: Vec::new(),
-        kernel: Kernel::installed("cat"),
-        output: Output::Concat,
-        skip_failed: 0,
-    };
-    change(&mut work);
-    let (owner, work) = (user("ada"), Work::Divisible(Arc::new(work)));
-    Arc::new(JobSpec {
-        name: name.into(),
-        owner,
-        priority: 0,
-        submitted_at: Duration::ZERO,
-        parent: None,
-        uploaded_from: Vec::new(),
-        owner_revoked_before: <_>::default(),
-        step_of: None,
-        keep: None,
-        is_lease: false,
-        submission: Default::default(),
-        globs: Default::default(),
-        programs: Default::default(),
-        work,
-    })
-}
+use super::{Durable, Effect, Event, Replica, Start, Ticket, scrubber};
+use crate::scheduler::TICK;
 
 fn empty_membership() -> Membership {
     Membership {
@@ -219,13 +175,12 @@ impl Cluster {
 
 #[test]
 fn work_that_was_found_wrong_is_not_offered_to_its_series() {
+    use gridspan_catalog::{Catalog, Command, Ending};
     use gridspan_model::status::Outcome;
     use gridspan_protocol::{
         message::TAINTED,
         series::{Keys, Reuse},
     };
-
-    use crate::catalog::{Catalog, Command, Ending};
 
     for (why, offered) in [("a chunk has failed", 1), (TAINTED, 0)] {
         let mut catalog = Catalog::default();
@@ -242,14 +197,13 @@ fn work_that_was_found_wrong_is_not_offered_to_its_series() {
 
 #[test]
 fn nor_is_the_work_of_the_job_from_which_it_was_taken_over() {
+    use gridspan_catalog::{Catalog, Command, Ending};
     use gridspan_model::{PartialId, status::Outcome};
     use gridspan_protocol::{
         message::TAINTED,
         recovery::{Inheritance, Resumption},
         series::{Keys, Reuse},
     };
-
-    use crate::catalog::{Catalog, Command, Ending};
 
     let spec = |name| spec(name, |work| work.series = Some("night".into()));
     for (why, offered, resumed) in [("a chunk has failed", 2, 1), (TAINTED, 0, 0)] {

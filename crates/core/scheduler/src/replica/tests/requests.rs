@@ -1,5 +1,6 @@
 //! What users are answered.
 
+use gridspan_catalog::{Catalog, Command, Ending};
 use gridspan_model::{
     Digest, FileId, JobId, PartialId, SubmissionId,
     cost::Measurements,
@@ -8,13 +9,12 @@ use gridspan_model::{
     status::{JobRecord, Outcome},
     version::Since,
 };
-
-use super::*;
-use crate::catalog::{Catalog, Command, Ending};
 use gridspan_protocol::{
     recovery::{Inheritance, Resumption},
     request::Operation,
 };
+
+use super::*;
 
 #[track_caller]
 fn job(response: Response) -> (u64, Option<Outcome>) {

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use gridspan_catalog::tuning::MAX_FAILURES;
 use gridspan_model::{Site, planted::Bug};
-
-use crate::tuning::MAX_FAILURES;
 
 /// What has come of the chunk at one site.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -115,7 +114,9 @@ mod tests {
     use crate::scheduler::blame::{all_rows, site};
 
     fn testimonies() -> Vec<Testimony> {
-        use {Reach::*, Record::*, Trial::*};
+        use Reach::*;
+        use Record::*;
+        use Trial::*;
         let trials = [Untried, Late, Hung, Undecided(1), Failed(1), Failed(2)];
         let records =
             trials.into_iter().flat_map(|it| [Faulty, Unproven, Proven].map(|record| (it, record)));

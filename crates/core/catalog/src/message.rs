@@ -1,0 +1,42 @@
+//! The envelope in which the state machines of gateways and replicas reach each other.
+
+use gridspan_protocol::{
+    carried::Carried,
+    message::{Directive, Holdings, Reducers, Report},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::copies::{self, roll_call};
+
+/// One of the protocol's messages, or one of Raft's. It may be lost, late or doubled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// From the scheduler to a gateway.
+    Directive(Directive),
+    /// From a gateway to the scheduler.
+    Report(Report),
+    /// From the scheduler to a replica: who collects the partials.
+    Reducers(Reducers),
+    /// From a replica to the others.
+    Holdings(Holdings),
+    /// From a replica to the others: how many more bytes its disk can store.
+    Room(u64),
+    /// In place of `Copies`, where either replica is of a build without roll calls: its blob store
+    /// has every blob that the log named up to here.
+    Stored(gridspan_consensus::Index),
+    /// Between replicas, about the log.
+    Consensus(gridspan_consensus::Envelope),
+    /// From a replica to the scheduler.
+    Copies(copies::Report),
+    /// Between replicas, as is its answer.
+    RollCall(roll_call::Question),
+    Present(roll_call::Answer),
+    /// From a replica to the scheduler: a small result that it has made.
+    Offer(Carried),
+    /// From a replica to the others: the most that one of its hosts can store.
+    HostRoom(u64),
+}
+
+/// The driver's name for one request, never used twice in a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);

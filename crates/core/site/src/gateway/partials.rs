@@ -1,0 +1,452 @@
+//! The reduce's first tier: which node holds which partial, and who combines or uploads it.
+//!
+//! No chunk is ever in two entries. A duplicate is discarded, and a parent replaces its children.
+//! Where nodes are often lost, a partial that waits for its sibling gets a mirror on a second node.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use gridspan_catalog::tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, RETRY_DELAY};
+use gridspan_model::{
+    Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree, job::Growth, planted::Bug,
+};
+use gridspan_protocol::message::{Part, ToNode, is_tiled};
+
+use super::{
+    UploadFault,
+    context::Context,
+    slices::{Budget, Walk},
+    uploading::{UploadPolicy, upload_targets},
+};
+
+/// A mirror's node is sought among the holders of so many partials.
+const MIRROR_CANDIDATES: usize = 32;
+
+/// The partials of one job that a site's nodes hold.
+pub struct Partials {
+    /// How long before a node leaves its partials are sent, whether or not they could grow.
+    handover_time: Duration,
+    tree: Tree,
+    /// `None` unless the result is cells.
+    result_bytes: Option<u64>,
+    /// The size of the smallest partial so far, which is about that of a chunk's output.
+    least_bytes: u64,
+    growth: Growth,
+    /// By first chunk.
+    held: BTreeMap<Chunk, Held>,
+    /// The size of all the entries.
+    bytes: u128,
+    /// The chunks of all the entries.
+    covered: ChunkSet,
+    /// Each entry's first chunk, under its node and under its mirror's.
+    by_node: BTreeSet<(NodeId, Chunk)>,
+    /// The chunks of those that are on their way to the replicas, or there.
+    leaving: ChunkSet,
+    /// The chunks of the entries that have been removed, until that is taken note of.
+    pub removed: Vec<Range<Chunk>>,
+    /// Entries to look at again, by first chunk.
+    changed: Vec<Chunk>,
+    /// The chunks that the scheduler has seen on a replica. However long their copies take, a
+    /// second upload would only compete with them.
+    pub delivered: ChunkSet,
+}
+
+struct Held {
+    id: PartialId,
+    node: NodeId,
+    bytes: u64,
+    since: Time,
+    uploads: u32,
+    /// Those of them that a reducer took. Only these lengthen the wait before the next.
+    deliveries: u32,
+    state: State,
+    mirror: Option<Mirror>,
+}
+
+/// A second node's copy of a partial, which takes over if the first is lost.
+#[derive(Clone, Copy)]
+struct Mirror {
+    node: NodeId,
+    is_made: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Idle,
+    Combining {
+        at: NodeId,
+        target: PartialId,
+    },
+    Uploading {
+        from: NodeId,
+        to: Peer,
+    },
+    /// Delivered or not, it is sent again if no replica lists it by then.
+    Sent {
+        to: Peer,
+        until: Time,
+    },
+}
+
+impl Held {
+    fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        [self.node].into_iter().chain(self.mirror.map(|mirror| mirror.node))
+    }
+}
+
+impl Partials {
+    pub fn new(tree: Tree, result_bytes: Option<u64>, growth: Growth) -> Self {
+        let (held, covered, by_node, leaving, changed) = Default::default();
+        Self {
+            handover_time: LEAST_HANDOVER,
+            tree,
+            result_bytes,
+            least_bytes: u64::MAX,
+            growth,
+            held,
+            bytes: 0,
+            covered,
+            by_node,
+            leaving,
+            removed: Vec::new(),
+            changed,
+            delivered: ChunkSet::default(),
+        }
+    }
+
+    pub fn handover_time(&self) -> Duration {
+        self.handover_time
+    }
+
+    pub fn covered(&self) -> &ChunkSet {
+        &self.covered
+    }
+
+    pub fn accept(&mut self, cx: &mut Context, node: NodeId, id: PartialId, extent: Extent) {
+        let span = self.tree.span(id);
+        if let Some((_, held)) = self.held.range_mut(..=span.start).next_back()
+            && self.tree.span(held.id).end >= span.end
+        {
+            if let Some(mirror) = &mut held.mirror
+                && (held.id, mirror.node) == (id, node)
+            {
+                mirror.is_made = true;
+            } else if (held.id, held.node) != (id, node) {
+                cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
+            }
+            return;
+        }
+        let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
+        descendants.into_iter().for_each(|at| self.discard(cx, at));
+        let (since, bytes) = (cx.site.now, extent.bytes);
+        self.held.insert(
+            span.start,
+            Held {
+                id,
+                node,
+                bytes,
+                since,
+                uploads: 0,
+                deliveries: 0,
+                state: State::Idle,
+                mirror: None,
+            },
+        );
+        self.bytes += u128::from(bytes);
+        self.least_bytes = self.least_bytes.min(bytes);
+        self.changed.push(span.start);
+        self.by_node.insert((node, span.start));
+        self.covered.insert(span);
+    }
+
+    /// Frees the nodes of what is safe on the replicas.
+    pub fn release(&mut self, cx: &mut Context, saved: &ChunkSet) {
+        let begun = saved.ranges().flat_map(|range| self.held.range(range));
+        let safe = begun.filter(|(_, held)| saved.covers(&self.tree.span(held.id)));
+        for at in safe.map(|(&at, _)| at).collect::<Vec<_>>() {
+            self.discard(cx, at);
+        }
+    }
+
+    pub fn lose(&mut self, node: NodeId) {
+        let lost = self.by_node.range((node, 0)..=(node, Chunk::MAX));
+        for at in lost.map(|&(_, at)| at).collect::<Vec<_>>() {
+            self.lose_copy(at, node);
+        }
+    }
+
+    /// The entry that begins at this chunk is gone from one of its nodes.
+    fn lose_copy(&mut self, at: Chunk, node: NodeId) {
+        let held = self.held.get_mut(&at).expect("a copy has its entry");
+        match held.mirror {
+            Some(mirror) if mirror.node == node => held.mirror = None,
+            Some(mirror) if mirror.is_made => {
+                held.node = mirror.node;
+                held.mirror = None;
+                let state = held.state;
+                self.give_up_combine(state);
+            }
+            _ => drop(self.remove(at)),
+        }
+        self.by_node.remove(&(node, at));
+    }
+
+    /// The copy that is in use cannot be read.
+    fn discard_copy(&mut self, cx: &mut Context, at: Chunk) {
+        let Held { id, node, .. } = self.held[&at];
+        cx.tell(node, ToNode::Discard { job: cx.job, partial: id });
+        self.lose_copy(at, node);
+    }
+
+    /// Gives up the entry that begins at this chunk.
+    fn discard(&mut self, cx: &mut Context, at: Chunk) {
+        if let Some(held) = self.remove(at) {
+            held.nodes()
+                .for_each(|node| cx.tell(node, ToNode::Discard { job: cx.job, partial: held.id }));
+        }
+    }
+
+    fn remove(&mut self, at: Chunk) -> Option<Held> {
+        let held = self.held.remove(&at)?;
+        self.bytes -= u128::from(held.bytes);
+        for node in held.nodes() {
+            assert!(self.by_node.remove(&(node, at)), "each copy is listed under its node");
+        }
+        self.covered.remove(self.tree.span(held.id));
+        self.removed.push(self.tree.span(held.id));
+        self.leaving.remove(self.tree.span(held.id));
+        self.give_up_combine(held.state);
+        Some(held)
+    }
+
+    /// If an entry in this state was being combined, the parts are free again.
+    fn give_up_combine(&mut self, state: State) {
+        if let State::Combining { target, .. } = state {
+            let parts = self.held.range_mut(self.tree.span(target)).map(|(_, part)| part);
+            parts.filter(|part| part.state == state).for_each(|part| part.state = State::Idle);
+        }
+    }
+
+    /// A combine has failed for want of `unreadable`, or else for the node's own disk. Either way a
+    /// part is taken from its mirror or computed again, rather than waited for.
+    pub fn abort(
+        &mut self,
+        cx: &mut Context,
+        at: NodeId,
+        target: PartialId,
+        unreadable: Option<PartialId>,
+    ) {
+        if !self.tree.has(target) {
+            return;
+        }
+        let span = self.tree.span(target);
+        let culprit = self.held.range(span.clone()).find(|(_, held)| {
+            held.state == State::Combining { at, target }
+                && unreadable.map_or(held.node == at, |part| held.id == part)
+        });
+        if let Some((&first, _)) = culprit {
+            self.discard_copy(cx, first);
+        } else {
+            let parts = self
+                .held
+                .range_mut(span)
+                .filter(|(_, h)| h.state == State::Combining { at, target });
+            parts.for_each(|(_, held)| held.state = State::Idle);
+        }
+    }
+
+    pub fn uploaded(&mut self, cx: &mut Context, id: PartialId, outcome: Result<(), UploadFault>) {
+        let Some(held) = self.held.get_mut(&id.first_chunk()).filter(|held| held.id == id) else {
+            return;
+        };
+        let State::Uploading { from, to } = held.state else { return };
+        let wait = match outcome {
+            Ok(()) => {
+                held.deliveries += 1;
+                if Bug::FailedUploadsLengthenWait.is_planted() {
+                    held.deliveries = held.uploads;
+                }
+                DEFAULT_WAIT.saturating_mul(held.deliveries)
+            }
+            Err(UploadFault::Unreadable) if from == held.node => {
+                // If it has a mirror, that is sent in its place.
+                held.state = State::Idle;
+                return self.discard_copy(cx, id.first_chunk());
+            }
+            Err(UploadFault::Undelivered | UploadFault::Unreadable) => RETRY_DELAY,
+        };
+        held.state = State::Sent { to, until: cx.site.now + wait };
+    }
+
+    /// Takes back uploads that will come to nothing, and has every idle entry looked at again.
+    pub fn review(&mut self, cx: &Context, walk: &mut Walk<Chunk>, budget: &mut Budget) {
+        let entries = |slice| self.held.range(slice).map(|(&at, _)| (at, 1));
+        let Some(slice) = walk.next_slice(budget, entries) else { return };
+        let bytes = self.bytes.try_into().unwrap_or(u64::MAX);
+        // A site with no measured link is alone or cut off, and sending early would not help it.
+        let rate = Some(cx.site.network.outbound(cx.site.me.site)).filter(|it| it.mbit() > 0.0);
+        let sending = rate.map_or(Duration::ZERO, |rate| rate.time_for(bytes));
+        self.handover_time = LEAST_HANDOVER.saturating_add(sending.saturating_mul(HANDOVER_MARGIN));
+        let reducers = upload_targets(cx.site, is_tiled(self.least_bytes, self.result_bytes));
+        for (&at, held) in self.held.range_mut(slice) {
+            let idle = match held.state {
+                State::Idle => true,
+                State::Combining { .. } => false,
+                State::Uploading { to, .. } => !reducers.contains(&to),
+                State::Sent { .. } if self.delivered.covers(&self.tree.span(held.id)) => false,
+                State::Sent { to, until } => !reducers.contains(&to) || cx.site.now >= until,
+            };
+            if idle {
+                held.state = State::Idle;
+                self.changed.push(at);
+            }
+        }
+    }
+
+    /// Uploads what is due or can grow no further, and combines the rest as far as siblings allow.
+    pub fn advance(&mut self, cx: &mut Context, coming: &ChunkSet, policy: &UploadPolicy) {
+        for at in std::mem::take(&mut self.changed) {
+            let Some(held) = self.held.get(&at).filter(|h| h.state == State::Idle) else {
+                continue;
+            };
+            let (id, span) = (held.id, self.tree.span(held.id));
+            if self.delivered.covers(&span) {
+                continue;
+            }
+            let is_leaving = held.nodes().all(|node| self.is_leaving(cx, node));
+            let age = cx.site.now - held.since;
+            let sibling =
+                self.tree.sibling_and_parent(id).map(|(sibling, _)| self.tree.span(sibling));
+            let wait_s = policy.work_s(self.covered.gaps(sibling.unwrap_or(span.clone())));
+            let needs_mirror = held.mirror.is_none()
+                && span.end - span.start >= policy.least_mirrored
+                && (is_leaving
+                    || policy.deserves_mirror(
+                        span.clone(),
+                        held.bytes,
+                        wait_s + age.as_secs_f64(),
+                    ));
+            let is_due = held.uploads > 0
+                || policy.shortens_end(held.bytes, self.least_bytes, wait_s)
+                || policy.is_due(span, held.bytes, age, wait_s);
+            let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {
+                let sibling = self.tree.span(sibling);
+                self.growth.allows(parent, held.bytes)
+                    && coming.covers(&sibling)
+                    && !self.leaving.touches(&sibling)
+                    && !self.delivered.touches(&sibling)
+            });
+            if !is_due && !is_leaving && self.combine(cx, id) {
+                continue;
+            }
+            let waits = can_grow && !is_due;
+            let gets_mirror = waits && needs_mirror && self.mirror(cx, at).is_some();
+            if !waits || is_leaving && !gets_mirror {
+                self.upload(cx, at);
+            }
+        }
+    }
+
+    fn is_leaving(&self, cx: &Context, node: NodeId) -> bool {
+        let end = cx.node_table.get(node).and_then(|node| node.leaves_at);
+        end.is_some_and(|end| end - cx.site.now <= self.handover_time)
+    }
+
+    /// Has the holder of a nearby partial copy this one: on another host if possible, and not one that
+    /// is about to leave. A combine of one part is a copy.
+    fn mirror(&mut self, cx: &mut Context, at: Chunk) -> Option<()> {
+        let own = &cx.node_table.get(self.held[&at].node)?.hello;
+        let nearby =
+            self.held.range(at..).chain(self.held.range(..at).rev()).take(MIRROR_CANDIDATES);
+        let candidates = nearby
+            .map(|(_, held)| held.node)
+            .filter(|&node| node != own.node && !self.is_leaving(cx, node));
+        let candidates = candidates.filter_map(|node| Some(&cx.node_table.get(node)?.hello));
+        let node = candidates.min_by_key(|hello| hello.host == own.host)?.node;
+        let held = self.held.get_mut(&at).expect("it was just read");
+        held.mirror = Some(Mirror { node, is_made: false });
+        self.by_node.insert((node, at));
+        let parts = vec![Part { partial: held.id, from: Some(own.address) }];
+        cx.tell(node, ToNode::Combine { job: cx.job, target: held.id, parts });
+        Some(())
+    }
+
+    /// Climbs the tree for as long as the sibling is idle on some node, and has the holder of the
+    /// largest part combine them all.
+    fn combine(&mut self, cx: &mut Context, id: PartialId) -> bool {
+        let (mut target, mut parts) = (id, vec![&self.held[&id.first_chunk()]]);
+        while let Some((sibling, parent)) = self.tree.sibling_and_parent(target)
+            && let Some(held) = self.held.get(&sibling.first_chunk())
+            && (held.id, held.state, held.uploads) == (sibling, State::Idle, 0)
+            && self
+                .growth
+                .allows(parent, parts.iter().map(|part| part.bytes).fold(held.bytes, u64::max))
+        {
+            parts.push(held);
+            target = parent;
+        }
+        let Some(at) = parts
+            .iter()
+            .max_by_key(|p| (!self.is_leaving(cx, p.node), p.bytes))
+            .map(|p| p.node)
+            .filter(|_| target != id)
+        else {
+            return false;
+        };
+        let parts = self.held.range_mut(self.tree.span(target)).map(|(_, held)| {
+            held.state = State::Combining { at, target };
+            let holder = cx.node_table.get(held.node).filter(|_| held.node != at);
+            Part { partial: held.id, from: holder.map(|node| node.hello.address) }
+        });
+        let mut parts: Vec<Part> = parts.collect();
+        if Bug::ArrivalOrder.is_planted() {
+            parts.sort_by_key(|part| self.held[&part.partial.first_chunk()].since);
+        }
+        cx.tell(at, ToNode::Combine { job: cx.job, target, parts });
+        true
+    }
+
+    /// Each new attempt tries the next reducer.
+    fn upload(&mut self, cx: &mut Context, at: Chunk) {
+        let reducers = upload_targets(cx.site, is_tiled(self.least_bytes, self.result_bytes));
+        let held = self.held.get_mut(&at).expect("only held partials are uploaded");
+        let Some(node) = cx.node_table.get(held.node).filter(|_| !reducers.is_empty()) else {
+            return;
+        };
+        let to = reducers[held.uploads as usize % reducers.len()];
+        (held.state, held.uploads) = (State::Uploading { from: held.node, to }, held.uploads + 1);
+        self.leaving.insert(self.tree.span(held.id));
+        cx.site.upload(cx.job, held.id, node.hello.address, to);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::{JobId, Role};
+
+    use super::*;
+    use crate::gateway::{context::SiteContext, node_table::NodeTable};
+
+    #[test]
+    fn a_mirror_is_sent_in_the_place_of_a_partial_that_cannot_be_read() {
+        let (site, name) = ("north".parse().unwrap(), "first".parse().unwrap());
+        let to = Peer { site, role: Role::Replica, name };
+        let mut site = SiteContext::new(Peer { role: Role::Gateway, ..to }, 0);
+        let cx =
+            &mut Context { job: JobId(1), site: &mut site, node_table: &mut NodeTable::default() };
+        let (id, [from, second]) = (PartialId::leaf(0), [1, 2].map(NodeId));
+        let mut partials = Partials::new(Tree::new(2), None, Growth::UNLIMITED);
+        partials.accept(cx, from, id, Extent::default());
+        partials.by_node.insert((second, 0));
+        let held = partials.held.get_mut(&0).unwrap();
+        held.mirror = Some(Mirror { node: second, is_made: true });
+        held.state = State::Uploading { from, to };
+
+        partials.uploaded(cx, id, Err(UploadFault::Unreadable));
+        assert_eq!(partials.held[&0].node, second);
+        assert!(partials.held[&0].state == State::Idle, "no upload is under way");
+    }
+}

@@ -1,0 +1,382 @@
+//! The prefetcher: brings a site's share of the survey to it, ahead of its slots.
+//!
+//! Samples come first, then costly chunks, then the rest in the order in which they were assigned.
+//! What the slots will want within a second or two is fetched at full priority. Beyond that the
+//! site reads ahead with whatever the links have to spare, so that it has chunks to work on if a
+//! link later slows down or fails.
+
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range, time::Duration};
+
+use gridspan_catalog::tuning::{
+    BUSY_LINKS, FEW_ROUNDS, JITTER, LAST_ROUNDS, LOOKAHEAD_S, OVERHEAD, RETRY_DELAY, SLOW,
+    SPARE_WINDOW_BYTES, TOLERANCE,
+};
+use gridspan_model::{
+    Chunk, ChunkSet, Peer, Priority, Rate, Site, Time, first_chunks, job::Survey,
+};
+use gridspan_planner::ChunkQueue;
+use gridspan_protocol::estimate::Estimate;
+
+use super::{Effect, context::Context};
+
+/// Each fetch is a stream with state at both ends. Tiny chunks open the first of these numbers at most,
+/// or up to the second if the slots use more than that in a round trip.
+const MOST_FETCHES: [u64; 2] = [256, 4096];
+/// Bounds the bookkeeping when chunks are tiny.
+const MOST_BUFFERED: u64 = 32_768;
+/// Even huge chunks need one to arrive while another is loaded.
+const LEAST_BUFFERED: u64 = 2;
+/// Added to the rank of a chunk that is not kept for the end. It is above any cost's rank.
+const BEFORE_FINALE: u64 = 1 << 32;
+
+/// One job's input at one site.
+pub struct Prefetcher {
+    queues: Vec<SourceQueue>,
+    /// Only its own site can give a chunk. Otherwise this site's leader finds another that can.
+    needs_sources: bool,
+    knows_cache: bool,
+    assigned: ChunkQueue,
+    /// The chunks that run last, unless they are too long for that.
+    pub finale: ChunkSet,
+    /// Here, whether or not a node has been sent for them.
+    kept: ChunkSet,
+    /// Here, and waiting for a slot.
+    ready: ChunkSet,
+    /// How many chunks may be here or on their way.
+    room: u64,
+}
+
+/// What the site's slots are about to want.
+pub struct SlotDemand {
+    pub slots: u64,
+    pub idle_slots: u64,
+    /// How long a slot takes over a chunk, once that is known.
+    pub chunk_time: Option<Duration>,
+    pub chunk_bytes: u64,
+    /// Until the job's files are here, chunks cross the links only with what those have to spare.
+    pub has_files: bool,
+}
+
+/// The chunks that come from one site: either over the links, or out of this site's cache.
+struct SourceQueue {
+    source: Site,
+    is_cached: bool,
+    chunks: ChunkSet,
+    /// Those that were waiting at the last review, in the order in which to run them, with their
+    /// rank.
+    order: Vec<(u64, Range<Chunk>)>,
+    /// How many they were.
+    weight: u64,
+    /// Virtual time, as in weighted fair queueing: it grows with each chunk taken, more slowly for
+    /// a greater weight. The lowest is served next, so that every source lasts to the end and its
+    /// links are never idle.
+    drawn: f64,
+    gateway: Option<Peer>,
+    /// On their way at full priority.
+    needed: ChunkSet,
+    /// Being read ahead.
+    spare: BTreeSet<Chunk>,
+    paused_until: Time,
+}
+
+impl SlotDemand {
+    /// How many chunks to have on their way, if `window_bytes` would fill the site's links. Slow
+    /// slots get fewer, since a burst spills over to relays, where each chunk crosses two links.
+    fn paced(&self, window_bytes: u64, inbound: Rate) -> u64 {
+        let round = inbound.time_for(self.chunk_bytes.saturating_mul(self.slots));
+        let needed = self.chunk_time.map_or(1.0, |time| round.div_duration_f64(time));
+        let part = (needed / BUSY_LINKS).min(1.0);
+        let chunks = (window_bytes / self.chunk_bytes).max(LEAST_BUFFERED) as f64 * part;
+        (chunks.ceil() as u64).max(LEAST_BUFFERED)
+    }
+
+    /// How many chunks the slots use in this time, or none until that is known.
+    fn used_in(&self, seconds: f64) -> u64 {
+        let rounds = self.chunk_time.map_or(0.0, |time| seconds / time.as_secs_f64());
+        (self.slots as f64 * rounds) as u64
+    }
+
+    /// The chunks that the slots will ask for before a fetch could bring them.
+    fn soon(&self) -> u64 {
+        let ahead = self.used_in(LOOKAHEAD_S).min(MOST_BUFFERED);
+        self.idle_slots + ahead + self.slots.min(1)
+    }
+}
+
+impl Prefetcher {
+    pub fn new(survey: &Survey, site: Site) -> Self {
+        let sources = survey.sources_for(site);
+        let queues = sources.into_iter().map(|it| SourceQueue::new(it.site, it.chunks)).collect();
+        let (assigned, finale, kept, ready) = Default::default();
+        Self {
+            queues,
+            needs_sources: survey.is_exported(),
+            knows_cache: false,
+            assigned,
+            finale,
+            kept,
+            ready,
+            room: 0,
+        }
+    }
+
+    /// Moves the chunks that were cached at the job's start to separate queues.
+    pub fn note_cached(&mut self, cached: &ChunkSet) {
+        if std::mem::replace(&mut self.knows_cache, true) {
+            return;
+        }
+        let halves = self.queues.iter_mut().map(|queue| {
+            let mut chunks = queue.chunks.shared_with(cached).without(&queue.needed);
+            queue.spare.iter().for_each(|&chunk| chunks.remove(chunk..chunk + 1));
+            queue.chunks = std::mem::take(&mut queue.chunks).without(&chunks);
+            SourceQueue { is_cached: true, ..SourceQueue::new(queue.source, chunks) }
+        });
+        let halves: Vec<_> = halves.collect();
+        self.queues.extend(halves);
+        self.queues.retain(|queue| !queue.chunks.is_empty());
+    }
+
+    pub fn ready(&self) -> &ChunkSet {
+        &self.ready
+    }
+
+    pub fn ready_in_order(&self) -> impl Iterator<Item = Chunk> {
+        let first_rank = |queue: &SourceQueue| {
+            queue.order.iter().find(|(_, range)| self.ready.touches(range)).map(|it| Reverse(it.0))
+        };
+        let mut queues: Vec<_> =
+            self.queues.iter().filter_map(|it| Some((first_rank(it)?, it))).collect();
+        queues.sort_by_key(|(rank, _)| *rank);
+        queues.into_iter().flat_map(|(_, queue)| queue.among(&self.ready)).flatten()
+    }
+
+    /// Counts a dispatched chunk against its source.
+    pub fn draw(&mut self, chunk: Chunk) {
+        let Some(queue) = self.queue(chunk) else { return };
+
+        queue.drawn += 1.0 / queue.weight.max(1) as f64;
+
+        self.queues.sort_by(|a, b| a.drawn.total_cmp(&b.drawn));
+    }
+
+    /// These chunks no longer wait for a slot.
+    pub fn claim(&mut self, chunks: Range<Chunk>) {
+        self.ready.remove(chunks);
+    }
+
+    fn queue(&mut self, chunk: Chunk) -> Option<&mut SourceQueue> {
+        self.queues.iter_mut().find(|queue| queue.chunks.contains(chunk))
+    }
+
+    pub fn release(&mut self, cx: &mut Context, chunk: Chunk) {
+        if let Some(queue) = self.queue(chunk) {
+            queue.end_fetch(chunk);
+        }
+        self.kept.remove(chunk..chunk + 1);
+        self.ready.remove(chunk..chunk + 1);
+        cx.site.emit(Effect::Release { job: cx.job, chunk });
+    }
+
+    pub fn fetched(&mut self, now: Time, chunk: Chunk, arrived: bool, waiting: bool) {
+        let Some(queue) = self.queue(chunk) else { return };
+        match (queue.end_fetch(chunk), arrived) {
+            (false, _) => {}
+            (true, false) => queue.paused_until = now + RETRY_DELAY,
+            (true, true) => {
+                self.kept.insert(chunk..chunk + 1);
+                self.ready.extend(waiting.then_some(chunk..chunk + 1));
+            }
+        }
+    }
+
+    /// Decides in which order the `waiting` chunks run. `coming` are all the site's unsaved chunks.
+    /// Other outputs are waiting for those that are `urgent`.
+    pub fn order(
+        &mut self,
+        coming: &ChunkSet,
+        (waiting, urgent): (&ChunkSet, &ChunkSet),
+        estimate: &Estimate,
+        slots: u64,
+    ) {
+        self.assigned.update(coming);
+        let rounds = estimate.costs.total(waiting.ranges()) / slots.max(1) as f64;
+        // With few rounds and known costs, the order is strictly the longest first.
+        let is_strict = estimate.has_each_cost && rounds < FEW_ROUNDS as f64;
+        let step = rounds * if is_strict { OVERHEAD } else { 1.0 / f64::from(LAST_ROUNDS) };
+        let step = step.clamp(1e-3, 2.0);
+        // Shorter chunks run in their own order, so that blocks are finished and can leave, and the
+        // others stay whole in case they are to move.
+        let least_hurried = if is_strict && !self.finale.is_empty() { rounds / SLOW } else { 0.0 };
+        for queue in &mut self.queues {
+            let mut chunks = waiting.shared_with(&queue.chunks);
+            queue.weight = chunks.count();
+            let samples: ChunkSet =
+                chunks.ranges().flat_map(|it| estimate.early(it)).map(|it| it..it + 1).collect();
+            let samples = samples.with(&chunks.shared_with(urgent));
+            chunks = chunks.without(&samples);
+            let finale = chunks.shared_with(&self.finale);
+            chunks = chunks.without(&finale);
+            let stretches =
+                self.assigned.among(&chunks).flat_map(|range| estimate.costs.within(range));
+            queue.order = self.assigned.among(&samples).map(|range| (u64::MAX, range)).collect();
+            let rank = |cost: f64| if cost > least_hurried { (cost / step) as u64 } else { 0 };
+            queue.order.extend(stretches.map(|(range, cost)| (BEFORE_FINALE + rank(cost), range)));
+            let finale = finale.ranges().flat_map(|range| estimate.costs.within(range));
+            queue.order.extend(finale.map(|(range, cost)| {
+                let is_too_long = cost > SLOW * rounds.max(1.0);
+                (if is_too_long { BEFORE_FINALE } else { 0 } + (cost / step) as u64, range)
+            }));
+            queue.order.sort_by_key(|&(rank, _)| Reverse(rank));
+        }
+    }
+
+    /// Lets go of what is no longer `expected`, and of fetches through a gateway that has gone.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        waiting: &ChunkSet,
+        expected: impl Fn(Chunk) -> bool,
+        room: u64,
+    ) {
+        self.room = room.clamp(LEAST_BUFFERED, MOST_BUFFERED);
+        let others = self.kept.clone().without(waiting);
+        let mut unwanted: Vec<Chunk> =
+            others.ranges().flatten().filter(|&c| !expected(c)).collect();
+        for queue in &mut self.queues {
+            let stand_in = (!self.needs_sources).then_some(cx.site.me);
+            let gateway = cx.site.gateway_of(queue.source).or(stand_in);
+            let mut stale = queue.needed.clone();
+            stale.extend(queue.spare.iter().map(|&chunk| chunk..chunk + 1));
+            if std::mem::replace(&mut queue.gateway, gateway) == gateway {
+                stale = stale.without(waiting);
+            }
+            unwanted.extend(stale.ranges().flatten());
+        }
+        unwanted.into_iter().for_each(|chunk| self.release(cx, chunk));
+        self.ready = self.kept.shared_with(waiting);
+    }
+
+    pub fn fetch(&mut self, cx: &mut Context, waiting: &ChunkSet, demand: SlotDemand) {
+        let (now, me) = (cx.site.now, cx.site.me);
+        let in_reach = self.queues.iter().filter(|queue| queue.gateway.is_some());
+        let total: u64 = in_reach.map(|queue| queue.weight).sum();
+        let inbound = cx.site.network.inbound(me.site);
+        // A relayed route has two links and their queues. More would only fill the source's memory.
+        let round_trip =
+            cx.site.network.links.iter().map(|it| it.round_trip).max().unwrap_or_default();
+        let delay = round_trip.saturating_mul(2).saturating_add(JITTER);
+        let most =
+            demand.used_in(2.0 * round_trip.as_secs_f64()).clamp(MOST_FETCHES[0], MOST_FETCHES[1]);
+        let needed_bytes = inbound
+            .bytes_in(delay)
+            .max(2 * SPARE_WINDOW_BYTES)
+            .max(demand.chunk_bytes.saturating_mul(2 * LEAST_BUFFERED));
+        let [window, in_flight] =
+            [SPARE_WINDOW_BYTES, needed_bytes].map(|it| demand.paced(it, inbound).min(most));
+
+        let ahead =
+            ((total as f64 * (1.0 - TOLERANCE)) as u64).max(demand.slots + demand.idle_slots);
+        for queue in self.queues.iter_mut().filter(|it| now >= it.paused_until && it.weight > 0) {
+            let is_local = queue.is_cached || queue.source == me.site;
+            if queue.gateway.is_none()
+                && let Some(confirmed) = cx.site.confirmed.get(&cx.job)
+            {
+                let usable = waiting.shared_with(confirmed);
+                let needed = queue.needed_next(&usable, &self.kept, demand.soon(), most);
+                queue.start_fetches(cx, me, needed, Priority::Normal);
+            }
+            let Some(from) = queue.gateway.filter(|_| demand.slots > 0) else { continue };
+            let part = |chunks: u64| (chunks * queue.weight).div_ceil(total).max(LEAST_BUFFERED);
+            let (soon, ahead) = (part(demand.soon().min(self.room)), part(ahead.min(self.room)));
+            let in_flight = if is_local { most } else { part(in_flight) };
+            if demand.has_files || is_local {
+                let needed = queue.needed_next(waiting, &self.kept, soon, in_flight);
+                queue.start_fetches(cx, from, needed, Priority::Normal);
+            }
+            // What is read ahead of a full window would only wait behind it.
+            if !is_local && queue.needed.count() < in_flight {
+                let absent =
+                    queue.unrequested(first_chunks(queue.among(waiting), ahead), &self.kept);
+                let next = absent.filter(|chunk| !queue.spare.contains(chunk));
+                // Needed chunks count too, or each one that is raised would let another fetch begin.
+                let under_way = queue.spare.len() + queue.needed.count() as usize;
+                let next = next.take((window as usize).saturating_sub(under_way)).collect();
+                queue.start_fetches(cx, from, next, Priority::Background);
+            }
+        }
+    }
+}
+
+impl SourceQueue {
+    fn new(source: Site, chunks: ChunkSet) -> Self {
+        let (is_cached, order, weight, drawn, gateway, needed, spare, paused_until) =
+            Default::default();
+        Self {
+            source,
+            is_cached,
+            chunks,
+            order,
+            weight,
+            drawn,
+            gateway,
+            needed,
+            spare,
+            paused_until,
+        }
+    }
+
+    /// Its chunks among `set`, in order.
+    fn among(&self, set: &ChunkSet) -> impl Iterator<Item = Range<Chunk>> {
+        self.order.iter().flat_map(|(_, range)| set.within(range.clone()))
+    }
+
+    /// Those of `chunks` that are neither here nor on their way at full priority.
+    fn unrequested(
+        &self,
+        chunks: impl Iterator<Item = Range<Chunk>>,
+        kept: &ChunkSet,
+    ) -> impl Iterator<Item = Chunk> {
+        chunks.flat_map(|range| kept.gaps(range)).flat_map(|gap| self.needed.gaps(gap)).flatten()
+    }
+
+    /// What to fetch or to raise, so that the next `soon` chunks are here or coming at full priority.
+    fn needed_next(
+        &self,
+        waiting: &ChunkSet,
+        kept: &ChunkSet,
+        soon: u64,
+        most_in_flight: u64,
+    ) -> Vec<Chunk> {
+        let room = most_in_flight.saturating_sub(self.needed.count()) as usize;
+        self.unrequested(first_chunks(self.among(waiting), soon), kept).take(room).collect()
+    }
+
+    fn start_fetches(
+        &mut self,
+        cx: &mut Context,
+        from: Peer,
+        chunks: Vec<Chunk>,
+        priority: Priority,
+    ) {
+        for chunk in chunks {
+            let is_under_way = self.end_fetch(chunk);
+            if priority == Priority::Background {
+                self.spare.insert(chunk);
+            } else {
+                self.needed.insert(chunk..chunk + 1);
+            }
+            if is_under_way {
+                cx.site.raise(cx.job, chunk, priority);
+            } else {
+                cx.site.fetch(cx.job, chunk, from, priority);
+            }
+        }
+    }
+
+    /// Whether one was under way.
+    fn end_fetch(&mut self, chunk: Chunk) -> bool {
+        let needed = self.needed.contains(chunk);
+        self.needed.remove(chunk..chunk + 1);
+        self.spare.remove(&chunk) || needed
+    }
+}

@@ -1,0 +1,234 @@
+//! Serves this site's exported files to any gateway: from here, or through a machine that sees
+//! them.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::IpAddr,
+    path::PathBuf,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, stream};
+use gridspan_daemon::get::{self, Answer, Refusal};
+use gridspan_inputs::reading::{self, Hashed, OpenRange, fatal, out_of_reach};
+use gridspan_io::transfer::INTRA_SITE_STALL;
+use gridspan_model::{Peer, Priority, Rate, Role, Site, job::SiteFile};
+use gridspan_protocol::{
+    cache::Version,
+    call::{Call, Machine, Read},
+    get::Get,
+    recovery::TOUCHED,
+};
+use gridspan_site::gateway::SourceFault;
+use gridspan_transport::{Stream, heartbeat};
+use tokio::time::timeout;
+
+use super::Context;
+
+/// A site of a thousand hosts is searched in a second or so.
+const CONCURRENT_QUESTIONS: usize = 64;
+
+/// Forgetting costs only another search.
+const MAX_REMEMBERED_FILES: usize = 100_000;
+
+/// A site's links count as full once the reads under way will take them this long.
+const LONG_BACKLOG: Duration = Duration::from_millis(500);
+
+/// When each site's links will have carried the reads that have begun here, at their full rate.
+#[derive(Default)]
+pub struct Backlogs(Mutex<HashMap<Site, Instant>>);
+
+impl Backlogs {
+    /// Returns how long the read waits. Only the recent past counts, as rates change.
+    fn add(&self, now: Instant, to: Site, sending: Duration) -> Duration {
+        let mut all = self.0.lock().unwrap();
+        let wait = all.get(&to).map_or(Duration::ZERO, |free_at| *free_at - now);
+        all.insert(to, now + (wait + sending).min(LONG_BACKLOG * 2));
+        wait
+    }
+}
+
+/// A cache of which machine of this site can read each exported file.
+#[derive(Default)]
+pub struct ReaderCache {
+    /// Who last read each version of a file.
+    readers: Mutex<HashMap<(PathBuf, u64), Reader>>,
+    /// Hundreds of reads of a new file arrive at once, and one search serves them all.
+    searching: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    Here,
+    Other(Machine),
+}
+
+impl ReaderCache {
+    fn known_reader(&self, request: &Read) -> Option<Reader> {
+        self.readers.lock().unwrap().get(&(request.file.path.clone(), request.file.stamp)).copied()
+    }
+
+    /// `None` unless a node last read the file.
+    pub fn host_that_reads(&self, file: &SiteFile) -> Option<IpAddr> {
+        match self.readers.lock().unwrap().get(&(file.path.clone(), file.stamp))? {
+            Reader::Other(Machine::Node(address)) => Some(address.ip()),
+            _ => None,
+        }
+    }
+
+    fn remember(&self, request: &Read, reader: Reader) {
+        let mut readers = self.readers.lock().unwrap();
+        if readers.len() >= MAX_REMEMBERED_FILES {
+            readers.clear();
+        }
+        readers.insert((request.file.path.clone(), request.file.stamp), reader);
+    }
+}
+
+/// Answers a [`Get`] for an exported file.
+pub async fn serve(
+    context: &Context,
+    caller: Peer,
+    request: Read,
+    mut is_packed: bool,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    if request.access.held.is_some() {
+        let _permit = context.read_limiter.wait(caller, stream.priority()).await;
+        return Box::pin(super::held::serve(context, request, stream)).await;
+    }
+    if is_searching(context, caller) {
+        return reading::serve_here(&context.home, &request, is_packed, stream).await;
+    }
+    let _permit = context.read_limiter.wait(caller, stream.priority()).await;
+    is_packed |= will_queue(context, caller.site, request.bytes());
+    let here = match OpenRange::open(&context.home, &request).await {
+        Ok(opened) => {
+            context.readers.remember(&request, Reader::Here);
+            return opened.serve(is_packed, stream).await;
+        }
+        Err(refusal) => refusal,
+    };
+    let get = Get { is_packed, ..request.clone().into() };
+    match elsewhere(context, &request, here, |machine| ask(context, machine, get.clone())).await {
+        Ok((_, answer)) => answer.relay(stream).await,
+        Err(refusal) => get::refuse(stream, refusal).await,
+    }
+}
+
+/// Answers [`Call::Hash`].
+pub async fn hash(context: &Context, caller: Peer, request: Read, cached: Version) -> Hashed {
+    let here = match OpenRange::hash(&context.home, &request, cached).await {
+        Err(refusal) if !is_searching(context, caller) => refusal,
+        Err(refusal) => return Err(refusal),
+        Ok(hashed) => {
+            context.readers.remember(&request, Reader::Here);
+            return Ok(hashed);
+        }
+    };
+    let (request, call) = (&request, &Call::Hash(request.clone(), cached));
+    let ask = |machine| async move {
+        let asking = async {
+            heartbeat::listen::<Hashed>(&mut context.call(machine, Priority::Normal, call).await?)
+                .await
+        };
+        asking.await.map_err(|error| out_of_reach(&request.file, error))?
+    };
+    elsewhere(context, request, here, ask).await.map(|(_, hashed)| hashed)
+}
+
+/// Another gateway of this site asks the nodes itself, if this one does not see the file.
+fn is_searching(context: &Context, caller: Peer) -> bool {
+    let me = context.fabric.peer();
+    (caller.site, caller.role) == (me.site, Role::Gateway) && caller != me
+}
+
+/// Whether a read's bytes will wait for the links. Their measured use lags by half a second, in
+/// which dozens of reads may begin, so those that have just begun count too.
+fn will_queue(context: &Context, to: Site, bytes: u64) -> bool {
+    let (here, network) = (context.fabric.peer().site, context.fabric.network());
+    let rate = network.inbound(to).bytes_per_second.min(network.outbound(here).bytes_per_second);
+    if to == here || rate <= 0.0 {
+        return false;
+    }
+    let wait =
+        context.backlogs.add(Instant::now(), to, Rate { bytes_per_second: rate }.time_for(bytes));
+    wait >= LONG_BACKLOG || network.is_congested(here, to)
+}
+
+/// Which of the site's other machines can read the file, unless this one can.
+pub async fn find_reader(
+    context: &Context,
+    request: &Read,
+) -> Result<Option<Machine>, SourceFault> {
+    let nothing = request.with_range(0..0);
+    let Err(here) = OpenRange::open(&context.home, &nothing).await else {
+        context.readers.remember(request, Reader::Here);
+        return Ok(None);
+    };
+    let get = Get::from(nothing);
+    let found = elsewhere(context, request, here, |machine| ask(context, machine, get.clone()));
+    found.await.map(|(machine, _)| Some(machine)).map_err(|refusal| refusal.into_fault(&get.name))
+}
+
+/// Hosts may have different files at one path, so this gateway's refusal is not final.
+async fn elsewhere<T, F: Future<Output = Result<T, Refusal>>>(
+    context: &Context,
+    request: &Read,
+    here: Refusal,
+    ask: impl Fn(Machine) -> F,
+) -> Result<(Machine, T), Refusal> {
+    let known = context.readers.known_reader(request);
+    let refusal = match known {
+        None | Some(Reader::Here) => here,
+        Some(Reader::Other(machine)) => match ask(machine).await {
+            Ok(answer) => return Ok((machine, answer)),
+            Err(refusal) => refusal,
+        },
+    };
+    match (search(context, request, known).await, refusal) {
+        (Some(machine), _) => Ok((machine, ask(machine).await?)),
+        (None, Refusal::Missing) if known.is_some() => {
+            Err(fatal(&request.file, "it has been removed since the job was submitted").into())
+        }
+        (None, refusal) => Err(refusal),
+    }
+}
+
+/// Prefers a machine that sees this version of the file to one that sees another.
+async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Option<Machine> {
+    let _alone = context.readers.searching.lock().await;
+    if let known @ Some(Reader::Other(machine)) = context.readers.known_reader(request)
+        && known != failed
+    {
+        return Some(machine);
+    }
+    let question = |machine| async move {
+        let nothing = request.with_range(0..0);
+        (machine, ask(context, machine, nothing.into()).await)
+    };
+    let answers = stream::iter(context.other_machines()).map(question);
+    let (mut answers, mut refuser) = (answers.buffer_unordered(CONCURRENT_QUESTIONS), None);
+    while let Some((machine, answer)) = answers.next().await {
+        match answer {
+            Ok(_) => {
+                context.readers.remember(request, Reader::Other(machine));
+                return Some(machine);
+            }
+            Err(Refusal::Fault(SourceFault::Fatal(_))) => refuser = Some(machine),
+            Err(Refusal::Fault(SourceFault::OutOfReach(why))) if why.ends_with(TOUCHED) => {
+                return Some(machine);
+            }
+            Err(_) => {}
+        }
+    }
+    refuser
+}
+
+async fn ask(context: &Context, machine: Machine, get: Get) -> Result<Answer, Refusal> {
+    let name = get.name.clone();
+    let asking = context.connections.try_get(machine, Priority::Normal, get);
+    timeout(INTRA_SITE_STALL, asking).await.map_err(|late| get::out_of_reach(&name, late))?
+}

@@ -1,0 +1,105 @@
+//! The chunks that a gateway fetches and keeps for its site's leader.
+//!
+//! A chunk is kept while the leader's stream is open, and until the leader is deposed. On that
+//! stream the leader may write a higher priority for the fetch.
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Mutex},
+};
+
+use gridspan_blob::Blob;
+use gridspan_model::{Peer, Route};
+use gridspan_protocol::call::{Hold, HoldId};
+use gridspan_site::gateway::SourceFault;
+use gridspan_transport::{Stream, wire};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::{Context, fetch};
+
+/// All that this gateway keeps, or is fetching.
+#[derive(Default)]
+pub struct Holds(Mutex<HashMap<HoldId, Held>>);
+
+#[derive(Default)]
+struct Held {
+    chunk: Option<Arc<Blob>>,
+    attempt: u32,
+    /// Ends the call that has the chunk in its care, when a later one takes over.
+    superseded: CancellationToken,
+}
+
+/// A chunk stays for as long as this does.
+pub struct KeptChunk(Arc<Holds>, HoldId);
+
+impl Drop for KeptChunk {
+    fn drop(&mut self) {
+        self.0.0.lock().unwrap().remove(&self.1);
+    }
+}
+
+impl Holds {
+    /// Lets the site's nodes get a chunk that the leader itself has fetched.
+    pub fn keep(self: &Arc<Self>, id: HoldId, chunk: Arc<Blob>) -> KeptChunk {
+        self.0.lock().unwrap().entry(id).or_default().chunk = Some(chunk);
+        KeptChunk(self.clone(), id)
+    }
+
+    pub fn get(&self, id: HoldId) -> Option<Arc<Blob>> {
+        self.with(id, |held| held.chunk.clone()).flatten()
+    }
+
+    fn with<T>(&self, id: HoldId, act: impl FnOnce(&mut Held) -> T) -> Option<T> {
+        self.0.lock().unwrap().get_mut(&id).map(act)
+    }
+}
+
+pub async fn hold(
+    context: &Arc<Context>,
+    leader: Peer,
+    hold: Hold,
+    stream: Stream,
+) -> io::Result<()> {
+    let (holds, id, superseded) = (&context.holds, hold.id, CancellationToken::new());
+    {
+        let mut all = holds.0.lock().unwrap();
+        let held = all.entry(id).or_default();
+        if hold.attempt < held.attempt {
+            return Ok(());
+        }
+        held.attempt = hold.attempt;
+        std::mem::replace(&mut held.superseded, superseded.clone()).cancel();
+    }
+    let (priority, raises) = watch::channel(hold.priority);
+    let (mut from_leader, mut to_leader) = tokio::io::split(stream);
+    let keep = async {
+        let fetch = async {
+            let route = hold.read.access.route(Route::Any);
+            let source = context.fabric.open(hold.from, hold.priority, route);
+            let (buffered, arrival) = fetch::receive(context, source, hold, raises).await?;
+            holds.with(id, |held| held.chunk = Some(buffered));
+            Ok::<_, SourceFault>(arrival)
+        };
+        wire::write(&mut to_leader, &fetch.await).await?;
+        std::future::pending::<io::Result<()>>().await
+    };
+    let follow_leader = async {
+        while let Ok(raised) = wire::read(&mut from_leader).await {
+            priority.send_replace(raised);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = superseded.cancelled() => {}
+        () = follow_leader => {}
+        () = context.deposed(leader) => {}
+        _ = keep => {}
+    }
+    let mut all = holds.0.lock().unwrap();
+    if !superseded.is_cancelled() {
+        all.remove(&id);
+    }
+    Ok(())
+}

@@ -1,0 +1,419 @@
+//! Runs the kernel on a loaded chunk, and keeps its output as a leaf of the combine tree.
+
+use std::{
+    fmt::Display,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
+
+use gridspan_executor::{
+    Error, Printed, Runner, Setup, Task, is_disk_full,
+    sandbox::{Policy, Sightings},
+    with_stderr,
+};
+use gridspan_io::tasks::{SMALL_BYTES, blocking};
+use gridspan_model::{Chunk, Digest, Extent, PartialId};
+use gridspan_protocol::{
+    message::{ChunkFault, Computed, NodeSet},
+    reads::UNTRACED_REMEDY,
+    usage::Attempt,
+};
+use gridspan_software::Seal;
+use gridspan_storage::partial::{self, KernelOutput};
+
+use super::{
+    Context, chunk_log,
+    covers::Covered,
+    input::Input,
+    job::{LatestRunner, NodeJob},
+    meter::Run,
+    node_set, tiles,
+    unpacked::Unpacked,
+    warm,
+};
+
+pub async fn compute(
+    context: Arc<Context>,
+    job: io::Result<Arc<NodeJob>>,
+    chunk: Chunk,
+    node_set: Option<NodeSet>,
+) -> Result<Computed, ChunkFault> {
+    let job = job.map_err(own_fault)?;
+    if let Some(node_set) = node_set.as_ref().filter(|node_set| node_set.rank > 0) {
+        assist(&context, &job, chunk, node_set).await?;
+        // The slot is held until the site's leader ends the attempt.
+        return std::future::pending().await;
+    }
+    let mut input = job.inputs.take(chunk).ok_or(ChunkFault::Input)?;
+    let label = std::mem::take(&mut input.label);
+    let (printed, variables) = (Printed::default(), label.variables(&job.work));
+    let mut metered = meter(&context, &job);
+    let attempt = Attempt { file: label.file(), key: label.key(), ..Attempt::default() };
+    metered.attempt = Some((job.id, attempt));
+    let running =
+        run(&context, &job, (chunk, input), node_set, (variables, printed.clone()), metered);
+    // A repair counts its own chunks, so only the kernel's number outlasts it.
+    let number = job.work.survey.number_of(chunk);
+    match chunk_log::send_during(running, &context, (job.id, number), &printed).await {
+        Ok(computed) => Ok(Computed { stderr: label.mark(&computed.stderr), ..computed }),
+        Err(ChunkFault::Kernel(why)) => Err(ChunkFault::Kernel(label.mark(why))),
+        Err(fault) => Err(fault),
+    }
+}
+
+async fn run(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    (chunk, mut input): (Chunk, Input),
+    node_set: Option<NodeSet>,
+    (variables, printed): (Vec<(String, String)>, Printed),
+    mut metered: Run,
+) -> Result<Computed, ChunkFault> {
+    let began = Instant::now();
+    if !input.is_intact().await {
+        tracing::error!(job = %job.id, chunk, "a chunk is damaged on the disk");
+        return Err(ChunkFault::Input);
+    }
+    let mut task = match input.task.take().filter(tiles::has_boxes) {
+        Some(task) => task,
+        None => tiles::task(context, job, chunk).await?,
+    };
+    task.variables.extend(variables);
+    task.printed = printed;
+    let standing = task.standing.doubt();
+    metered.follow(&mut task);
+    let (files, runner) = ready(context, job, &mut task).await?;
+    let output = new_output(job).await?;
+    let streams = [input.file(), output.file()];
+    let ran = match &node_set {
+        Some(node_set) => node_set::lead(context, &runner, (&task, node_set), streams)
+            .await
+            .ok_or(ChunkFault::Input)?,
+        None => runner.run(&task, streams[0], streams[1]).await,
+    };
+    let ran = runner.accept(&task, (&job.work.output, output.file()), ran).await;
+    let (output, bytes) = measure(job, output).await?;
+    let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
+    require_intact_boxes(context, job, task).await?;
+    let judging = Instant::now();
+    let stderr = judge(context, job, &files, &runner, seen, ran).await?;
+    // A job's first outputs may have waited for the log, which says nothing of a chunk's cost.
+    let began = began + judging.elapsed();
+    let bytes = bytes.ok_or(ChunkFault::Input)?;
+    if !input.is_intact().await {
+        return Err(ChunkFault::Kernel(with_stderr(
+            "the chunk was changed while the kernel ran",
+            &stderr,
+        )));
+    }
+    let digest = input.digest();
+    match job.work.kernel.long_lived {
+        // The kernel might still have the file mapped.
+        true => drop(input),
+        false => job.inputs.recycle(input),
+    }
+    metered.output_bytes = bytes;
+    let (output, bytes) = receipt_if_kept(context, job, chunk, (output, bytes)).await?;
+    match adopt(job.clone(), (chunk, digest), output, bytes, metered).await {
+        Ok((extent, digest)) => {
+            standing.confirm();
+            Ok(Computed { extent, took: began.elapsed(), stderr, digest })
+        }
+        Err(partial::Error::Disk(error)) => Err(own_fault(error)),
+        Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
+    }
+}
+
+async fn receipt_if_kept(
+    context: &Context,
+    job: &Arc<NodeJob>,
+    chunk: Chunk,
+    (output, bytes): (KernelOutput, u64),
+) -> Result<(KernelOutput, u64), ChunkFault> {
+    let Some(keeping) = &job.work.chain.keeping else { return Ok((output, bytes)) };
+    let receipt = super::keeping::hand_over(context, (job, keeping), chunk, output.file()).await?;
+    drop(output);
+    let output = new_output(job).await?;
+    io::Write::write_all(&mut output.file(), &receipt.encode()).map_err(own_fault)?;
+    let (output, bytes) = measure(job, output).await?;
+    Ok((output, bytes.ok_or(ChunkFault::Input)?))
+}
+
+fn meter(context: &Context, job: &NodeJob) -> Run {
+    context.meter.start(job.owner, job.work.needs.on(context.slots.capacity()))
+}
+
+async fn new_output(job: &Arc<NodeJob>) -> Result<KernelOutput, ChunkFault> {
+    let job = job.clone();
+    blocking(move || job.partials.kernel_output()).await.map_err(own_fault)
+}
+
+async fn measure(
+    job: &Arc<NodeJob>,
+    output: KernelOutput,
+) -> Result<(KernelOutput, Option<u64>), ChunkFault> {
+    let (job, is_in_memory) = (job.clone(), matches!(output, KernelOutput::InMemory(..)));
+    let measure = move || job.partials.measure(&output).map(|bytes| (output, bytes));
+    if is_in_memory { measure() } else { blocking(measure).await }.map_err(own_fault)
+}
+
+/// Makes the output the chunk's leaf. A large one is only checked here, and taken in while its slot
+/// runs the next kernel. Whoever asks for the leaf meanwhile waits.
+async fn adopt(
+    job: Arc<NodeJob>,
+    (chunk, input): (Chunk, Digest),
+    output: KernelOutput,
+    bytes: u64,
+    mut metered: Run,
+) -> Result<(Extent, Option<Digest>), partial::Error> {
+    let leaf = PartialId::leaf(chunk);
+    job.adopted(leaf).await;
+    blocking(move || {
+        let digest = job.work.acceptance.verify.map(|_| output.digest()).transpose()?;
+        let may_wait = bytes > SMALL_BYTES && !job.adopts_first.load(Relaxed);
+        let checked = may_wait.then(|| job.partials.check_leaf(chunk, input, &output));
+        let mut largest = partial::Largest::default();
+        let Some(extent) = checked.transpose()?.flatten() else {
+            let extent = job.partials.adopt_leaf(chunk, input, output, &mut largest)?;
+            metered.succeed(largest.0);
+            return Ok((extent, digest));
+        };
+        job.adopting.send_modify(|all| _ = all.insert(leaf));
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = job.partials.adopt_leaf(chunk, input, output, &mut largest) {
+                tracing::warn!(job = %job.id, chunk, %error, "cannot keep an output");
+                job.adopts_first.store(true, Relaxed);
+            }
+            metered.succeed(largest.0);
+            job.adopting.send_modify(|all| _ = all.remove(&leaf));
+        });
+        Ok((extent, digest))
+    })
+    .await
+}
+
+/// Runs a rank of another node's chunk, and sends that node its output.
+async fn assist(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    chunk: Chunk,
+    node_set: &NodeSet,
+) -> Result<(), ChunkFault> {
+    let mut task = tiles::task(context, job, chunk).await?;
+    let standing = task.standing.doubt();
+    let mut metered = meter(context, job);
+    metered.follow(&mut task);
+    let (files, runner) = ready(context, job, &mut task).await?;
+    let output = new_output(job).await?;
+    let mut link = context.node_sets.wait_for(node_set.attempt).await;
+    let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
+    let (output, bytes) = measure(job, output).await?;
+    let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
+    require_intact_boxes(context, job, task).await?;
+    let stderr = judge(context, job, &files, &runner, seen, ran).await?;
+    bytes.ok_or(ChunkFault::Input)?;
+    standing.confirm();
+    let written = output.file().try_clone().map_err(own_fault)?;
+    // Rank 0's node notices if this breaks off.
+    let _ = gridspan_launcher::node_set::report(&mut link, stderr, Some(written)).await;
+    Ok(())
+}
+
+async fn ready(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    task: &mut Task,
+) -> Result<(Arc<Unpacked>, Arc<Runner>), ChunkFault> {
+    job.reads.require_included().await?;
+    let copy = job.files.on_host.ready_copy().filter(|copy| Seal::exists(copy));
+    let copy = copy.ok_or(ChunkFault::Unprepared)?;
+    let files = job.unpacked.of(context, &job.files, &copy).await;
+    let files = files.map_err(|error| match Seal::exists(&copy) {
+        true if gridspan_software::is_refusal(&error) => ChunkFault::Kernel(error.to_string()),
+        true => own_fault(error),
+        false => ChunkFault::Unprepared,
+    })?;
+    let runner = runner(context, job, &files).await.map_err(own_fault)?;
+    context.make_way_for(|other| other.owner == job.owner);
+    if !runner.is_traced() {
+        if !*job.work.acceptance.allowed.untraced {
+            let why = format!(
+                "the kernel cannot be traced, since its host is `uncontained`. {UNTRACED_REMEDY}"
+            );
+            return Err(ChunkFault::Kernel(why));
+        }
+        let named = job.reads.untraced(context).await;
+        *task.sightings.lock().unwrap() = named;
+    }
+    Ok((files, runner))
+}
+
+/// A kernel that has just ended has succeeded only if the job's files are still as they were. They
+/// are checked after a failure too, so that a damaged copy does not fail every later chunk.
+async fn judge(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    files: &Arc<Unpacked>,
+    runner: &Runner,
+    seen: Sightings,
+    ran: Result<String, Error>,
+) -> Result<String, ChunkFault> {
+    if !job.unpacked.has_stayed_intact(files).await {
+        tracing::error!(job = %job.id, "the job's files were damaged while a kernel ran");
+        // A warm kernel would carry the damaged bytes that it has read into the next job.
+        runner.stop_idle_kernels();
+        return Err(damaged_files(context));
+    }
+    if (seen.is_disturbed || seen.is_unreadable) && !*job.work.acceptance.allowed.untraced {
+        runner.stop_idle_kernels();
+        return Err(job.reads.disturb());
+    }
+    if job.reads.tracing.lock().unwrap().spoils(runner, &seen, &ran) {
+        tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
+        let mode = job.reads.mode();
+        job.runner.lock().unwrap().take_if(|(.., runner)| runner.mode() != mode);
+        runner.stop_idle_kernels();
+        return Err(ChunkFault::Input);
+    }
+    if ran.is_ok()
+        && let Err(fault) = job.reads.admit_attempt(context, seen).await
+    {
+        tracing::warn!(job = %job.id, ?fault, "what the kernel uses outside the job does not fit");
+        runner.stop_idle_kernels();
+        return Err(fault);
+    }
+    ran.map_err(|error| match error {
+        Error::Kernel(fault) => blame(job, fault),
+        Error::System(error) => own_fault(error),
+    })
+}
+
+async fn require_intact_boxes(
+    context: &Context,
+    job: &NodeJob,
+    task: Task,
+) -> Result<(), ChunkFault> {
+    if job.tiles.has_stayed_intact(task).await {
+        return Ok(());
+    }
+    tracing::error!(job = %job.id, "a chunk's box is damaged on the disk");
+    Err(damaged_files(context))
+}
+
+/// Where a kernel can write to them, it is blamed. Otherwise it would be retried for ever.
+fn damaged_files(context: &Context) -> ChunkFault {
+    match context.isolation.isolates_users() {
+        true => ChunkFault::Input,
+        false => ChunkFault::Kernel("the job's files were changed while the kernel ran".into()),
+    }
+}
+
+pub fn own_fault(error: impl Display) -> ChunkFault {
+    ChunkFault::Node(error.to_string())
+}
+
+/// The node takes the blame if its disk is full, since the kernel may have failed for that reason.
+fn blame(job: &NodeJob, fault: String) -> ChunkFault {
+    match is_disk_full(job.folder.path()) {
+        true => own_fault(format!("the disk is full, and {fault}")),
+        false => ChunkFault::Kernel(fault),
+    }
+}
+
+async fn runner(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    files: &Arc<Unpacked>,
+) -> io::Result<Arc<Runner>> {
+    let in_use = |slot: &Option<LatestRunner>| {
+        let (_, _, runner) = slot.as_ref().filter(|(used, ..)| Arc::ptr_eq(used, files))?;
+        Some(runner.clone())
+    };
+    if let Some(runner) = in_use(&job.runner.lock().unwrap()) {
+        return Ok(runner);
+    }
+    let (covered, policy) = {
+        let (context, job) = (context.clone(), job.clone());
+        blocking(move || confinement(&context, &job)).await
+    };
+    let find_key = || {
+        let setup = setup(context, job, files, policy.clone());
+        let (job, files) = (job.clone(), files.clone());
+        blocking(move || warm::key(job.owner, &job.work.crops, &setup, &files))
+    };
+    let key = match stays_warm(context, job) {
+        true => Some(*files.warm_key.get_or_try_init(find_key).await?),
+        false => None,
+    };
+    let mut slot = job.runner.lock().unwrap();
+    if let Some(runner) = in_use(&slot) {
+        return Ok(runner);
+    }
+    context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
+    let (idle, classes) = key
+        .map(|key| context.warm.share(context, key, (job.owner, &covered), files))
+        .transpose()?
+        .unzip();
+    classes.map(|classes| job.reads.classes.set(classes));
+    let compiled = context.compiled_code_of(job.owner);
+    let runner =
+        Runner::sharing(setup(context, job, files, policy), idle.unwrap_or_default(), compiled);
+    // The node does not hear which outputs `--verify` rejects, so such a job shares its cache with no other.
+    let salt = job.work.acceptance.verify.map(|_| rand::random());
+    let own_files =
+        salt.map_or(files.digest, |salt| blake3::keyed_hash(&salt, files.digest.as_bytes()));
+    let runner = Arc::new(runner.with_own_files(own_files));
+    *slot = Some((files.clone(), covered, runner.clone()));
+    Ok(runner)
+}
+
+/// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
+/// next run another user's work.
+fn stays_warm(context: &Context, job: &NodeJob) -> bool {
+    *job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
+}
+
+/// It blocks.
+fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
+    context.search_for_a_sandbox();
+    let covered = context.covered_for(job.owner);
+    let demand = job.work.needs.on(context.slots.capacity());
+    let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };
+    let policy = match job.work.needs.nodes.get() {
+        1 => context.policy(job.owner, scratch.to_owned(), demand),
+        _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
+    };
+    (covered, policy)
+}
+
+fn setup(context: &Context, job: &NodeJob, files: &Unpacked, mut policy: Policy) -> Setup {
+    // Not the node's folder for a warm kernel, since that has other users' jobs too.
+    policy.streams = Some(job.folder.path().to_owned());
+    policy.output_memory_bytes = job.output_memory_bytes;
+    policy.traced_outside = job.reads.is_traced().then(|| context.jobs_folders());
+    policy.sorts_names = job.reads.mode() == gridspan_executor::tracing_mode::Mode::Sorted;
+    if !context.isolation.isolates_users() {
+        // Landlock judges `/dev/stdin` and `/dev/stdout` by the folder that their files are in.
+        policy.writable.push(job.folder.path().to_owned());
+    }
+    Setup {
+        kernel: job.work.kernel.clone(),
+        acceptance: job.work.acceptance.clone(),
+        files: files
+            .contents
+            .files
+            .iter()
+            .filter(|(name, _)| job.work.is_given_whole(name))
+            .cloned()
+            .collect(),
+        box_folder: job.tiles.folder(),
+        software: files.contents.software.clone(),
+        chunks: job.work.told_chunks(),
+        site: context.fabric.peer().site,
+        policy,
+        slots: context.slots.clone(),
+        demand: job.work.needs.on(context.slots.capacity()),
+        environment_file: context.options.kernel_environment.clone(),
+    }
+}

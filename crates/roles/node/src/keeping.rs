@@ -1,0 +1,99 @@
+//! Hands an output to the site, which keeps it for later jobs. Its receipt takes its place.
+
+use std::{
+    fs::File,
+    io::{self, Seek},
+    time::{Duration, Instant},
+};
+
+use gridspan_daemon::{backoff::Backoff, calls};
+use gridspan_io::{
+    tasks::blocking,
+    transfer::{INTER_SITE_STALL, send_range},
+};
+use gridspan_model::{
+    Chunk, Digest, Priority,
+    job::{Blob, Keeping, MAX_CHUNK_BYTES, Receipt, TraceFormat},
+};
+use gridspan_protocol::{
+    call::{Call, Machine},
+    message::ChunkFault,
+};
+use gridspan_site::gateway::SourceFault;
+use gridspan_transport::heartbeat;
+
+use super::{Context, compute::own_fault, job::NodeJob};
+
+/// A stage's chunk that its holders cannot take keeps its slot for so long. A gateway that restarts is back sooner.
+const HOLDERS_WAIT: Duration = Duration::from_secs(10);
+
+/// Waits for as long as the site's leader is out of reach.
+pub async fn hand_over(
+    context: &Context,
+    (job, keeping): (&NodeJob, &Keeping),
+    chunk: Chunk,
+    file: &File,
+) -> Result<Receipt, ChunkFault> {
+    let copy = file.try_clone().map_err(own_fault)?;
+    let traces = keeping.traces;
+    let output = blocking(move || examine(&copy, traces)).await?;
+    let call = Call::Keep { job: job.id, chunk, output };
+    let mut backoff = Backoff::default();
+    let began = Instant::now();
+    loop {
+        let why = match send(context, &call, file, output.bytes).await {
+            Ok(Ok(receipt)) => return Ok(receipt),
+            // Another site may have room.
+            Ok(Err(SourceFault::Fatal(why) | SourceFault::TooLarge(why))) => {
+                return Err(ChunkFault::Kernel(why));
+            }
+            // It costs nothing to make again.
+            Ok(Err(SourceFault::OutOfReach(why)))
+                if keeping.stage.is_some() && began.elapsed() > HOLDERS_WAIT =>
+            {
+                return Err(ChunkFault::Node(why));
+            }
+            Ok(Err(SourceFault::OutOfReach(why))) => why,
+            Err(error) => error.to_string(),
+        };
+        tracing::info!(job = %job.id, chunk, why, "an output is not kept yet");
+        backoff.pause().await;
+        let copy = file.try_clone().map_err(own_fault)?;
+        if blocking(move || examine(&copy, None)).await? != output {
+            // It has rotted on this node's disk, and the leader would refuse it for ever.
+            return Err(ChunkFault::Input);
+        }
+    }
+}
+
+fn examine(mut file: &File, traces: Option<TraceFormat>) -> Result<Blob, ChunkFault> {
+    let mut hasher = blake3::Hasher::new();
+    file.rewind().and_then(|()| hasher.update_reader(file).map(drop)).map_err(own_fault)?;
+    let output = Blob { digest: Digest(hasher.finalize().into()), bytes: hasher.count() };
+    if output.bytes > MAX_CHUNK_BYTES {
+        return Err(ChunkFault::Kernel(
+            "an output of over 64 GiB cannot be kept: use a finer --split".into(),
+        ));
+    }
+    let format = traces.filter(|_| output.bytes > 0).map(gridspan_storage::seismic_format);
+    match format.map(|format| gridspan_seismic::body(file, format)) {
+        Some(Err(gridspan_seismic::Error::Io(error))) => Err(own_fault(error)),
+        Some(Err(error)) => {
+            Err(ChunkFault::Kernel(format!("the kernel's output is malformed: {error}")))
+        }
+        _ => Ok(output),
+    }
+}
+
+async fn send(
+    context: &Context,
+    call: &Call,
+    file: &File,
+    bytes: u64,
+) -> io::Result<Result<Receipt, SourceFault>> {
+    let leader = (*context.leader.lock().unwrap()).ok_or(io::ErrorKind::NotConnected)?;
+    let stream = context.connections.dial(Machine::Gateway(leader), Priority::Normal).await?;
+    let mut stream = calls::make(stream, call).await?;
+    send_range(&mut stream, file, 0..bytes, INTER_SITE_STALL).await?;
+    heartbeat::listen(&mut stream).await
+}

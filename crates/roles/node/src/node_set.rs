@@ -1,0 +1,137 @@
+//! This node's part in a chunk that spans several nodes.
+//!
+//! Ranks crash when a peer vanishes or fails, and the site's leader blames the first node that it
+//! hears of. So a rank's failure is held back until the leader can know of a node's death, and the
+//! loss of a peer until that peer can have said why.
+
+use std::{
+    collections::HashMap,
+    fs::File,
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Mutex,
+    time::Duration,
+};
+
+use futures::future::try_join_all;
+use gridspan_daemon::{backoff::Backoff, calls};
+use gridspan_executor::{Error, Runner, Task};
+use gridspan_io::transfer::{INTRA_SITE_STALL, within};
+use gridspan_launcher::node_set::{Fault, Link, Member};
+use gridspan_protocol::{call::Call, message::NodeSet};
+use gridspan_transport::{Stream, wire};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+
+use super::Context;
+
+const FAILURE_DELAY: Duration = Duration::from_millis(200);
+const LOSS_DELAY: Duration = Duration::from_secs(2);
+
+/// The other nodes may first have to check the job's software.
+const JOINING_TIME: Duration = Duration::from_secs(120);
+
+/// The attempts for which this node waits to be called by rank 0's.
+#[derive(Default)]
+pub struct Expected(Mutex<HashMap<u64, oneshot::Sender<Stream>>>);
+
+impl Expected {
+    pub async fn answer(&self, attempt: u64, mut stream: Stream) -> io::Result<()> {
+        let waiting = self.0.lock().unwrap().remove(&attempt).ok_or(io::ErrorKind::NotFound)?;
+        wire::write(&mut stream, &()).await?;
+        waiting.send(stream).map_err(|_| io::ErrorKind::NotFound.into())
+    }
+
+    /// Waits for ever if the call fails: the site's leader then ends the attempt.
+    pub async fn wait_for(&self, attempt: u64) -> Stream {
+        let (sender, call) = oneshot::channel();
+        {
+            let mut expected = self.0.lock().unwrap();
+            expected.retain(|_, waiting| !waiting.is_closed());
+            expected.insert(attempt, sender);
+        }
+        match call.await {
+            Ok(stream) => stream,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+/// Runs rank 0. `None` if another of the node set is gone.
+pub async fn lead(
+    context: &Context,
+    runner: &Runner,
+    (task, node_set): (&Task, &NodeSet),
+    [input, output]: [&File; 2],
+) -> Option<Result<String, Error>> {
+    let calls = node_set.nodes.iter().skip(1).map(|&node| call(context, node, node_set.attempt));
+    let outcome = match (try_join_all(calls).await, member(context, runner, task, node_set)) {
+        (Ok(links), Ok(member)) => member.lead(input, output, links).await,
+        (_, Err(error)) => Err(Fault::Failed(error)),
+        (Err(_), _) => Err(Fault::Lost),
+    };
+    match outcome {
+        Ok(stderr) => Some(Ok(stderr)),
+        Err(Fault::Failed(error)) => Some(held_back(error).await),
+        Err(Fault::Lost) => {
+            sleep(LOSS_DELAY).await;
+            None
+        }
+    }
+}
+
+/// Runs any other rank.
+pub async fn assist(
+    context: &Context,
+    runner: &Runner,
+    (task, node_set): (&Task, &NodeSet),
+    output: &File,
+    link: &mut Stream,
+) -> Result<String, Error> {
+    let (member, nothing) = (member(context, runner, task, node_set)?, File::open("/dev/null")?);
+    match member.run(node_set.rank, &nothing, output, link).await {
+        Err(error) => held_back(error).await,
+        success => success,
+    }
+}
+
+async fn held_back(error: Error) -> Result<String, Error> {
+    sleep(FAILURE_DELAY).await;
+    Err(error)
+}
+
+fn member<'a>(
+    context: &'a Context,
+    runner: &'a Runner,
+    task: &'a Task,
+    node_set: &NodeSet,
+) -> Result<Member<'a>, Error> {
+    let IpAddr::V4(address) = context.hello.address.ip() else {
+        return Err(io::Error::other("MPI needs IPv4").into());
+    };
+    Ok(Member {
+        runner,
+        task,
+        attempt: node_set.attempt,
+        size: node_set.nodes.len() as u32,
+        address: context.interconnect.address.unwrap_or(address),
+        interconnect: &context.interconnect,
+        ports: context.home.config.ports.unwrap_or_default(),
+    })
+}
+
+async fn call(context: &Context, node: SocketAddr, attempt: u64) -> io::Result<Box<dyn Link>> {
+    let deadline = Instant::now() + JOINING_TIME;
+    let mut backoff = Backoff::default();
+    loop {
+        let mut stream =
+            calls::call_node(&context.fabric, node, &Call::NodeSet { attempt }).await?;
+        match within(INTRA_SITE_STALL, wire::read::<()>(&mut stream)).await {
+            Ok(()) => return Ok(Box::new(stream)),
+            Err(error) if Instant::now() > deadline => return Err(error),
+            Err(_) => backoff.pause().await,
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A partial on its way from this node, or to it.
+//!
+//! It travels as its file. But a node is first offered a resident partial's layout, and if it has
+//! room takes the bare cells, straight into place.
+
+use std::{io, sync::Arc};
+
+use gridspan_io::{
+    tasks::blocking,
+    transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, receive_length, within},
+};
+use gridspan_model::{HostPart, JobId, PartialId, Role};
+use gridspan_storage::partial::{Fetched, Layout, Outgoing};
+use gridspan_store::partial_files;
+use gridspan_transport::{Stream, wire};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{Context, job::NodeJob};
+
+pub async fn send(
+    context: &Context,
+    stream: &mut Stream,
+    to: Role,
+    job: JobId,
+    id: PartialId,
+) -> io::Result<()> {
+    let job = context.job(job);
+    let adopted = || async {
+        if let Some(job) = &job {
+            job.adopted(id).await;
+        }
+    };
+    if to == Role::Node {
+        transfer::get_ready(stream, adopted(), until_disk_hangs(context)).await?;
+        let resident = job.as_ref().and_then(|job| job.partials.resident(id));
+        let layout = resident.as_ref().and_then(|it| it.layout());
+        within(INTRA_SITE_STALL, wire::write(stream, &layout)).await?;
+        if let Some((resident, _)) = resident.zip(layout)
+            && within(INTER_SITE_STALL, wire::read(stream)).await?
+        {
+            return send_pieces(stream, resident.cells()).await;
+        }
+    }
+    let encoding = async {
+        adopted().await;
+        let job = job.clone();
+        blocking(move || job?.partials.outgoing(id)).await
+    };
+    match transfer::get_ready(stream, encoding, until_disk_hangs(context)).await? {
+        Some(Outgoing::Memory(encoded)) => {
+            within(INTER_SITE_STALL, wire::write(stream, &Some(encoded.bytes()))).await?;
+            send_pieces(stream, encoded.pieces()).await
+        }
+        Some(Outgoing::File(file)) => partial_files::send(stream, Some(file)).await,
+        None => partial_files::send(stream, None).await,
+    }
+}
+
+async fn until_disk_hangs(context: &Context) {
+    loop {
+        tokio::time::sleep(INTRA_SITE_STALL).await;
+        if context.vitals.examine().await.contains(&(HostPart::Disk, true)) {
+            return;
+        }
+    }
+}
+
+/// The limit is that between sites, since a gateway reads only as fast as it can send on.
+async fn send_pieces(stream: &mut Stream, pieces: Vec<&[u8]>) -> io::Result<()> {
+    for piece in pieces {
+        within(INTER_SITE_STALL, stream.write_all(piece)).await?;
+    }
+    Ok(())
+}
+
+pub async fn receive(stream: &mut Stream, job: &Arc<NodeJob>) -> Result<Fetched, TransferError> {
+    transfer::wait_until_ready(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
+    let layout: Option<Layout> =
+        within(INTRA_SITE_STALL, wire::read(stream)).await.map_err(TransferError::Source)?;
+    if let Some(layout) = layout {
+        let job = job.clone();
+        let room = blocking(move || job.partials.make_room_for(layout)).await;
+        within(INTRA_SITE_STALL, wire::write(stream, &room.is_some()))
+            .await
+            .map_err(TransferError::Source)?;
+        if let Some(mut room) = room {
+            for cells in room.cells_mut() {
+                within(INTRA_SITE_STALL, stream.read_exact(cells))
+                    .await
+                    .map_err(TransferError::Source)?;
+            }
+            return Ok(Fetched::Memory(room));
+        }
+    }
+    transfer::wait_until_ready(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
+    let bytes = receive_length(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
+    let folder = job.folder.path().to_owned();
+    let file = blocking(|| tempfile::tempfile_in(folder)).await.map_err(TransferError::Sink)?;
+    partial_files::receive_into(stream, file, bytes, INTRA_SITE_STALL).await.map(Fetched::File)
+}

@@ -1,0 +1,111 @@
+//! When the node searches its listed folders for keys and for rules.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use gridspan_io::tasks::blocking;
+use gridspan_storage::base::{Finds, Search};
+use tokio::time::{sleep, timeout};
+
+use super::Context;
+
+/// All of a site's nodes may search one shared disk, so each pauses this many times as long as it searched.
+const PAUSE_FACTOR: u32 = 100;
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// After this the operator is told why the node has not joined.
+const LONG_SEARCH: Duration = Duration::from_secs(10);
+
+/// What the node's searches have learnt.
+#[derive(Default)]
+pub struct Searches {
+    search: Search,
+    finds: Mutex<Finds>,
+    /// When the last search for a sandbox began. It serves all who had asked by then.
+    last_began: Mutex<Option<Instant>>,
+}
+
+impl Searches {
+    pub fn finds(&self) -> Finds {
+        self.finds.lock().unwrap().clone()
+    }
+}
+
+impl Context {
+    /// Rules and keys may have come to any folder since the last search. It blocks.
+    pub fn search_for_a_sandbox(&self) -> Finds {
+        let asked = Instant::now();
+        let mut last_began = self.searches.last_began.lock().unwrap();
+        if *last_began <= Some(asked) {
+            *last_began = Some(Instant::now());
+            self.search();
+        }
+        self.searches.finds()
+    }
+
+    fn search(&self) {
+        let config = &self.home.config;
+        let skipped = self.secrets().into_iter().chain(config.node.unsearched.clone());
+        let skipped = Vec::from_iter(skipped.flat_map(fs::canonicalize));
+        let before = self.searches.finds();
+        let mut found = Finds::default();
+        for top in config.exports.iter().chain(&config.node.readable) {
+            let Finds { secrets, ruled } = self.searches.search.run(top, &skipped);
+            found.secrets.extend(secrets);
+            found.ruled.extend(ruled);
+        }
+        // Rules that any job may have written must not close a folder to the others.
+        let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(fs::canonicalize));
+        let read_only = [real(&config.exports), real(&config.node.readable)].concat();
+        let writable = real(&config.node.writable);
+        found.ruled.retain(|folder| {
+            let nearest =
+                |tops: &[PathBuf]| tops.iter().filter(|top| folder.starts_with(top)).max().cloned();
+            nearest(&read_only) > nearest(&writable)
+        });
+        for top in &config.node.writable {
+            found.secrets.extend(self.searches.search.run(top, &skipped).secrets);
+        }
+        // What another search has found meanwhile may have come after this one had passed.
+        let update = |now: &mut BTreeSet<PathBuf>, before, found| *now = &(&*now - before) | found;
+        let mut finds = self.searches.finds.lock().unwrap();
+        update(&mut finds.secrets, &before.secrets, &found.secrets);
+        update(&mut finds.ruled, &before.ruled, &found.ruled);
+    }
+}
+
+/// Returns once all has been searched, so that no job waits for that. It is then repeated for ever.
+pub async fn begin(context: &Arc<Context>) {
+    let mut first = std::pin::pin!(search_all(context.clone()));
+    let mut took = match timeout(LONG_SEARCH, &mut first).await {
+        Ok(took) => took,
+        Err(_) => {
+            tracing::warn!(
+                "takes no work until it has searched its listed folders for keys. Name those that \
+                 hold none in `unsearched` under [node]"
+            );
+            first.await
+        }
+    };
+    let context = context.clone();
+    tokio::spawn(async move {
+        loop {
+            sleep(SHORTEST_PAUSE.max(took * PAUSE_FACTOR)).await;
+            took = search_all(context.clone()).await;
+        }
+    });
+}
+
+async fn search_all(context: Arc<Context>) -> Duration {
+    blocking(move || {
+        let began = Instant::now();
+        context.search();
+        began.elapsed()
+    })
+    .await
+}

@@ -1,0 +1,241 @@
+//! One machine's answers about the input files that it can see.
+
+use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
+
+use futures::TryFutureExt;
+use gridspan_daemon::health;
+use gridspan_io::tasks::{blocking, in_background};
+use gridspan_model::{
+    Digest,
+    base::{Query, Refusal, Reply},
+    export::{ListedFolder, Rules},
+    job::{Segment, SiteFile, Split, Tiling},
+};
+use gridspan_protocol::{
+    client_api::{ApiError, Divided, HostListing, HostQuery, Searched},
+    exports::{Exports, FolderRules, HostFolder},
+    gang::BaseReader,
+};
+use gridspan_storage::{
+    base::{Secrets, Server, Working},
+    exports,
+    input::{FileSource, first_folder, may_lead_into},
+    passing::is_passing,
+    volumes,
+};
+use gridspan_transport::{Fabric, Home, heartbeat};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::listed_rules;
+
+/// The service that finds, divides and hashes the files that this machine exports.
+#[derive(Clone)]
+pub struct FileLister {
+    pub file_source: FileSource,
+    server: Arc<Server>,
+    /// As they were when a job first asked.
+    volumes: Arc<tokio::sync::OnceCell<Exports>>,
+    host: String,
+    address: String,
+}
+
+impl FileLister {
+    pub fn new(home: &Home, fabric: &Fabric) -> Self {
+        let file_source = FileSource {
+            site: fabric.peer().site,
+            exports: home.config.exports.clone(),
+            hidden: Some(home.config.node.hidden.clone()),
+        };
+        let listening = fabric.local_address();
+        let address = listening.rsplit_once(':').map_or("", |(address, _port)| address).into();
+        let exports = home.config.exports.clone();
+        let roots =
+            exports.iter().cloned().chain(exports.iter().flat_map(fs::canonicalize)).collect();
+        let hidden =
+            home.config.node.hidden.iter().cloned().chain(home.credentials.home().map(Into::into));
+        let server = Arc::new(Server {
+            roots,
+            exports,
+            site: file_source.site,
+            secrets: Secrets::with(hidden),
+        });
+        Self { file_source, server, volumes: Arc::default(), host: health::host_name(), address }
+    }
+
+    /// As they are just now.
+    pub async fn exports(&self) -> io::Result<Exports> {
+        let Self { file_source, host, address, .. } = self.clone();
+        let identify = move || {
+            let volumes = volumes::identify(&host, &file_source.exports)?.into_iter();
+            let place =
+                |folder| HostFolder { host: host.clone(), address: address.clone(), folder };
+            Ok(volumes.map(|(folder, volume)| (place(folder), volume)).collect())
+        };
+        tokio::task::spawn_blocking(identify).await?
+    }
+
+    pub async fn serve(
+        &self,
+        question: HostQuery,
+        stream: &mut (impl AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        match question {
+            HostQuery::Find(pattern, searched) => {
+                heartbeat::answer_in_bulk(stream, self.find(pattern, searched)).await
+            }
+            HostQuery::Sees(marks) => {
+                let looking = blocking(move || Ok::<_, ApiError>(gridspan_gang::are_here(&marks)));
+                heartbeat::answer_in_bulk(stream, looking).await
+            }
+            HostQuery::Rules(folder) => heartbeat::answer_in_bulk(stream, self.rules(folder)).await,
+            HostQuery::ListedRules(folders) => {
+                let answering = async { Ok::<_, ApiError>(self.listed_rules(folders).await) };
+                heartbeat::answer_in_bulk(stream, answering).await
+            }
+            HostQuery::Divide(file, split) => {
+                heartbeat::answer_in_bulk(stream, self.divide(file, split)).await
+            }
+            HostQuery::HashChunks(segment) => {
+                heartbeat::answer_in_bulk(stream, self.hash_chunks(segment)).await
+            }
+            HostQuery::HashTiles(file, tiling) => {
+                heartbeat::answer_in_bulk(stream, self.hash_tiles(file, tiling)).await
+            }
+            HostQuery::HashChunksInBackground(segment) => {
+                heartbeat::answer_in_bulk(stream, self.hash_chunks_in_background(segment)).await
+            }
+            HostQuery::Base { reader, volume, query } => {
+                let replying = async {
+                    let own = self.volumes.get_or_try_init(|| self.exports()).await;
+                    match own.is_ok_and(|all| all.values().any(|it| it.identity == volume)) {
+                        true => Ok(self.base(reader, query).await),
+                        false => Err(ApiError::Unavailable("it has other disks".into())),
+                    }
+                };
+                heartbeat::answer_in_bulk(stream, replying).await
+            }
+            HostQuery::Exports => {
+                let exports =
+                    self.exports().map_err(|error| ApiError::Unavailable(error.to_string()));
+                heartbeat::answer_in_bulk(stream, exports).await
+            }
+            HostQuery::Hash(file) => heartbeat::answer_in_bulk(stream, self.hash(file)).await,
+        }?;
+        stream.shutdown().await
+    }
+
+    /// Passes over shared storage that another host has `searched`.
+    pub async fn find(
+        &self,
+        pattern: PathBuf,
+        searched: Searched,
+    ) -> Result<HostListing, ApiError> {
+        let exports = || self.exports().map_err(|error| ApiError::Unavailable(error.to_string()));
+        let (file_source, before) = (self.file_source.clone(), exports().await?);
+        let search = move || {
+            let mut answer = HostListing::default();
+            if !file_source.covers(&pattern) {
+                return Ok(answer);
+            }
+            let files = answer.files.insert(Vec::new());
+            for root in file_source.roots(&pattern) {
+                let absolute = root.join(&pattern);
+                let reached = before.iter().filter(|(it, _)| may_lead_into(&absolute, &it.folder));
+                let volumes: Searched = reached.map(|(_, it)| (root.into(), it.identity)).collect();
+                if volumes.is_empty() || !volumes.is_subset(&searched) {
+                    let found = file_source.list(root, &pattern)?;
+                    if let Some(folder) = first_folder(&pattern).map(|folder| root.join(folder))
+                        && !found.listing.is_empty()
+                    {
+                        answer
+                            .real_folders
+                            .extend(folder.canonicalize().map(|real| (folder, real)));
+                    }
+                    files.push((root.to_owned(), found.listing));
+                    answer.rules = answer.rules.and(found.rules);
+                    answer.dead_links.extend(found.dead_links);
+                    answer.linked.extend(found.linked);
+                    answer.searched.extend(volumes.into_iter().filter(|_| found.spares_others));
+                }
+            }
+            Ok(answer)
+        };
+        let answer = blocking(search).await.map_err(api_error)?;
+        // A disk may have been lost during the search.
+        Ok(HostListing { exports: exports().await?, ..answer })
+    }
+
+    /// A directory with another inode than the user's only has the same path, and is not served.
+    pub async fn base(&self, reader: BaseReader, query: Query) -> Reply {
+        let server = self.server.clone();
+        blocking(move || {
+            let inode = reader.directory.metadata().ok().map(|it| it.ino());
+            match query.path.starts_with(&reader.directory) && inode != Some(reader.folder.inode) {
+                true => Err(Refusal::Missing),
+                false => server.answer(
+                    &reader.access,
+                    &Working::of(&reader.directory, reader.mark.as_deref()),
+                    &query,
+                ),
+            }
+        })
+        .await
+    }
+
+    pub async fn rules(&self, folder: PathBuf) -> Result<Option<Rules>, ApiError> {
+        let exports = self.file_source.exports.clone();
+        let site = self.file_source.site;
+        let rules = blocking(move || {
+            // Its disk may go while the rules are read, so it is identified afterwards.
+            exports::rules_at(&exports, &folder).map(|rules| {
+                let mut rules = rules?;
+                rules.add_folders(site, [exports::listed_folder(folder)]);
+                Some(rules)
+            })
+        });
+        rules.await.map_err(|error| ApiError::Unavailable(error.to_string()))
+    }
+
+    /// `None` for each folder that this host does not export.
+    pub async fn listed_rules(&self, folders: Vec<ListedFolder>) -> Vec<Option<FolderRules>> {
+        let exports = self.file_source.exports.clone();
+        blocking(move || listed_rules::of_each(&exports, &folders)).await
+    }
+
+    pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {
+        let file_source = self.file_source.clone();
+        blocking(move || file_source.hash(&file)).await.map_err(api_error)
+    }
+
+    pub async fn hash_chunks(&self, segment: Segment) -> Result<Vec<Digest>, ApiError> {
+        let file_source = self.file_source.clone();
+        blocking(move || file_source.hash_chunks(&segment)).await.map_err(api_error)
+    }
+
+    pub async fn hash_tiles(
+        &self,
+        file: SiteFile,
+        tiling: Tiling,
+    ) -> Result<Vec<Digest>, ApiError> {
+        let file_source = self.file_source.clone();
+        blocking(move || file_source.hash_tiles(&file, &tiling)).await.map_err(api_error)
+    }
+
+    pub async fn hash_chunks_in_background(
+        &self,
+        segment: Segment,
+    ) -> Result<Vec<Digest>, ApiError> {
+        let file_source = self.file_source.clone();
+        in_background(move || file_source.hash_chunks(&segment)).await.map_err(api_error)
+    }
+
+    pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Divided, ApiError> {
+        let file_source = self.file_source.clone();
+        let divided = blocking(move || file_source.divide(file, &split)).await;
+        divided.map(|(input, keys)| Divided::new(input, keys)).map_err(api_error)
+    }
+}
+
+fn api_error(why: String) -> ApiError {
+    if is_passing(&why) { ApiError::Unavailable(why) } else { ApiError::Invalid(why) }
+}

@@ -1,0 +1,5 @@
+//! How daemons list and read the files that their site exports.
+
+pub mod file_lister;
+pub mod listed_rules;
+pub mod reading;

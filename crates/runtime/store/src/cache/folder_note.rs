@@ -1,0 +1,99 @@
+//! Where a gateway has kept outputs. A folder may have the only copy of a stage, so it is still read
+//! when the settings no longer name it, and what it had is not called lost while its disk is not mounted.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use gridspan_daemon::records;
+use gridspan_model::config::CacheDisk;
+use gridspan_protocol::cache::DatasetId;
+use gridspan_storage::volumes::mount_point_of;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    disk::{Disk, keeps_outputs},
+    folder_of,
+};
+
+/// In the data folder: a record for each place that may keep outputs.
+const NOTE: &str = ".gridspan-caches";
+
+/// A folder on one disk. The same path names another while that disk is not mounted.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub folder: PathBuf,
+    mount_point: PathBuf,
+}
+
+impl Place {
+    pub fn of(folder: &Path) -> Self {
+        Self { folder: folder.into(), mount_point: mount_point_of(folder).unwrap_or_default() }
+    }
+
+    fn is_mounted(&self) -> bool {
+        *self == Self::of(&self.folder)
+    }
+}
+
+/// The kept datasets that each place last had.
+pub struct FolderNote {
+    path: PathBuf,
+    places: BTreeMap<Place, BTreeSet<DatasetId>>,
+    saved: Vec<u8>,
+    /// The folders that the settings no longer name.
+    pub former: BTreeSet<PathBuf>,
+}
+
+impl FolderNote {
+    /// Also notes the present `disks`, for a later start.
+    pub fn open(disks: &[CacheDisk], data: &Path) -> io::Result<Self> {
+        let path = data.join(NOTE);
+        let saved = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            bytes => bytes?,
+        };
+        let mut places = BTreeMap::<Place, BTreeSet<_>>::from_iter(records::read(&saved));
+        // Release 0.5 kept no note.
+        places.entry(Place::of(&data.join("cache"))).or_default();
+        places.retain(|place, kept| {
+            let is_there = place.folder.exists() && place.is_mounted();
+            keeps_outputs(&place.folder) || !(kept.is_empty() || is_there)
+        });
+        let present = BTreeSet::from_iter(disks.iter().map(|disk| folder_of(disk, data)));
+        let noted = BTreeSet::from_iter(places.keys().map(|place| place.folder.clone()));
+        present.iter().for_each(|folder| _ = places.entry(Place::of(folder)).or_default());
+        let mut note = Self { path, places, saved, former: &noted - &present };
+        note.save();
+        Ok(note)
+    }
+
+    /// Notes what the `open` folders keep.
+    pub fn record(&mut self, open: &[Arc<Disk>]) {
+        self.places.extend(open.iter().map(|disk| (disk.place().clone(), disk.kept_datasets())));
+        self.save();
+    }
+
+    /// As [`record`](Self::record). Returns the datasets on disks that are not mounted, with their folders.
+    pub fn update(&mut self, open: &[Arc<Disk>]) -> BTreeMap<DatasetId, PathBuf> {
+        self.record(open);
+        let away = self.places.iter().filter(|&(place, kept)| {
+            !kept.is_empty() && open.iter().all(|disk| disk.place() != place) && !place.is_mounted()
+        });
+        away.flat_map(|(place, kept)| kept.iter().map(|&id| (id, place.folder.clone()))).collect()
+    }
+
+    /// A full disk must not keep the gateway from running, so a failure is left to the next update.
+    fn save(&mut self) {
+        let bytes = Vec::from_iter(self.places.iter().flat_map(|place| records::encode(&place)));
+        if bytes != self.saved {
+            match records::replace(&self.path, &bytes) {
+                Ok(()) => self.saved = bytes,
+                Err(error) => tracing::debug!(%error, "cannot note the cache's folders"),
+            }
+        }
+    }
+}
