@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Chunk, FileId, JobId, PartialId, Peer, Priority, Role, Route, Site,
+    Chunk, FileId, HostId, JobId, PartialId, Peer, Priority, Role, Route, Site,
     blocks::Blocks,
     export::Access,
     job::{Blob, ChunkLocation, Keeping, Output, Split, Survey},
@@ -20,6 +20,7 @@ use crate::{
     message::SessionRequest,
     stage_copies::Scrutiny,
     thumbnail::{Grid, Subject},
+    tiles::TileList,
 };
 
 /// The purpose of a stream, which its caller sends first. It decides what follows.
@@ -187,6 +188,12 @@ pub enum Call {
     CountStages { holder: Option<Site>, scrutiny: Scrutiny },
     /// The closing check of a job's register, from a gateway to one of its nodes.
     Compare(Box<crate::reads::Comparison>),
+    /// Asks the leader where this host gets the job's tiles. Answered with an
+    /// `Option<`[`TileSources`](crate::tiles::TileSources)`>`.
+    TileSources { job: JobId, host: HostId },
+    /// Asks the keeper of the caller's own host to bring tiles there. Answered within seconds with a
+    /// `bool`: whether all have come.
+    HoldTiles(TileList),
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -315,6 +322,9 @@ impl Call {
         let is_same_site = caller.site == callee.site;
         match (self, caller.role, callee.role) {
             (Self::Session(_) | Self::Chunk { .. } | Self::Withdraw(_), Node, Gateway) => {
+                is_same_site
+            }
+            (Self::TileSources { .. }, Node, Gateway) | (Self::HoldTiles(_), Node, Node) => {
                 is_same_site
             }
             (Self::KeepLog { .. }, Node, Gateway) => is_same_site,

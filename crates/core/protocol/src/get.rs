@@ -9,7 +9,10 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::call::{HoldId, Read};
+use crate::{
+    call::{HoldId, Read},
+    tiles::TileList,
+};
 
 /// Asks for a range of a blob.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +38,9 @@ pub enum BlobName {
     Cached(Digest),
     /// A result or an upload, which the replicas have synced, or a store host's share of one.
     Saved(Blob),
+    /// These tiles, one after another. The range must be all of them. The holder fetches those that
+    /// it lacks, and passes each on as it comes.
+    Tiles(TileList),
 }
 
 impl Get {
@@ -71,6 +77,7 @@ impl BlobName {
             (Self::File { from: None, .. }, Gateway, Gateway) => true,
             (Self::File { from: None, .. }, Gateway | Node, Gateway | Node) => is_same_site,
             (Self::File { .. }, Gateway, Gateway) => is_same_site,
+            (Self::Tiles(_), Node, Gateway | Node) => is_same_site,
             (Self::Chunk(_), Node, Gateway) => is_same_site,
             (Self::Saved(_), Gateway | Replica | Store, Replica | Store) => true,
             _ => false,
@@ -84,6 +91,7 @@ impl fmt::Display for BlobName {
             Self::Export { file, .. } => write!(f, "{}:{}", file.site, file.path.display()),
             Self::Chunk(_) => write!(f, "a chunk at a gateway"),
             Self::File { job, file, .. } => write!(f, "file {} of job {job}", file.0),
+            Self::Tiles(list) => write!(f, "tiles of file {} of job {}", list.file.0, list.job),
             Self::Cached(digest) => write!(f, "the cached copy of {digest}"),
             Self::Saved(blob) => write!(f, "the saved copy of {}", blob.digest),
         }

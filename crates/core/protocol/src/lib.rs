@@ -24,4 +24,5 @@ pub mod series;
 pub mod site;
 pub mod stage_copies;
 pub mod thumbnail;
+pub mod tiles;
 pub mod usage;

@@ -55,6 +55,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     };
     let unfinished = UnfinishedJob { job, chunks: 1, output: gridspan_model::job::Output::Concat };
     let host = HostPlace { address: hello.address, place: 0 };
+    let tiles = gridspan_protocol::tiles::TileList { job, file: FileId(0), tiles: vec![0] };
     let file = |from| BlobName::File { job, file: FileId(0), from };
     vec![
         (
@@ -92,6 +93,9 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
             "g>g",
         ),
         (Call::Get(Get::new(BlobName::Chunk(HoldId(1)), 0..1)), "n>g"),
+        (Call::Get(Get::new(BlobName::Tiles(tiles.clone()), 0..1)), "n>g n>n"),
+        (Call::HoldTiles(tiles), "n>n"),
+        (Call::TileSources { job, host: HostId(1) }, "n>g"),
         (Call::Carry { job, file: FileId(0) }, "g>g"),
         (
             Call::Upload {
