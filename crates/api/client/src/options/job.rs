@@ -344,6 +344,8 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         software: None,
         folders: Vec::new(),
         expected: Vec::new(),
+        array: None,
+        collection: None,
     })
 }
 

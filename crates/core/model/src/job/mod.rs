@@ -10,6 +10,7 @@ mod matches;
 mod release;
 mod results;
 mod survey;
+mod task_array;
 
 use std::{collections::BTreeMap, num::NonZeroU64, path::PathBuf, sync::Arc, time::Duration};
 
@@ -23,6 +24,7 @@ pub use matches::{Glob, Globs};
 pub use results::*;
 use serde::{Deserialize, Serialize};
 pub use survey::*;
+pub use task_array::{Collection, TaskArray};
 
 use crate::{
     ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree,
@@ -196,6 +198,10 @@ pub struct Kernel {
     /// sent. A node must have each on its `PATH`, or it would run another of the same name.
     #[serde(default)]
     pub expected: Vec<PathBuf>,
+    #[serde(default)]
+    pub array: Option<TaskArray>,
+    #[serde(default)]
+    pub collection: Option<Collection>,
 }
 
 /// Where a kernel's executable is.
@@ -333,6 +339,8 @@ impl Kernel {
             folders: Vec::new(),
             warm: Since(false),
             expected: Vec::new(),
+            array: None,
+            collection: None,
         }
     }
 }
@@ -350,10 +358,12 @@ impl Divisible {
 
     /// Two jobs that agree in this take about as long over a chunk.
     pub fn program_digest(&self) -> Digest {
+        // Each array has a number of its own.
+        let kernel = Kernel { array: None, ..self.kernel.clone() };
         let bytes = match *self.survey.has_no_input {
             // The files are all that tasks read, and may hold the program itself.
-            true => postcard::to_stdvec(&(&self.kernel, &self.needs, &self.files)),
-            false => postcard::to_stdvec(&(&self.kernel, &self.needs)),
+            true => postcard::to_stdvec(&(&kernel, &self.needs, &self.files)),
+            false => postcard::to_stdvec(&(&kernel, &self.needs)),
         };
         Digest(blake3::hash(&bytes.expect("Gridspan's own types can all be encoded")).into())
     }
