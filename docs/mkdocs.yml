@@ -18,6 +18,7 @@ nav:
       - What Gridspan is: README.md
       - Ten-minute tutorial: docs/tutorial.md
       - Promises: docs/promises.md
+      - Known issues: docs/known-issues.md
       - Changelog: CHANGELOG.md
   - Guides:
       - Using:

@@ -5,7 +5,7 @@ The aim was to make the stronger statement true, and else to make both tell the 
 
 ## The contradictions
 
-*True* means that the stronger statement holds now. *Worded* means that the stronger one said too much, and now says what happens. *Open* is the same, with a bug in [the known issues](../README.md#known-issues).
+*True* means that the stronger statement holds now. *Worded* means that the stronger one said too much, and now says what happens. *Open* is the same, with a bug in [the known issues](../docs/known-issues.md).
 
 | the stronger statement | against | how it stands |
 | --- | --- | --- |
