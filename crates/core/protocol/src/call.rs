@@ -36,8 +36,6 @@ pub enum Call {
     HostQuery(HostQuery),
     /// Asks for a range of a blob, in the framing of the daemon's module `get`.
     Get(Get),
-    /// Asks the leader where a chunk is that it has dispatched. Answered with an `Option<Location>`.
-    Chunk { job: JobId, chunk: Chunk },
     /// Hands a gateway an attempt's log, in place of what it had. Answered with `()`.
     KeepLog { job: JobId, chunk: Chunk, log: ChunkLog },
     /// Asks a gateway for the [`ChunkLogs`] that it has. Answered in bulk.
@@ -321,9 +319,7 @@ impl Call {
         use Role::*;
         let is_same_site = caller.site == callee.site;
         match (self, caller.role, callee.role) {
-            (Self::Session(_) | Self::Chunk { .. } | Self::Withdraw(_), Node, Gateway) => {
-                is_same_site
-            }
+            (Self::Session(_) | Self::Withdraw(_), Node, Gateway) => is_same_site,
             (Self::TileSources { .. }, Node, Gateway) | (Self::HoldTiles(_), Node, Node) => {
                 is_same_site
             }

@@ -224,6 +224,11 @@ impl Driver {
                 context.fabric.send(to, wire::encode(&message))
             }
             Effect::Tell(node, order) => {
+                if let ToNode::Compute { job, chunk } | ToNode::Join { job, chunk, .. } = order
+                    && let Some(location) = fetch::locate(&context, job, chunk).map(Box::new)
+                {
+                    self.carry_out(Effect::Tell(node, ToNode::ChunkIsAt { job, chunk, location }));
+                }
                 if let Some((_, queue)) = self.sessions.get_mut(&node) {
                     queue.take_if(|queue| queue.try_send(order).is_err());
                 }

@@ -231,7 +231,7 @@ async fn delegate(
     exchange.await.map_err(|error| out_of_reach(&file, error))?
 }
 
-/// Answers [`Call::Chunk`].
+/// Where a node finds a chunk that has been fetched.
 pub fn locate(context: &Context, job: JobId, chunk: Chunk) -> Option<Location> {
     let job = context.job(job)?;
     let location = job.chunks.lock().unwrap().get(&chunk)?.place.get()?.location.clone();

@@ -18,7 +18,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::{
     Context, accounts::queries, base, broadcast, cache, chunk_logs, client_api, export_rules,
-    exports, fetch, held, holds, hosts, overview, programs, relay, session, site, steps, upload,
+    exports, held, holds, hosts, overview, programs, relay, session, site, steps, upload,
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
@@ -33,10 +33,6 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         match call {
             Call::Cache(request) if caller.role == Role::Node => {
                 context.cache.here.serve(request, &mut stream).await?
-            }
-            Call::Chunk { job, chunk } => {
-                let location = fetch::locate(&context, job, chunk);
-                within(INTRA_SITE_STALL, wire::write(&mut stream, &location)).await?
             }
             Call::KeepLog { job, chunk, log } => {
                 chunk_logs::keep(&context, (job, chunk), log).await;

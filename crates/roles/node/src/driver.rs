@@ -9,7 +9,10 @@ use futures::FutureExt;
 use gridspan_gang::rank_launcher;
 use gridspan_io::tasks::{Tasks, ticks};
 use gridspan_model::{Chunk, JobId, PartialId, Peer, User, job::Divisible};
-use gridspan_protocol::message::{ChunkFault, FromNode, ToNode};
+use gridspan_protocol::{
+    call::Location,
+    message::{ChunkFault, FromNode, ToNode},
+};
 use gridspan_site::worker::{Effect, Event, TICK, Worker};
 use tokio::sync::{mpsc, oneshot};
 
@@ -24,6 +27,8 @@ pub struct Driver {
     sessions: HashMap<Peer, mpsc::Sender<FromNode>>,
     /// Kept apart from the open jobs, so that a job whose folders could not be made is tried again.
     described: HashMap<JobId, (Arc<Divisible>, u64, User)>,
+    /// The chunk that each gateway has last named, and where it is.
+    located: HashMap<Peer, ((JobId, Chunk), Location)>,
     tasks: Tasks<(JobId, Task), Event>,
     /// Lets the ranks of the latest rank launcher start.
     drained: Option<oneshot::Sender<()>>,
@@ -44,6 +49,7 @@ impl Driver {
             context,
             sessions: HashMap::new(),
             described: HashMap::new(),
+            located: HashMap::new(),
             tasks: Tasks::default(),
             drained: None,
         }
@@ -84,6 +90,9 @@ impl Driver {
             SessionEvent::Told(gateway, ToNode::Terms(terms)) => {
                 self.context.work.spawn(super::terms::obey(self.context.clone(), terms.clone()));
                 self.handle(Event::Told(gateway, ToNode::Terms(terms)));
+            }
+            SessionEvent::Told(gateway, ToNode::ChunkIsAt { job, chunk, location }) => {
+                self.located.insert(gateway, ((job, chunk), *location));
             }
             SessionEvent::ShutOut => {
                 self.handle(Event::ShutOut);
@@ -127,7 +136,10 @@ impl Driver {
                 self.tasks.start((job, Task::Prepare), task);
             }
             Effect::Load { job, chunk, from } => {
-                let task = self.job(job).then(move |job| load::load(context, job, chunk, from));
+                let located =
+                    self.located.remove(&from).filter(|(named, _)| *named == (job, chunk));
+                let location = located.map(|(_, location)| location);
+                let task = self.job(job).then(move |job| load::load(context, job, chunk, location));
                 let task = task.map(move |outcome| Event::Loaded { job, chunk, outcome });
                 self.tasks.start((job, Task::Chunk(chunk)), task);
             }

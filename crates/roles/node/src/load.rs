@@ -11,9 +11,9 @@ use gridspan_io::{
     tasks::{blocking, on_another_core},
     transfer::{self, TransferError},
 };
-use gridspan_model::{Chunk, Peer, Priority};
+use gridspan_model::{Chunk, Priority};
 use gridspan_protocol::{
-    call::{Call, Location, Machine, Read},
+    call::{Location, Machine, Read},
     get::Get,
     message::ChunkFault,
 };
@@ -33,13 +33,13 @@ pub async fn load(
     context: Arc<Context>,
     job: io::Result<Arc<NodeJob>>,
     chunk: Chunk,
-    leader: Peer,
+    location: Option<Location>,
 ) -> Result<(), ChunkFault> {
     let job = job.map_err(own_fault)?;
     let permit = context.loads.acquire().await;
     let loaded = match *job.work.survey.has_no_input {
         true => job.inputs.create(0).map_err(TransferError::Sink),
-        false => locate_and_read(&context, leader, &job, chunk).await,
+        false => read_and_label(&context, &job, location).await,
     };
     let mut input = loaded.map_err(|broken| match broken {
         TransferError::Sink(error) => own_fault(error),
@@ -54,16 +54,14 @@ pub async fn load(
     job.inputs.insert(chunk, input).map_err(own_fault)
 }
 
-async fn locate_and_read(
+/// There is no location if the leader has lost the chunk since it fetched it.
+async fn read_and_label(
     context: &Arc<Context>,
-    leader: Peer,
     job: &Arc<NodeJob>,
-    chunk: Chunk,
+    location: Option<Location>,
 ) -> Result<Input, TransferError> {
-    let call = Call::Chunk { job: job.id, chunk };
-    let location = context.connections.ask::<Option<Location>>(Machine::Gateway(leader), &call);
-    let location = location.await.and_then(|found| found.ok_or(io::ErrorKind::NotFound.into()));
-    let Location { get, holder, path } = location.map_err(TransferError::Source)?;
+    let Location { get, holder, path } =
+        location.ok_or(TransferError::Source(io::ErrorKind::NotFound.into()))?;
     let mut input = read(context, job, get, holder).await?;
     input.label = Label::read(&job.work, &path, input.file());
     Ok(input)

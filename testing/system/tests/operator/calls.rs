@@ -74,7 +74,6 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::ClientApi, "*u>g"),
         (Call::Inspect(inspection), "*g>g"),
         (Call::HostQuery(HostQuery::Find("*".into(), [].into())), "g>n g>g"),
-        (Call::Chunk { job, chunk: 0 }, "n>g"),
         (Call::Holdings { job, file: FileId(0), host: Some(host) }, "n>g n>n"),
         (Call::Holdings { job, file: FileId(0), host: None }, "*g>g"),
         (Call::Get(Get::new(file(None), 0..1)), "*g>g g>n n>g n>n"),

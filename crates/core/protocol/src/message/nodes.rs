@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{exports::Exports, gang::GangId};
+use crate::{call::Location, exports::Exports, gang::GangId};
 
 /// How a node introduces itself when it opens a session with a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +52,12 @@ pub enum ToNode {
         job: JobId,
         place: u32,
         peers: Vec<SocketAddr>,
+    },
+    /// Comes just before the chunk's `Compute` or `Join`, so that the node need not ask.
+    ChunkIsAt {
+        job: JobId,
+        chunk: Chunk,
+        location: Box<Location>,
     },
     Compute {
         job: JobId,
@@ -191,8 +197,10 @@ pub enum ChunkFault {
 /// Why a node could not combine partials.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CombineFault {
-    /// This part is missing, out of reach or fails its checksum.
+    /// This part is missing or fails its checksum, or its holder has gone.
     Unreadable(PartialId),
+    /// This part's holder did not hand it over in time. Nothing shows that the part is lost.
+    Late(PartialId),
     /// The parts are sound and cannot be combined, such as traces of different lengths.
     Mismatch(String),
     /// The combined partial could not be written.

@@ -285,6 +285,7 @@ impl PartialSet {
     fn handle_fault(&mut self, now: Time, fault: CombineFault) {
         match fault {
             CombineFault::Unreadable(id) => self.damaged(id),
+            CombineFault::Late(_) => {}
             CombineFault::Mismatch(why) => self.fail(why),
             CombineFault::Disk(_) => self.disk_paused_until = now + FIRST_BACKOFF,
         }

@@ -547,7 +547,7 @@ impl SiteJob {
         match outcome {
             Ok(extent) => self.hold(cx, node, target, extent),
             Err(CombineFault::Mismatch(why)) => self.status.fail(why),
-            Err(CombineFault::Unreadable(part)) => {
+            Err(CombineFault::Unreadable(part) | CombineFault::Late(part)) => {
                 self.partials.abort(cx, node, target, Some(part))
             }
             Err(CombineFault::Disk(why)) => {
