@@ -30,6 +30,7 @@ enum Step {
 
 fn direct(count: u64, order: JobDirective) -> Event {
     let directive = Directive {
+            lineage: Vec::new(),
         policy_facts: Default::default(),
         serial: Serial { term: 1, count },
         leadership: Some(Leadership { gateway: peer(0, Role::Gateway), epoch: Epoch(1) }),

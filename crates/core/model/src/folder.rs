@@ -130,6 +130,16 @@ pub struct ChangeSet {
     pub consulted: Vec<Consulted>,
 }
 
+/// The files that one site's ranks wrote to, when a cancelled job could not be saved as a whole. It
+/// tells of no removal or move, so its delivery takes nothing from the user.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SiteFiles {
+    /// By their paths, as in a [`Change`].
+    pub whole: Vec<(RawPath, Entry)>,
+    /// Those that have holes in place of the bytes of other sites' ranks, or of the user's.
+    pub partial: Vec<(RawPath, Entry)>,
+}
+
 /// What a rank has found at a site, for a job that it submits.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Consulted {

@@ -263,6 +263,18 @@ pub struct MpiProgress {
     /// For a job on several sites: how long its ranks waited, and where it might run faster.
     #[serde(default)]
     pub advice: Option<String>,
+    /// For a cancelled job: the sites whose ranks' files could not be saved with the others'.
+    #[serde(default)]
+    pub leftovers: BTreeMap<Site, LeftoversStatus>,
+}
+
+/// What has become of the files that one site saves apart.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LeftoversStatus {
+    Awaited,
+    /// The blob is an encoded [`SiteFiles`](crate::folder::SiteFiles).
+    Saved(Blob),
+    Lost(String),
 }
 
 /// Whether a folder may have a file of this name.

@@ -15,6 +15,7 @@ pub mod gang;
 pub mod get;
 pub mod health;
 pub mod lease;
+pub mod lineage;
 pub mod message;
 pub mod reads;
 pub mod recovery;

@@ -148,6 +148,8 @@ pub enum Operation {
     Backlog,
     /// As `Cancel`, but removes jobs that have ended, with all that is saved of them.
     Remove { user: User, job: Option<String>, before: Option<JobId> },
+    /// Goes on from a log that has gone back in time. Answered with `Confirmed`.
+    AcceptRollback,
 }
 
 /// The scheduler's answer to a [`Request`].

@@ -116,7 +116,9 @@ impl World {
         let proxy = self.proxy(gateway, gang).expect("`Begin` comes first");
         match command {
             GangCommand::Stop => proxy.status.stopped = true,
-            GangCommand::ListWithout(_) => unreachable!("simulated ranks share no folder"),
+            GangCommand::ListWithout(_)
+            | GangCommand::ListLeftovers(_)
+            | GangCommand::StoreLeftovers => unreachable!("simulated ranks share no folder"),
             GangCommand::List(file_set) => {
                 proxy.list(file_set);
                 self.reach(Phase::Midway);

@@ -14,7 +14,7 @@ use gridspan_model::{
     JobId, Needs, Peer, Resources,
     mpi::{Incarnation, Mpi, Part},
 };
-pub use record::{Record, Step};
+pub use record::{Leftovers, Record, Step};
 use serde::{Deserialize, Serialize};
 
 /// Added to a job's outage limit: the time that links and an election need to recover, so that an
@@ -90,6 +90,9 @@ pub enum GangCommand {
     Stop,
     /// As `List` of [`FileSet::Printed`], for a cancelled job that does without these sites.
     ListWithout(PartSet),
+    /// End the ranks, and name the site's [`Leftovers`]: what they wrote since this saved checkpoint.
+    ListLeftovers(u64),
+    StoreLeftovers,
 }
 
 impl GangCommand {
@@ -97,7 +100,7 @@ impl GangCommand {
         match self {
             Self::List(file_set) => Some(file_set),
             Self::ListWithout(_) => Some(FileSet::Printed),
-            Self::Store(_) | Self::Stop => None,
+            Self::Store(_) | Self::Stop | Self::ListLeftovers(_) | Self::StoreLeftovers => None,
         }
     }
 }
@@ -183,6 +186,8 @@ pub struct GangStatus {
     /// Grows while nodes here still take in what their stopped ranks had stored through mappings.
     #[serde(default)]
     pub stopping_progress: u32,
+    /// How far the site has come in saving its own files, once it has been told to.
+    pub leftovers: Option<Leftovers>,
 }
 
 /// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`, added up.

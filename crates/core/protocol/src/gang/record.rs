@@ -1,12 +1,12 @@
 //! What the log holds of an MPI job. Only the live incarnation can change it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridspan_model::{
-    Digest,
+    Digest, Peer, Site,
     folder::SavedChanges,
     job::Blob,
-    mpi::{Folder, Incarnation, IncarnationRecord, Part, Transcript},
+    mpi::{Folder, Incarnation, IncarnationRecord, LeftoversStatus, Part, Transcript},
     planted::Bug,
     version::{Requires, Since},
 };
@@ -31,6 +31,34 @@ pub enum Step {
     Replicate(Requires<3>, FileSet),
     /// As `Cancel`, for an operator, with the note that tells the job's owner so.
     CancelWithNote(Requires<3>, String),
+    /// These gateways' own files have come so far. It counts even once the job has ended.
+    Leftovers(BTreeMap<Peer, Leftovers>),
+}
+
+/// The files that a cancelled job's ranks wrote at one site, if it cannot save them with the other
+/// sites. It keeps them until it is in reach, and then saves them by itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Leftovers {
+    Awaited,
+    /// They are about to be stored.
+    Drafted(SavedChanges),
+    Saved(SavedChanges),
+    Lost(String),
+}
+
+impl Leftovers {
+    /// It never falls.
+    pub fn stage(&self) -> u8 {
+        match self {
+            Self::Awaited => 0,
+            Self::Drafted(_) => 1,
+            Self::Saved(_) | Self::Lost(_) => 2,
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Lost(_))
+    }
 }
 
 /// The log's state of one MPI job: its incarnations, its checkpoint and its result.
@@ -62,6 +90,8 @@ pub struct Record {
     /// What is missing from the result, or in doubt, although the job is done.
     #[serde(default)]
     pub shortfall: Option<String>,
+    #[serde(default)]
+    pub leftovers: BTreeMap<Peer, Leftovers>,
 }
 
 impl Record {
@@ -94,6 +124,7 @@ impl Record {
             }
             Step::Start(_) => {}
             _ if live != Some(incarnation) => {}
+            Step::Leftovers(news) => self.note_leftovers(news),
             Step::Draft(file_set, folders) if self.may_draft(file_set) => {
                 self.draft = Some((file_set, folders))
             }
@@ -110,8 +141,62 @@ impl Record {
         }
     }
 
+    fn note_leftovers(&mut self, news: BTreeMap<Peer, Leftovers>) {
+        for (gateway, new) in news {
+            match self.leftovers.get(&gateway) {
+                // The draft may need that site. And the checkpoint must stay, since leftovers name its packs.
+                None => self.draft = None,
+                Some(known) if known.stage() < new.stage() => {}
+                Some(_) => continue,
+            }
+            self.leftovers.insert(gateway, new);
+        }
+    }
+
+    /// Whether each site saves its own files, and nothing more is saved as a whole.
+    pub fn is_disbanded(&self) -> bool {
+        self.live().is_some_and(|(_, live)| {
+            live.parts.iter().all(|part| self.leftovers.contains_key(&part.gateway))
+        })
+    }
+
+    pub fn awaits_leftovers(&self) -> bool {
+        self.leftovers.values().any(|leftovers| !leftovers.is_settled())
+    }
+
+    pub fn leftovers_status(&self) -> BTreeMap<Site, LeftoversStatus> {
+        let status = |(gateway, leftovers): (&Peer, &Leftovers)| {
+            let status = match leftovers {
+                Leftovers::Awaited | Leftovers::Drafted(_) => LeftoversStatus::Awaited,
+                Leftovers::Saved(saved) => LeftoversStatus::Saved(saved.manifest?),
+                Leftovers::Lost(why) => LeftoversStatus::Lost(why.clone()),
+            };
+            Some((gateway.site, status))
+        };
+        self.leftovers.iter().filter_map(status).collect()
+    }
+
+    pub fn saved_leftovers(&self) -> impl Iterator<Item = Blob> {
+        let saved = self.leftovers.values().filter_map(|leftovers| match leftovers {
+            Leftovers::Saved(saved) => Some(saved),
+            _ => None,
+        });
+        saved.flat_map(SavedChanges::blobs)
+    }
+
+    /// As [`drafted`](Self::drafted), for leftovers.
+    pub fn drafted_leftovers(&self) -> impl Iterator<Item = Blob> {
+        let drafted = self.leftovers.values().filter_map(|leftovers| match leftovers {
+            Leftovers::Drafted(drafted) => Some(drafted),
+            _ => None,
+        });
+        drafted.flat_map(SavedChanges::blobs)
+    }
+
     fn may_draft(&self, file_set: FileSet) -> bool {
         match (file_set, &self.draft) {
+            _ if self.is_disbanded() => false,
+            (FileSet::Checkpoint(_), _) if !self.leftovers.is_empty() => false,
             (FileSet::Checkpoint(number), None) => number > self.checkpoint.number,
             (FileSet::Outputs | FileSet::Printed, None | Some((FileSet::Checkpoint(_), _))) => true,
             _ => false,
@@ -153,6 +238,7 @@ impl Record {
         let outputs = self.outputs.iter().flat_map(|folder| folder.values()).map(|file| file.blob);
         let printed = self.printed.values().flatten().map(|segment| segment.blob);
         let sealed = self.checkpoint.contents.blobs().chain(outputs).chain(printed);
+        let sealed = sealed.chain(self.saved_leftovers());
         sealed.chain(self.changes.blobs()).chain(self.drafted().filter(|_| self.is_replicating()))
     }
 

@@ -30,6 +30,8 @@ pub struct Directive {
     #[serde(default)]
     pub voters: Vec<Peer>,
     pub policy_facts: crate::site::PolicyFacts,
+    /// Where the log's latest tenures have ended, and last where it stands.
+    pub lineage: Vec<crate::lineage::Position>,
 }
 
 /// A directive's sequence number: the scheduler's Raft term, then a count within that term.

@@ -133,7 +133,10 @@ impl LiveIncarnation {
             GangCommand::Store(file_set) if self.is_stored(file_set) => {
                 Some(Verdict::Commit(Step::Seal(file_set)))
             }
-            GangCommand::Store(_) | GangCommand::Stop => None,
+            GangCommand::Store(_)
+            | GangCommand::Stop
+            | GangCommand::ListLeftovers(_)
+            | GangCommand::StoreLeftovers => None,
         }
     }
 

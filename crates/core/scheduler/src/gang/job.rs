@@ -182,6 +182,7 @@ impl GangJob {
             has_outputs: record.outputs.is_some(),
             shortfall: record.shortfall.clone(),
             advice: None,
+            leftovers: record.leftovers_status(),
         });
     }
 

@@ -45,6 +45,7 @@ pub fn advance(
     }
     let has_say = |spec: &JobSpec| is_authority || spec.owner.site == operator.site;
     match operation {
+        Operation::AcceptRollback => Next::Respond(Response::Confirmed),
         Operation::Stored => Next::Respond(Response::Stored(catalog.stored_bytes())),
         Operation::Backlog => {
             let backlog = super::backlog::of(known.scheduler, catalog, operator.site);

@@ -447,6 +447,7 @@ impl Scheduler {
         }
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {
+            lineage: Vec::new(),
             policy_facts: self.policies.facts_for(view.catalog, gateway, &jobs),
             serial: self.serial,
             version: view.catalog.version(),

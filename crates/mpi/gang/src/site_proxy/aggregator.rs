@@ -124,6 +124,7 @@ impl<'a> Aggregator<'a> {
             Event::Command(GangCommand::List(file_set)) => self.list(file_set),
             Event::Command(GangCommand::ListWithout(sites)) => self.list_without(sites),
             Event::Command(GangCommand::Store(file_set)) => self.store(file_set),
+            Event::Command(GangCommand::ListLeftovers(_) | GangCommand::StoreLeftovers) => {}
             Event::Command(GangCommand::Stop) | Event::End => self.stop(),
             Event::Stored(file_set) if self.has_listed(file_set) => {
                 self.status.stored = Some(file_set);
