@@ -11,6 +11,7 @@ mod chunks;
 pub mod codec;
 pub mod config;
 pub mod cost;
+pub mod counters;
 pub mod destination;
 pub mod export;
 pub mod folder;

@@ -204,6 +204,11 @@ pub struct Sample {
     pub at_s: f64,
     pub sites: Vec<SiteSample>,
     pub links: Vec<LinkSample>,
+    /// As in [`Progress`].
+    #[serde(default)]
+    pub computed: u64,
+    #[serde(default)]
+    pub saved: u64,
 }
 
 /// One site, in a [`Sample`].

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc, time::D
 use gridspan_model::{
     Chunk, FileId, HostId, JobId, PartialId, Peer, Priority, Role, Route, Site,
     blocks::Blocks,
+    counters::Purpose,
     export::Access,
     job::{Blob, ChunkLocation, Keeping, Output, Split, Survey},
     version::Requires,
@@ -16,7 +17,7 @@ use crate::{
     client_api::{HostQuery, Inspection},
     exports::Exports,
     gang::{BaseReader, GangCall, GangId},
-    get::Get,
+    get::{BlobName, Get},
     message::SessionRequest,
     stage_copies::Scrutiny,
     thumbnail::{Grid, Subject},
@@ -192,6 +193,8 @@ pub enum Call {
     /// Asks the keeper of the caller's own host to bring tiles there. Answered within seconds with a
     /// `bool`: whether all have come.
     HoldTiles(TileList),
+    /// Asks what was done while a job ran.
+    Activity(crate::activity::Subject, crate::activity::Query),
 }
 
 /// The part of an exported file that is one chunk, or one block of a job's file.
@@ -314,6 +317,34 @@ pub struct UnfinishedJob {
 }
 
 impl Call {
+    /// What the bytes of its stream are counted as.
+    pub fn purpose(&self) -> Purpose {
+        match self {
+            Self::Get(get) => match get.name {
+                BlobName::Export { .. } | BlobName::Chunk(_) | BlobName::Cached(_) => {
+                    Purpose::Input
+                }
+                BlobName::File { .. } | BlobName::Tiles(_) => Purpose::Files,
+                BlobName::Saved(_) => Purpose::Results,
+            },
+            Self::Cache(_) => Purpose::Input,
+            Self::Holdings { .. } | Self::Carry { .. } | Self::HoldTiles(_) => Purpose::Files,
+            Self::Partial { .. } | Self::Slice { .. } | Self::Store { .. } => Purpose::Partials,
+            Self::Tile { .. }
+            | Self::Save { .. }
+            | Self::Keep { .. }
+            | Self::KeepCopy { .. }
+            | Self::Preview(_)
+            | Self::StoreRequests => Purpose::Results,
+            Self::ClientApi | Self::Step(_) => Purpose::Users,
+            Self::Gang(..) | Self::Base(_) | Self::FolderBlocks(..) | Self::NodeSet { .. } => {
+                Purpose::Ranks
+            }
+            Self::Echo | Self::Examine => Purpose::Probes,
+            _ => Purpose::Control,
+        }
+    }
+
     /// Whether a member with the `caller`'s certificate may make this call on the `callee`.
     pub fn is_allowed(&self, caller: Peer, callee: Peer) -> bool {
         use Role::*;
@@ -410,8 +441,8 @@ impl Call {
                 _,
                 Gateway,
             ) => is_same_site,
-            (Self::Health, Gateway, Gateway | Replica | Store) => true,
-            (Self::Health, Gateway, Node)
+            (Self::Health | Self::Activity(..), Gateway, Gateway | Replica | Store) => true,
+            (Self::Health | Self::Activity(..), Gateway, Node)
             | (Self::Examine, Gateway, Gateway | Replica | Store | Node) => is_same_site,
             _ => false,
         }

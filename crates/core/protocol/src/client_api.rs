@@ -96,6 +96,8 @@ pub enum ApiRequest {
     ListHeld { earlier: Vec<Earlier>, split: Split, hashes_chunks: bool },
     /// As `Chunk`, for the whole of one file in such a listing of this job alone.
     Held(Box<Earlier>, SiteFile),
+    /// Answered in bulk with the job's [`Activity`](crate::activity::Activity) in its first so long.
+    Activity { job: String, elapsed: std::time::Duration },
 }
 
 /// An input with more chunks is not hashed, so that its digests fit an answer and a gateway's memory.

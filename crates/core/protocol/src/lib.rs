@@ -3,6 +3,7 @@
 //! A stream begins with a [`call::Call`], which names the types that follow. The state machines
 //! send each other [`message`]s. Nothing here decides anything.
 
+pub mod activity;
 pub mod allowance;
 pub mod cache;
 pub mod call;

@@ -31,6 +31,15 @@ pub struct Statement {
     /// The node's totals so far, for each user and quarter that has grown since its last statement.
     pub used: Tally,
     pub attempts: Vec<(JobId, Attempt)>,
+    pub running: RunningAttempts,
+}
+
+/// A node's attempts that have not ended.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RunningAttempts {
+    pub host: String,
+    /// Each one's job, its chunk's number as users know it, and its time so far.
+    pub chunks: Vec<(JobId, u64, Duration)>,
 }
 
 /// One run of a kernel on a chunk, which has ended.

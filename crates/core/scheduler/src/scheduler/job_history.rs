@@ -178,7 +178,13 @@ fn sample(view: View, progress: &Progress, readings: &BTreeMap<Site, Reading>) -
         capacity_mbit: link.capacity.mbit() as f32,
         used_mbit: link.used.mbit() as f32,
     });
-    Sample { at_s: progress.elapsed_s, sites: sites.collect(), links: links.collect() }
+    Sample {
+        at_s: progress.elapsed_s,
+        sites: sites.collect(),
+        links: links.collect(),
+        computed: progress.computed,
+        saved: progress.saved,
+    }
 }
 
 impl ScheduledJob {

@@ -84,7 +84,7 @@ impl Accounts {
 
     /// Returns the number of an earlier statement of the node's, if one has been saved since its last.
     pub fn enter(&self, node: NodeId, statement: Statement) -> Option<u64> {
-        let Statement { number, used, attempts } = statement;
+        let Statement { number, used, attempts, .. } = statement;
         let mut books = self.books.lock().unwrap();
         for (user, quarter, total) in day::cells(&used) {
             books.amend(quarter.day()).enter((quarter, user), &[(node, total)].into());

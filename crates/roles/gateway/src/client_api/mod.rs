@@ -75,6 +75,7 @@ pub async fn serve(
         ApiRequest::Attempts { job } => {
             heartbeat::answer_in_bulk(stream, one_chunk::attempts(context, user, job)).await
         }
+        ApiRequest::Activity { .. } => Err(io::ErrorKind::Unsupported.into()),
         ApiRequest::Chunk { job, chunk } => {
             one_chunk::send(one_chunk::input(context, user, job, chunk), stream).await
         }
