@@ -13,9 +13,12 @@ use gridspan_model::{HostPart, JobId, PartialId, Role};
 use gridspan_storage::partial::{Fetched, Layout, Outgoing};
 use gridspan_store::partial_files;
 use gridspan_transport::{Stream, wire};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 
 use super::{Context, job::NodeJob};
+
+/// Smaller pieces are sent together, since a box is thousands of short rows.
+const GATHERED_BYTES: usize = 64 << 10;
 
 pub async fn send(
     context: &Context,
@@ -67,10 +70,11 @@ async fn until_disk_hangs(context: &Context) {
 
 /// The limit is that between sites, since a gateway reads only as fast as it can send on.
 async fn send_pieces(stream: &mut Stream, pieces: Vec<&[u8]>) -> io::Result<()> {
+    let mut stream = BufWriter::with_capacity(GATHERED_BYTES, stream);
     for piece in pieces {
         within(INTER_SITE_STALL, stream.write_all(piece)).await?;
     }
-    Ok(())
+    within(INTER_SITE_STALL, stream.flush()).await
 }
 
 pub async fn receive(stream: &mut Stream, job: &Arc<NodeJob>) -> Result<Fetched, TransferError> {

@@ -784,3 +784,27 @@ fn attempts_whose_records_end_with_their_own_checksums_have_different_digests() 
     });
     assert!(digests[0] != digests[1] && digests[0] == digests[2]);
 }
+
+#[test]
+fn short_rows_take_memory_for_their_cells_and_not_for_their_gaps() {
+    for stride in [300, 100_000] {
+        let (folder, files) = store(2, sums(1000 * stride, true));
+        let memory = MemoryBudget { pool: Default::default(), limit_bytes: 4 << 20 };
+        let node = PartialSet::new(files, memory.clone());
+        let rows = |row: &dyn Fn(u64) -> Vec<u8>| Vec::from_iter((0..1000).flat_map(row));
+        compute(&node, 0, &rows(&|row| window(row * stride, &[1.0; 100])));
+        compute(&node, 1, &rows(&|row| window(row * stride + 50, &[2.0; 100])));
+        let root = Tree::new(2).root();
+        node.combine(root, [0, 1].map(|chunk| (PartialId::leaf(chunk), None)).into()).unwrap();
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0, "rows {stride} apart");
+        assert!(memory.pool.used_bytes() < 2 * 1000 * 150 * 4);
+
+        let (_folder, reducer) = store(2, sums(1000 * stride, true));
+        let mut file = reducer.scratch().unwrap();
+        file.write_all(&sent(&node, root)).unwrap();
+        assert_eq!(reducer.adopt(root, file).unwrap().cells, 0..999 * stride + 150);
+        let row = [[1.0f32; 50], [3.0; 50], [2.0; 50]].concat();
+        let cells = node.resident(root).unwrap().cells().concat();
+        assert!(cells == window(0, &row)[16..].repeat(1000));
+    }
+}

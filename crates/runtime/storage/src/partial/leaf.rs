@@ -20,6 +20,9 @@ use super::{
 };
 use crate::seismic_format;
 
+/// Short windows are read so many bytes at a time, and longer ones straight into place.
+pub const READ_BYTES: usize = 16 << 10;
+
 /// Returns the file that is to be sealed, which only for traces is a new one, and what it holds.
 pub fn examine(
     partials: &Partials,

@@ -13,6 +13,7 @@ mod leaf;
 mod merge;
 mod nan;
 mod output;
+mod packed;
 mod pool;
 mod resident;
 mod set;

@@ -18,22 +18,23 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     format::{self, BlockChecksums, Contents, WINDOW_HEADER_BYTES},
-    pool::{MemoryBudget, PAGE_BYTES, Page},
+    packed::{PackedPage, push},
+    pool::{MemoryBudget, PAGE_BYTES},
 };
 
 /// A partial in memory.
 pub struct Resident {
     sections: Arc<Sections>,
     /// By their first cells.
-    pages: BTreeMap<u64, WrittenPage>,
+    pages: BTreeMap<u64, PackedPage>,
     pub(super) inputs: InputDigest,
     pub(super) first_nan: Option<Chunk>,
 }
 
-struct WrittenPage {
-    page: Page,
-    /// In bytes: ascending, and none touches the next.
-    written: Vec<Range<usize>>,
+/// A resident partial whose cells are being added, in ascending order.
+pub(super) struct Filling<'a> {
+    partial: Resident,
+    memory: &'a MemoryBudget,
 }
 
 /// A resident partial's description without its cells, so that another node can read the cells
@@ -52,47 +53,65 @@ pub struct Encoded {
     index: Vec<u8>,
 }
 
-impl Resident {
-    pub(super) fn new(sections: Arc<Sections>) -> Self {
-        Self { sections, pages: BTreeMap::new(), inputs: InputDigest::default(), first_nan: None }
+impl<'a> Filling<'a> {
+    pub fn new(sections: Arc<Sections>, memory: &'a MemoryBudget) -> Self {
+        let partial = Resident {
+            sections,
+            pages: BTreeMap::new(),
+            inputs: InputDigest::default(),
+            first_nan: None,
+        };
+        Self { partial, memory }
     }
 
     /// Adds cells beyond all that it has. `fill` is asked for them in order, a stretch at a time.
     /// False if memory has run out.
-    pub(super) fn append(
+    pub fn append(
         &mut self,
         mut cells: Range<u64>,
-        memory: &MemoryBudget,
         mut fill: impl FnMut(Cell, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<bool> {
-        assert!(cells.end <= self.sections.cells(), "the cells have been checked");
+        let Resident { sections, pages, .. } = &mut self.partial;
+        assert!(cells.end <= sections.cells(), "the cells have been checked");
         while !cells.is_empty() {
-            let Section { cell, cells: section, .. } = self.sections.at(cells.start);
+            let Section { cell, cells: section, .. } = sections.at(cells.start);
             let in_page = PAGE_BYTES as u64 / cell.bytes();
             let first = cells.start - (cells.start - section.start) % in_page;
             let end = cells.end.min(section.end).min(first + in_page);
-            let place = |at: u64| ((at - first) * cell.bytes()) as usize;
-            let stretch = place(cells.start)..place(end);
-            let page = match self.pages.entry(first) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => match memory.page() {
-                    Some(page) => entry.insert(WrittenPage { page, written: Vec::new() }),
-                    None => return Ok(false),
-                },
-            };
-            fill(*cell, &mut page.page[stretch.clone()])?;
+            let place = |at: u64| ((at - first) * cell.bytes()) as u32;
+            if pages.last_key_value().is_none_or(|(&last, _)| last != first) {
+                pages
+                    .values_mut()
+                    .next_back()
+                    .into_iter()
+                    .for_each(|last| last.shrink(self.memory));
+                let Some(page) = self.memory.page() else { return Ok(false) };
+                pages.insert(first, PackedPage::new(page));
+            }
+            let page = pages.last_entry().expect("the page has been added").into_mut();
+            fill(*cell, page.append(place(cells.start)..place(end)))?;
             cells.start = end;
-            push(&mut page.written, stretch);
         }
         Ok(true)
     }
 
+    pub fn finish(mut self, inputs: InputDigest, first_nan: Option<Chunk>) -> Resident {
+        if let Some(last) = self.partial.pages.values_mut().next_back() {
+            last.shrink(self.memory);
+        }
+        Resident { inputs, first_nan, ..self.partial }
+    }
+}
+
+impl Resident {
     /// Makes this, the left child, into the parent.
-    pub(super) fn absorb(mut self, right: Self) -> Self {
+    pub(super) fn absorb(mut self, right: Self, memory: &MemoryBudget) -> Self {
         for (place, page) in right.pages {
             match self.pages.entry(place) {
                 Entry::Vacant(entry) => drop(entry.insert(page)),
-                Entry::Occupied(left) => left.into_mut().absorb(&page, self.sections.at(place)),
+                Entry::Occupied(left) => {
+                    left.into_mut().absorb(&page, self.sections.at(place), memory)
+                }
             }
         }
         self.inputs = [self.inputs, right.inputs].into_iter().sum();
@@ -102,9 +121,13 @@ impl Resident {
 
     /// Its size leaves out the file's index, which is a thousandth of it or a few dozen bytes.
     pub(super) fn extent(&self) -> Extent {
-        let bytes = self.windows().map(|(_, it)| WINDOW_HEADER_BYTES + it.len() as u64).sum();
+        let bytes_of = |page: &PackedPage| {
+            page.written().len() as u64 * WINDOW_HEADER_BYTES + page.cells().len() as u64
+        };
+        let bytes = self.pages.values().map(bytes_of).sum();
         let start = self.windows().next().map_or(0, |(cells, _)| cells.start);
-        let end = self.windows().next_back().map_or(0, |(cells, _)| cells.end);
+        let last = self.pages.last_key_value().and_then(|page| self.windows_of(page).last());
+        let end = last.map_or(0, |(cells, _)| cells.end);
         Extent {
             bytes,
             cells: start..end,
@@ -133,7 +156,8 @@ impl Resident {
 
     /// `None` if it has too many windows to be told in one message.
     pub fn layout(&self) -> Option<Layout> {
-        const MOST_WINDOWS: usize = 4096;
+        // A window takes at most 20 bytes, and a message may have 16 MiB.
+        const MOST_WINDOWS: usize = 1 << 19;
         let mut windows = Vec::new();
         self.windows().for_each(|(cells, _)| push(&mut windows, cells));
         let Self { inputs, first_nan, .. } = *self;
@@ -142,56 +166,25 @@ impl Resident {
 
     /// The written cells, in order.
     pub fn cells(&self) -> Vec<&[u8]> {
-        self.windows().map(|(_, bytes)| bytes).collect()
+        self.pages.values().map(PackedPage::cells).collect()
     }
 
     pub fn cells_mut(&mut self) -> Vec<&mut [u8]> {
-        let mut cells = Vec::new();
-        for WrittenPage { page, written } in self.pages.values_mut() {
-            let (mut rest, mut at) = (&mut page[..], 0);
-            for stretch in written {
-                let (own, after) = rest[stretch.start - at..].split_at_mut(stretch.len());
-                (rest, at) = (after, stretch.end);
-                cells.push(own);
-            }
-        }
-        cells
+        self.pages.values_mut().map(PackedPage::cells_mut).collect()
     }
 
-    fn windows(&self) -> impl DoubleEndedIterator<Item = (Range<u64>, &[u8])> {
-        self.pages.iter().flat_map(move |(&place, WrittenPage { page, written })| {
-            let cell_bytes = self.sections.at(place).cell.bytes();
-            let cell = move |at: usize| place + at as u64 / cell_bytes;
-            written.iter().map(move |it| (cell(it.start)..cell(it.end), &page[it.clone()]))
-        })
+    fn windows(&self) -> impl Iterator<Item = (Range<u64>, &[u8])> {
+        self.pages.iter().flat_map(|page| self.windows_of(page))
     }
-}
 
-impl WrittenPage {
-    /// A cell that only one side has written keeps its bits.
-    fn absorb(&mut self, right: &Self, &Section { operator, cell, .. }: &Section) {
-        for stretch in &right.written {
-            let mut at = stretch.start;
-            let first = self.written.partition_point(|own| own.end <= at);
-            for own in self.written[first..].iter().take_while(|own| own.start < stretch.end) {
-                let both = own.start.max(at)..own.end.min(stretch.end);
-                self.page[at..both.start].copy_from_slice(&right.page[at..both.start]);
-                operator.apply(cell, &mut self.page[both.clone()], &right.page[both.clone()]);
-                at = both.end;
-            }
-            self.page[at..stretch.end].copy_from_slice(&right.page[at..stretch.end]);
-        }
-        let mut all = [&self.written[..], &right.written].concat();
-        all.sort_by_key(|stretch| stretch.start);
-        self.written.clear();
-        all.into_iter().for_each(|stretch| push(&mut self.written, stretch));
-    }
-}
-
-fn push<T: Copy + Ord>(written: &mut Vec<Range<T>>, stretch: Range<T>) {
-    match written.last_mut() {
-        Some(last) if last.end >= stretch.start => last.end = last.end.max(stretch.end),
-        _ => written.push(stretch),
+    fn windows_of<'a>(
+        &self,
+        (&place, page): (&u64, &'a PackedPage),
+    ) -> impl Iterator<Item = (Range<u64>, &'a [u8])> + use<'a> {
+        let cell_bytes = self.sections.at(place).cell.bytes();
+        let cell = move |at: u32| place + u64::from(at) / cell_bytes;
+        page.stretches()
+            .map(move |(stretch, cells)| (cell(stretch.start)..cell(stretch.end), cells))
     }
 }
 

@@ -3,9 +3,8 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io::{self, Write},
+    io::{self, BufReader, BufWriter, Read, Seek, Write},
     ops::Range,
-    os::unix::fs::FileExt,
     sync::{Arc, Mutex},
 };
 
@@ -19,11 +18,12 @@ use super::{
     nan::spoils,
     output::{KernelOutput, Outputs},
     pool::MemoryBudget,
-    resident::{Encoded, Layout, Resident},
+    resident::{Encoded, Filling, Layout, Resident},
 };
 
-/// An output with more windows than one for so many bytes is mostly gaps. It stays a file.
-const BYTES_PER_WINDOW: u64 = 4096;
+/// An output with more windows than one for so many bytes stays a file, since the lists of its
+/// windows would take memory that the budget does not count.
+const BYTES_PER_WINDOW: u64 = 128;
 const WINDOWS_ANYWAY: u64 = 64;
 
 /// The partials of one job on one node. Its methods block, for about as long as it takes to read
@@ -104,8 +104,7 @@ impl PartialSet {
         largest: &mut Largest,
     ) -> Result<Extent, Error> {
         let (id, bytes) = (PartialId::leaf(chunk), output.file().metadata()?.len());
-        if let Some(mut leaf) = self.read_leaf(chunk, output.file(), bytes, largest)? {
-            leaf.inputs = InputDigest::of(chunk, input);
+        if let Some(leaf) = self.read_leaf(chunk, input, output.file(), bytes, largest)? {
             return Ok(self.keep(id, leaf));
         }
         *largest = Largest::of_output(&self.files, output.file())?;
@@ -117,15 +116,14 @@ impl PartialSet {
     /// A partial whose cells are yet to be filled in. `None` if there is no room in memory.
     pub fn make_room_for(&self, layout: Layout) -> Option<Resident> {
         let sections = self.files.cells()?;
-        let (mut room, mut end) = (Resident::new(sections.clone()), 0);
+        let (mut room, mut end) = (Filling::new(sections.clone(), &self.memory), 0);
         for window in layout.windows {
             let is_sound =
                 end <= window.start && window.start < window.end && window.end <= sections.cells();
             end = window.end;
-            (is_sound && room.append(window, &self.memory, |_, _| Ok(())).ok()?).then_some(())?;
+            (is_sound && room.append(window, |_, _| Ok(())).ok()?).then_some(())?;
         }
-        (room.inputs, room.first_nan) = (layout.inputs, layout.first_nan);
-        Some(room)
+        Some(room.finish(layout.inputs, layout.first_nan))
     }
 
     /// Makes `target` from `parts`, which ascend, and are this set's own unless they were fetched.
@@ -156,7 +154,7 @@ impl PartialSet {
                 let mut parts: Vec<_> = parts.into_iter().map(Some).collect();
                 for (left, right) in steps {
                     let pair = parts[left].take().zip(parts[right].take());
-                    parts[left] = pair.map(|(left, right)| left.absorb(right));
+                    parts[left] = pair.map(|(left, right)| left.absorb(right, &self.memory));
                 }
                 Ok(self.keep(target, parts.swap_remove(0).expect("the steps lead to the first")))
             }
@@ -196,7 +194,8 @@ impl PartialSet {
     fn read_leaf(
         &self,
         chunk: Chunk,
-        file: &File,
+        input: Digest,
+        mut file: &File,
         bytes: u64,
         largest: &mut Largest,
     ) -> Result<Option<Resident>, Error> {
@@ -211,21 +210,25 @@ impl PartialSet {
         if windows.len() as u64 > most {
             return Ok(None);
         }
-        let (mut leaf, mut has_nan) = (Resident::new(sections.clone()), false);
-        for (cells, mut offset) in windows {
+        let mut leaf = Filling::new(sections.clone(), &self.memory);
+        let mut has_nan = false;
+        file.rewind()?;
+        let mut reader = BufReader::with_capacity(leaf::READ_BYTES, file);
+        let mut reached = 0;
+        for (cells, offset) in windows {
             let section = sections.at(cells.start);
+            reader.seek_relative((offset - reached) as i64)?;
+            reached = offset + (cells.end - cells.start) * section.cell.bytes();
             let fill = |_, stretch: &mut [u8]| {
-                file.read_exact_at(stretch, offset)?;
-                offset += stretch.len() as u64;
+                reader.read_exact(stretch)?;
                 has_nan |= !largest.note(section.cell, stretch) && spoils(section, stretch);
                 Ok(())
             };
-            if !leaf.append(cells, &self.memory, fill)? {
+            if !leaf.append(cells, fill)? {
                 return Ok(None);
             }
         }
-        leaf.first_nan = has_nan.then_some(chunk);
-        Ok(Some(leaf))
+        Ok(Some(leaf.finish(InputDigest::of(chunk, input), has_nan.then_some(chunk))))
     }
 
     /// Reads a stored partial into memory. `None` if it is to stay a file.
@@ -234,19 +237,18 @@ impl PartialSet {
         let has_room = |_: &_| self.memory.reserve(contents.data_bytes).is_some();
         let Some(sections) = self.files.cells().filter(has_room) else { return Ok(None) };
         let (mut resident, mut cursor) =
-            (Resident::new(sections.clone()), Cursor::new(stored, sections));
+            (Filling::new(sections.clone(), &self.memory), Cursor::new(stored, sections));
         let mut rest = 0..sections.cells();
         let mut runs = 0..WINDOWS_ANYWAY + contents.data_bytes / BYTES_PER_WINDOW;
         while let Some(first) = cursor.seek(&rest)? {
             rest.start = cursor.run_end().min(rest.end);
             let mut cells: &[u8] = cursor.cells(rest.start - first)?;
             let fill = |_, stretch: &mut [u8]| io::Read::read_exact(&mut cells, stretch);
-            if runs.next().is_none() || !resident.append(first..rest.start, &self.memory, fill)? {
+            if runs.next().is_none() || !resident.append(first..rest.start, fill)? {
                 return Ok(None);
             }
         }
-        (resident.inputs, resident.first_nan) = (contents.inputs, contents.first_nan);
-        Ok(Some(resident))
+        Ok(Some(resident.finish(contents.inputs, contents.first_nan)))
     }
 
     /// Takes the parts for good, if all are in memory and none is being sent. Else returns them.
@@ -278,13 +280,14 @@ impl PartialSet {
             Part::Stored(stored) => return Ok(stored),
             Part::Resident(resident) => resident,
         };
-        let mut file = tempfile::tempfile_in(&self.files.folder)?;
+        let mut file =
+            BufWriter::with_capacity(leaf::READ_BYTES, tempfile::tempfile_in(&self.files.folder)?);
         resident
             .encode(self.files.job, id)?
             .pieces()
             .into_iter()
             .try_for_each(|it| file.write_all(it))?;
-        self.files.open_file(id, file)
+        self.files.open_file(id, file.into_inner().map_err(io::Error::from)?)
     }
 }
 
