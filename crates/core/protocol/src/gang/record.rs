@@ -155,7 +155,7 @@ impl Record {
 
     /// Whether each site saves its own files, and nothing more is saved as a whole.
     pub fn is_disbanded(&self) -> bool {
-        self.live().is_some_and(|(_, live)| {
+        self.live().filter(|_| !self.leftovers.is_empty()).is_some_and(|(_, live)| {
             live.parts.iter().all(|part| self.leftovers.contains_key(&part.gateway))
         })
     }
