@@ -84,7 +84,7 @@ pub(crate) fn compile(folder: &Path, text: &str, mpi: Abi) -> Result<PathBuf> {
     let (compiler, packages) = match mpi {
         Abi::OpenMpi => ("mpicc.openmpi", "openmpi-bin, libopenmpi-dev and libxxhash-dev"),
         Abi::Mpich => ("mpicc.mpich", "mpich and libmpich-dev"),
-        Abi::Standard(_) => ("mpicc_abi", "of an MPI 5"),
+        Abi::Standard => ("mpicc_abi", "of an MPI 5"),
     };
     let mut compiler = Command::new(compiler);
     compiler.args(["-O3", "-march=native", "-o"]).args([&program, &source]).arg("-lm");

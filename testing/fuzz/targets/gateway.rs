@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridspan_catalog::message::Message;
 use gridspan_fuzz::{CHUNKS, network, peer, site, spec, values, work};
 use gridspan_model::{
-    ChunkSet, Epoch, HostId, JobId, NodeId, Role, Time, job::Work, version::ProtocolVersion,
+    ChunkSet, Epoch, HostId, JobId, NodeId, Role, Time, job::Work,
 };
 use gridspan_protocol::message::{
     Computed, Directive, FromNode, Hello, JobDirective, Leadership, Reducers, Serial,
@@ -40,7 +40,6 @@ fn direct(count: u64, order: JobDirective) -> Event {
             ..Reducers::default()
         },
         next_job: JobId(2),
-        version: ProtocolVersion::NEWEST,
         open: vec![JOB],
         jobs: vec![order],
         gangs: Vec::new(),

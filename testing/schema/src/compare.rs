@@ -7,11 +7,10 @@ use crate::record::{Record, Shape};
 /// How a group of types may grow.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Growth {
+    /// In any way, since they are never stored and a release talks only to itself.
+    Sent,
     /// By fields and variants at the end.
     Free,
-    /// The same, but each says which version it needs: an old build would otherwise drop it from
-    /// what all replicas must hold alike.
-    Versioned,
     /// By variants only, because the bytes are hashed or are packed without lengths.
     Fixed,
 }
@@ -27,15 +26,14 @@ struct Walk<'a> {
     old: &'a Record,
     new: &'a Record,
     growth: Growth,
-    old_version: u8,
     seen: BTreeSet<(&'a str, &'a str)>,
     found: Comparison,
 }
 
 /// Types are matched by where they are used, so they can be moved and renamed freely.
-pub fn compare(old: &Record, new: &Record, growth: Growth, old_version: u8) -> Comparison {
+pub fn compare(old: &Record, new: &Record, growth: Growth) -> Comparison {
     let (seen, found) = Default::default();
-    let mut walk = Walk { old, new, growth, old_version, seen, found };
+    let mut walk = Walk { old, new, growth, seen, found };
     for (label, was) in &old.roots {
         match new.roots.get(label) {
             Some(is) => walk.shapes(label, was, is),
@@ -76,30 +74,11 @@ impl<'a> Walk<'a> {
             };
             self.shapes(&format!("{name}.{member}"), old_shape, shape);
         }
-        for (member, shape) in &is.members[was.members.len()..] {
-            self.found.has_new_fields |= !is.is_enum;
-            if let Err(why) = self.addition(is.is_enum, shape) {
-                self.object(&format!("{name}.{member}"), why);
+        for (member, _) in is.members[was.members.len()..].iter().filter(|_| !is.is_enum) {
+            self.found.has_new_fields = true;
+            if self.growth == Growth::Fixed {
+                self.object(&format!("{name}.{member}"), "no field may be added here");
             }
-        }
-    }
-
-    fn addition(&self, is_variant: bool, shape: &Shape) -> Result<(), &'static str> {
-        match self.growth {
-            Growth::Free => Ok(()),
-            Growth::Fixed => is_variant.then_some(()).ok_or("no field may be added here"),
-            Growth::Versioned if is_variant => {
-                let fields = self.new.types.get(&shape[0]).filter(|it| !it.is_enum);
-                let words =
-                    fields.iter().flat_map(|it| &it.members).map(|it| &it.1[0]).chain(shape);
-                let mut versions = words.filter_map(|it| it.strip_prefix("requires")?.parse().ok());
-                let is_marked = versions.any(|version: u8| version > self.old_version);
-                is_marked
-                    .then_some(())
-                    .ok_or("a new variant here needs a `Requires` of a new version")
-            }
-            Growth::Versioned => (shape[0].starts_with("since").then_some(()))
-                .ok_or("a new field here must be a `Since`, or `Ignorable`"),
         }
     }
 

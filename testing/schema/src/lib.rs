@@ -1,8 +1,7 @@
-//! Checks that the types in messages and files can still be exchanged with the releases before.
+//! Checks that what earlier releases have stored can still be read.
 //!
 //! `packaging/schemas/RELEASE/GROUP.txt` has the layout that a group of types had in a release, and
 //! bytes that it wrote of each variant. [`keep!`] makes a test that compares today's types with them.
-//! Of a release from before the break, only the groups that it left on disk have records.
 //! `docs/design/changing-the-protocol.md` has the rules.
 
 mod compare;
@@ -23,9 +22,6 @@ pub use trace::random_value;
 
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
-/// No release before this one is talked to or rolled back to, so its bytes need only be readable.
-const BREAK: u8 = 6;
-
 /// Makes the tests write this release's records.
 const RECORD_VARIABLE: &str = "GRIDSPAN_RECORD_SCHEMAS";
 
@@ -36,7 +32,7 @@ const RANDOM_VALUES: u64 = 200;
 /// contain is included. The second word is a [`Growth`].
 ///
 /// ```text
-/// gridspan_schema::keep!(frames, Free: Header, Hello);
+/// gridspan_schema::keep!(catalog, Free: Command, Catalog);
 /// ```
 #[macro_export]
 macro_rules! keep {
@@ -115,14 +111,9 @@ impl Group {
         &self.record
     }
 
-    /// All that keeps these types from working beside those of an earlier release.
-    pub fn objections(&self, old: &Record, release: &str) -> Vec<String> {
-        let is_peer = version_of(release) >= BREAK;
-        let growth = match self.growth {
-            Growth::Versioned if !is_peer => Growth::Free,
-            growth => growth,
-        };
-        let comparison = compare::compare(old, &self.record, growth, version_of(release));
+    /// All that keeps these types from reading what an earlier release wrote.
+    pub fn objections(&self, old: &Record) -> Vec<String> {
+        let comparison = compare::compare(old, &self.record, self.growth);
         let mut objections = comparison.objections;
         for (label, bytes) in &old.samples {
             let Some((_, transcode)) = self.readers.iter().find(|it| it.0 == *label) else {
@@ -133,9 +124,6 @@ impl Group {
                     "{label}: its bytes cannot be read: {error}. Does a new field lack \
                      `#[serde(default)]`?"
                 )),
-                Ok(again) if is_peer && again.first() != bytes.first() => {
-                    objections.push(format!("{label}: an old value now needs another version"));
-                }
                 Ok(again) if !comparison.has_new_fields && again[1..] != bytes[1..] => {
                     objections.push(format!("{label}: the same value now has other bytes"));
                 }
@@ -148,7 +136,7 @@ impl Group {
 
     pub fn check_releases(&self, group: &str) {
         let file = |release: &Path| release.join(group).with_extension("txt");
-        if env::var_os(RECORD_VARIABLE).is_some() {
+        if self.growth != Growth::Sent && env::var_os(RECORD_VARIABLE).is_some() {
             fs::create_dir_all(schemas().join(RELEASE)).unwrap();
             fs::write(file(&schemas().join(RELEASE)), self.record.to_string()).unwrap();
         }
@@ -159,7 +147,7 @@ impl Group {
                 release != RELEASE || text == self.record.to_string(),
                 "`{group}` has changed since release {release} was recorded: raise the version"
             );
-            let objections = self.objections(&text.parse().unwrap(), &release).join("\n  ");
+            let objections = self.objections(&text.parse().unwrap()).join("\n  ");
             assert!(
                 objections.is_empty(),
                 "`{group}` breaks release {release}; see docs/design/changing-the-protocol.md\n  {objections}"

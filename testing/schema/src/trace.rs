@@ -117,11 +117,6 @@ fn name_of<T>() -> String {
     if name.contains("::") { name } else { format!("::{name}") }
 }
 
-/// The number in `Since<3, _>` or `Requires<3>`.
-fn version_in<T>() -> &'static str {
-    type_name::<T>().split(['<', ',', '>']).nth(1).expect("it has a version")
-}
-
 macro_rules! numbers {
     ($($method:ident $visit:ident $kind:ident),+) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -187,13 +182,10 @@ impl<'de> Deserializer<'de> for &mut Tracer {
 
     fn deserialize_unit_struct<V: Visitor<'de>>(
         self,
-        name: &'static str,
+        _: &'static str,
         visitor: V,
     ) -> Result<V::Value, Error> {
-        match name {
-            "Requires" => self.note(format!("requires{}", version_in::<V::Value>())),
-            _ => self.note("unit"),
-        }
+        self.note("unit");
         visitor.visit_unit()
     }
 
@@ -205,9 +197,6 @@ impl<'de> Deserializer<'de> for &mut Tracer {
         if name == "ProtocolVersion" {
             self.note("u8");
             return visitor.visit_newtype_struct(FIRST_VERSION.into_deserializer());
-        }
-        if name == "Since" {
-            self.note(format!("since{}", version_in::<V::Value>()));
         }
         visitor.visit_newtype_struct(self)
     }

@@ -1,17 +1,9 @@
 //! Each way of breaking an earlier release is caught, and each way of growing is allowed.
 #![allow(dead_code)]
 
-use gridspan_model::{
-    codec,
-    version::{Ignorable, ProtocolVersion, Requires, Since},
-};
+use gridspan_model::codec;
 use gridspan_schema::{Group, Growth};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-
-const NEXT: u8 = ProtocolVersion::NEWEST.0 + 1;
-
-/// What the tests call the earlier release. No record has this number.
-const EARLIER: &str = "0.6.999";
 
 fn group<T: Serialize + DeserializeOwned + 'static>(growth: Growth) -> Group {
     let mut group = Group::new(growth);
@@ -38,7 +30,7 @@ macro_rules! change {
         #[derive(Serialize, Deserialize)]
         $kind New $body
         let old = group::<$old>(Growth::$growth).record().to_string().parse().unwrap();
-        let objections = group::<New>(Growth::$growth).objections(&old, EARLIER).join("\n");
+        let objections = group::<New>(Growth::$growth).objections(&old).join("\n");
         assert!(objections.contains($words) && objections.is_empty() == $words.is_empty(), "{objections}");
     }};
 }
@@ -60,17 +52,6 @@ fn every_other_change_is_caught() {
     change!(Order, Free, "no longer number 1", enum { Stop, Pause, Run(Range) });
     change!(Order, Free, "Run: it was", enum { Stop, Run(Range, bool) });
     change!(Range, Fixed, "no field may", struct { first: u64, count: u64, #[serde(default)] step: u8 });
-}
-
-#[test]
-fn what_is_added_to_the_log_says_which_version_it_needs() {
-    change!(Range, Versioned, "Since", struct { first: u64, count: u64, #[serde(default)] step: u8 });
-    change!(Range, Versioned, "", struct { first: u64, count: u64, #[serde(default)] step: Since<NEXT, u8> });
-    change!(Range, Versioned, "", struct { first: u64, count: u64, #[serde(default)] step: Ignorable<u8> });
-    change!(Order, Versioned, "Requires", enum { Stop, Run(Range), Pause });
-    change!(Order, Versioned, "Requires", enum { Stop, Run(Range), Pause(Requires<2>) });
-    change!(Order, Versioned, "", enum { Stop, Run(Range), Pause(Requires<NEXT>, u8) });
-    change!(Order, Versioned, "", enum { Stop, Run(Range), Pause { job: u8, new: Requires<NEXT> } });
 }
 
 #[test]

@@ -76,8 +76,6 @@ pub struct Machine {
     pub allocation: Option<Duration>,
     /// A replica that starts here is given `--trust-disk`.
     pub trusts_disk: bool,
-    /// Its daemon can read only what the previous release could.
-    pub has_previous_release: bool,
     pub disk_is_full: bool,
     /// Its disk has room for the log, but not for a partial.
     pub refuses_partials: bool,

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    chaos::{MpiUsers, Upgrade},
+    chaos::MpiUsers,
     client::Clients,
     driver::{Caches, Disk, Gangs, Hosts},
     faults::Faults,
@@ -61,7 +61,8 @@ pub struct World {
     pub spreads_all_results: bool,
     /// Those that are small enough ride in the log.
     pub has_small_results: bool,
-    pub upgrade: Upgrade,
+    /// How many restarts the operators have yet to make.
+    pub planned_restarts: usize,
     pub history: History,
     pub totals: Totals,
     pub trace: Trace,
@@ -117,7 +118,7 @@ impl World {
             has_sliding_outputs: false,
             spreads_all_results: false,
             has_small_results: false,
-            upgrade: Upgrade::default(),
+            planned_restarts: 0,
             history: History::default(),
             totals: Totals::new(topology.sites.len()),
             triggers: Vec::new(),

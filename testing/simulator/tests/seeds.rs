@@ -83,18 +83,11 @@ fn so_do_seeds_with_mpi_jobs_that_halt_and_restart() {
 }
 
 #[test]
-fn so_do_seeds_in_which_the_consortium_is_upgraded() {
-    let first = Verdict::FIRST_WITH_UPGRADES;
+fn so_do_seeds_in_which_every_daemon_is_restarted_in_turn() {
+    let first = Verdict::FIRST_WITH_RESTARTS;
     let campaign = Campaign::run(first..first + 100, |failure| println!("{failure}"));
     assert!(campaign.failures.is_empty(), "{campaign}");
-    for what in [
-        "a daemon was rolled back",
-        "the version was raised among faults",
-        "a new feature was refused before the version was raised",
-        "a new feature was accepted",
-    ] {
-        assert!(campaign.faults.noted(what) > 10, "{what}: too seldom in\n{campaign}");
-    }
+    assert!(campaign.faults.noted("a daemon was restarted in its turn") > 100, "{campaign}");
 }
 
 /// The site's free slots are all on one node, where no chunk that spans two can start.

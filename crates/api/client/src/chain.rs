@@ -66,7 +66,7 @@ impl Client {
             }
             match self.find(&earlier.job).await? {
                 None => is_any_removed = true,
-                Some(now) if *now.spec.submission == earlier.submission => {}
+                Some(now) if now.spec.submission == earlier.submission => {}
                 Some(_) => return Ok(None),
             }
         }
@@ -162,7 +162,7 @@ impl Client {
         if status.is_result_lost && id.starts_with(STAGE_PREFIX) {
             return Err(Error::Invalid(loss_of(&id)));
         }
-        let submission = *status.spec.submission;
+        let submission = status.spec.submission;
         let mut earlier =
             Earlier { job: id, result: result.map(Into::into), submission, made: None };
         let made = earlier.look_at(status.job, &status.spec, status.outcome.as_ref());

@@ -9,7 +9,6 @@ use std::{
 use gridspan_model::{
     job::{Blob, Work},
     status::list_chunks,
-    version::Requires,
 };
 use gridspan_protocol::{
     client_api::{ApiRequest, Preview},
@@ -163,7 +162,7 @@ impl Client {
 
     /// A few cells of a job's result, or of what has been saved of it so far.
     pub async fn thumbnail(&self, id: &str, grid: Grid) -> Result<Vec<u8>, Error> {
-        let request = ApiRequest::Thumbnail { since: Requires, job: id.into(), grid };
+        let request = ApiRequest::Thumbnail { job: id.into(), grid };
         self.gateways.call_in_bulk(&request).await
     }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::future::select_ok;
-use gridspan_model::{Role, Site, codec::Encoded, job::Blob, version::ProtocolVersion};
+use gridspan_model::{Role, Site, job::Blob};
 use gridspan_protocol::{
     call::Call,
     client_api::{ApiError, ApiRequest},
@@ -66,8 +66,6 @@ pub enum Gateways {
 pub struct Connection {
     stream: Box<dyn Duplex>,
     gateway: String,
-    /// What was agreed with the gateway, if it was dialled.
-    version: Option<ProtocolVersion>,
     /// A wait on one connection may outlast the certificate.
     _renewing: Option<AbortOnDropHandle<()>>,
 }
@@ -110,7 +108,7 @@ impl Gateways {
                 return Ok(Connection {
                     stream: Box::new(stream),
                     gateway: "this rank's node".into(),
-                    version: None,
+
                     _renewing: None,
                 });
             }
@@ -177,15 +175,6 @@ impl Connection {
     }
 
     pub async fn send(&mut self, request: &impl serde::Serialize) -> Result<(), Error> {
-        if self
-            .version
-            .is_some_and(|it| it < ProtocolVersion::NEWEST && it < Encoded::of(request).version())
-        {
-            let gateway = &self.gateway;
-            return Err(Error::Invalid(format!(
-                "{gateway} must be upgraded before it can do this"
-            )));
-        }
         let sent = within(heartbeat::SILENCE, wire::write(&mut self.stream, request)).await;
         sent.map_err(|error| self.broken(error))
     }
@@ -302,12 +291,7 @@ async fn dial(credentials: &Credentials, address: &str) -> Result<Connection, Er
         Ok(stream)
     };
     match within(heartbeat::SILENCE, opening).await {
-        Ok(stream) => Ok(Connection {
-            version: stream.version(),
-            stream: Box::new(stream),
-            gateway,
-            _renewing: None,
-        }),
+        Ok(stream) => Ok(Connection { stream: Box::new(stream), gateway, _renewing: None }),
         // A gateway that hung up was reached, so the user is not at the wrong site.
         Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {
             Err(Error::Unavailable(error.to_string()))

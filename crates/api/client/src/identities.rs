@@ -42,7 +42,7 @@ pub type LatestProposal = watch::Sender<Proposal>;
 
 impl Identity {
     fn of(status: &JobStatus) -> Self {
-        Self { job: status.began_as, submission: *status.spec.submission }
+        Self { job: status.began_as, submission: status.spec.submission }
     }
 }
 
@@ -59,7 +59,7 @@ impl Identities {
     /// Refuses a job that is neither the one that is meant nor a resumption of it.
     pub fn require_same(&self, status: JobStatus) -> Result<JobStatus, Error> {
         let meant = self.meant(&status);
-        let is_resumed = meant.submission.is_some() && meant.submission == *status.spec.submission;
+        let is_resumed = meant.submission.is_some() && meant.submission == status.spec.submission;
         if meant.job == status.began_as || is_resumed {
             return Ok(status);
         }
@@ -99,7 +99,7 @@ impl Client {
         let submission = match known {
             Some(known) => known.submission,
             None => match self.find(id).await? {
-                Some(found) => *self.identities.require_same(found)?.spec.submission,
+                Some(found) => self.identities.require_same(found)?.spec.submission,
                 None => return Ok(()),
             },
         };
@@ -140,7 +140,7 @@ impl Client {
             Proposal::Accepted => {}
             Proposal::Unknown(submission) => {
                 let found = self.find(id).await.ok().flatten();
-                let own = found.filter(|it| *it.spec.submission == Some(submission));
+                let own = found.filter(|it| it.spec.submission == Some(submission));
                 self.identities.adopt(&own.ok_or_else(unknown)?);
             }
         }

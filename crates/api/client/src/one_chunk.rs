@@ -160,7 +160,7 @@ impl Client {
         let (mut task, files) = (Task::from(work.survey.number_of(chunk)), folder.join("files"));
         fs::create_dir(&files).map_err(Error::unwritable)?;
         let input = create(&folder.join("input"), 0o644)?;
-        if !*work.survey.has_no_input {
+        if !work.survey.has_no_input {
             let path = self.copy(&ApiRequest::Chunk { job: id.into(), chunk }, &input, 0).await?;
             task.variables = Label::read(work, &path, &input).variables(work);
         }

@@ -212,7 +212,7 @@ impl Client {
     /// Whether its id has passed to another job, which has not made the same bytes.
     async fn is_replaced(&self, earlier: &Earlier) -> Result<bool, Error> {
         let Some(now) = self.find(&earlier.job).await? else { return Ok(false) };
-        let namesake = Earlier { submission: *now.spec.submission, ..earlier.clone() };
+        let namesake = Earlier { submission: now.spec.submission, ..earlier.clone() };
         let made = namesake.look_at(now.job, &now.spec, now.outcome.as_ref()).unwrap_or_default();
         Ok(!earlier.is_same_as(&Earlier { made, ..namesake }))
     }
@@ -365,7 +365,7 @@ async fn programs_now(status: &JobStatus, work: &Divisible) -> OwnPrograms {
 
 /// A gateway's bound is for one pattern, and a job may have thousands.
 pub(crate) fn can_be_hashed(work: &Divisible) -> bool {
-    *work.survey.has_no_input
+    work.survey.has_no_input
         || work.survey.input_chunks() <= gridspan_protocol::client_api::MAX_HASHED_CHUNKS
 }
 
@@ -384,7 +384,7 @@ fn unless_moved(
         Ok(names)
     };
     let mut digests = digests.to_vec();
-    if !(digests.is_empty() || *work.survey.has_no_input) {
+    if !(digests.is_empty() || work.survey.has_no_input) {
         let chosen = work.survey.subset.as_ref().map(|it| now.only(&it.chosen)).transpose()?;
         let now = names(chosen.as_ref().map_or(now, |(listing, _)| listing))?;
         for (digest, (old, new)) in digests.iter_mut().zip(names(earlier)?.into_iter().zip(now)) {
@@ -440,8 +440,8 @@ fn require_same_input(
     (survey, earlier): (&Survey, &Listing),
     now: &Listing,
 ) -> Result<(), Error> {
-    match &*survey.subset {
-        _ if *survey.has_no_input => Ok(()),
+    match &survey.subset {
+        _ if survey.has_no_input => Ok(()),
         // An output that has been computed again may lie at another site.
         None if !survey.is_exported() => Ok(()),
         None => require_same_paths(id, earlier, now),

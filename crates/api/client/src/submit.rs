@@ -10,7 +10,6 @@ use gridspan_model::{
     InputDigest, Peer, Role, SubmissionId,
     job::{Glob, Globs, JobSpec, NamedFile, Origin, Work},
     status::Outcome,
-    version::Since,
 };
 use gridspan_protocol::{
     carried::{Carried, MOST_CARRIED_BYTES},
@@ -262,8 +261,8 @@ impl Client {
             parent: None,
             work,
             uploaded_from: Vec::new(),
-            submission: Since(Some(submission)),
-            globs: Since::default(),
+            submission: Some(submission),
+            globs: Default::default(),
             programs: OwnPrograms::new(),
             keep: None,
             is_lease: false,
@@ -280,14 +279,8 @@ impl Client {
         (reuse, carried): (Option<Reuse>, Carried),
         (work, confirmed): (Work, Instant),
     ) -> Result<Submitted, Error> {
-        let spec = JobSpec {
-            priority,
-            uploaded_from,
-            globs: Since(globs),
-            programs,
-            keep,
-            ..self.plain_spec(id, work)
-        };
+        let spec =
+            JobSpec { priority, uploaded_from, globs, programs, keep, ..self.plain_spec(id, work) };
         let submitted_at = spec.submitted_at;
         let submission = spec.submission.expect("it has just been drawn");
         if wire::encode(&spec).len() > MAX_DESCRIPTION_BYTES {

@@ -68,7 +68,7 @@ impl WantedInput {
             earlier: &self.earlier,
         };
         let (mut survey, manifest) = asked.admit(listing, keys).map_err(Error::Invalid)?;
-        *survey.has_no_input = self.tasks.is_some();
+        survey.has_no_input = self.tasks.is_some();
         Ok((survey, manifest))
     }
 

@@ -179,7 +179,7 @@ pub(crate) async fn is_as_sent(
     sent: Digest,
     recorded: Option<Digest>,
 ) -> Result<bool, Error> {
-    let (kernel, essence) = (&work.kernel, *work.software_essence);
+    let (kernel, essence) = (&work.kernel, work.software_essence);
     let is_software = kernel.software.is_some() && name == gridspan_model::software::FILE_NAME;
     let (is_folder, owned) = (kernel.folders.iter().any(|it| it == name), path.to_owned());
     let compared = tokio::task::spawn_blocking(move || {

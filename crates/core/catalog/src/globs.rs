@@ -31,7 +31,7 @@ impl Catalog {
     /// Moves them out of the description, which every site is sent.
     pub(super) fn remember_globs(&mut self, spec: &mut JobSpec) {
         let known = self.globs.entry(spec.owner.user()).or_default();
-        for glob in std::mem::take(&mut *spec.globs).all {
+        for glob in std::mem::take(&mut spec.globs).all {
             known.retain(|it| it.name != glob.name);
             known.push_back(glob);
         }

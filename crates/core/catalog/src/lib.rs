@@ -43,7 +43,7 @@ use gridspan_model::{
     mpi::{Incarnation, IncarnationRecord},
     policy::Edition,
     status::{JobRecord, Note, NoteKind, Outcome, Progress},
-    version::{Ignorable, InForce, ProtocolVersion, Requires, Since},
+    version::ProtocolVersion,
 };
 use gridspan_protocol::message::{Leadership, TAINTED};
 use serde::{Deserialize, Serialize};
@@ -129,12 +129,12 @@ pub enum Command {
     Allow(Option<Name>, AllowanceChange),
     /// Who has computed what since the last such entry. Only users' reports depend on it.
     Credit(BTreeMap<JobId, Credits>),
-    /// Lets the log hold what this version has added. Older builds cannot read the entry.
-    RaiseVersion(InForce),
+    /// Only release 0.3 wrote this.
+    RaiseVersion(ProtocolVersion),
     /// These sites have had more nodes at once than ever before.
-    CountNodes(Requires<3>, BTreeMap<Site, u64>),
+    CountNodes(BTreeMap<Site, u64>),
     /// As `TakeOverAt`. Only release 0.4 wrote this.
-    TakeOver(Requires<4>, Vec<User>),
+    TakeOver(Vec<User>),
     /// Only release 0.4 wrote this.
     Installed(JobId, Site, recovery::Installation, Option<BTreeSet<Digest>>),
     /// As `AllowAfter`, whatever has come between. Only releases 0.4 and 0.5 wrote this.
@@ -147,7 +147,7 @@ pub enum Command {
     SkipNumbers(u64),
     /// A release that talks to no earlier one takes over the log, whose unfinished jobs cannot go on.
     /// It lists the users that there are.
-    TakeOverAt(InForce, Vec<User>),
+    TakeOverAt(ProtocolVersion, Vec<User>),
     /// A node of the site has used these outside the job.
     Read(JobId, Site, Report),
     /// As `Submit`, for a divisible job that is only a row here until it is started.
@@ -289,21 +289,22 @@ pub struct Catalog {
     submitted: u64,
     exports: ExportTable,
     allowances: Allowances,
-    version: InForce,
+    /// Unused. It holds its place in the snapshots of releases before 0.7.
+    version: ProtocolVersion,
     #[serde(default)]
-    most_nodes: Since<3, BTreeMap<Site, u64>>,
+    most_nodes: BTreeMap<Site, u64>,
     /// Unused. It holds its place in the snapshots of release 0.3.
     #[serde(default)]
-    is_counted_late: Since<3, bool>,
+    is_counted_late: bool,
     /// Whether the log is past the break of release 0.4.
     #[serde(default)]
     is_taken_over: bool,
     /// Those of the jobs that were removed last, oldest first.
     #[serde(default)]
-    removed: Ignorable<VecDeque<SubmissionId>>,
+    removed: VecDeque<SubmissionId>,
     /// What each user's globs matched last, the oldest first.
     #[serde(default)]
-    globs: Ignorable<BTreeMap<User, VecDeque<Glob>>>,
+    globs: BTreeMap<User, VecDeque<Glob>>,
     #[serde(default)]
     shared_reads: reads::SharedReads,
     /// The version of the release that founded the log or last took it over, from 0.5 on.
@@ -327,51 +328,41 @@ pub struct Catalog {
     allowance_changes: u64,
 }
 
-impl Default for Catalog {
-    fn default() -> Self {
-        Self::founded_at(ProtocolVersion::NEWEST)
-    }
-}
-
 impl gridspan_consensus::Machine for Catalog {
     type Command = Command;
 
     fn apply(&mut self, command: Command) {
         Catalog::apply(self, command);
     }
-
-    fn admits(&self, command: &Command, needed: ProtocolVersion) -> bool {
-        needed <= self.version()
-            || matches!(command, Command::RaiseVersion(_) | Command::TakeOverAt(..))
-    }
 }
 
-impl Catalog {
-    /// A new consortium's, as the release with that version founds it.
-    pub fn founded_at(version: ProtocolVersion) -> Self {
+impl Default for Catalog {
+    fn default() -> Self {
         Self {
             jobs: JobTable::default(),
             leaderships: BTreeMap::new(),
             submitted: 0,
             exports: ExportTable::default(),
             allowances: Allowances::default(),
-            version: InForce(version),
-            most_nodes: Since::default(),
-            is_counted_late: Since(false),
+            version: ProtocolVersion::NEWEST,
+            most_nodes: Default::default(),
+            is_counted_late: false,
             is_taken_over: true,
-            removed: Since::default(),
-            globs: Since::default(),
+            removed: Default::default(),
+            globs: Default::default(),
             shared_reads: BTreeMap::new(),
             readers: BTreeMap::new(),
             policy_editions: BTreeMap::new(),
             attached: VecDeque::new(),
             allowance_changes: 0,
-            last_break: Some(ProtocolVersion::OLDEST_PEER),
+            last_break: Some(ProtocolVersion::NEWEST),
             clock: Duration::ZERO,
             carried: Carried::default(),
         }
     }
+}
 
+impl Catalog {
     pub fn policy_edition(&self, site: Site) -> Option<Edition> {
         self.policy_editions.get(&site).copied()
     }
@@ -443,10 +434,10 @@ impl Catalog {
             }
             Command::AmendExports(site, changes) => self.exports.amend(site, changes),
             Command::Credit(jobs) => jobs.into_iter().for_each(|(job, new)| self.credit(job, new)),
-            Command::RaiseVersion(version) => self.version = self.version.max(version),
-            Command::TakeOver(_, users) => self.take_over(ProtocolVersion(4), &users),
-            Command::TakeOverAt(InForce(version), users) => self.take_over(version, &users),
-            Command::CountNodes(_, sites) => {
+            Command::RaiseVersion(_) => {}
+            Command::TakeOver(users) => self.take_over(ProtocolVersion(4), &users),
+            Command::TakeOverAt(version, users) => self.take_over(version, &users),
+            Command::CountNodes(sites) => {
                 for (site, nodes) in sites {
                     let most = nodes.max(self.most_nodes(site));
                     self.most_nodes.insert(site, most);
@@ -504,7 +495,7 @@ impl Catalog {
 
     fn remove(&mut self, job: JobId) {
         let Some(entry) = self.jobs.get(&job).filter(|it| it.ending.is_some()) else { return };
-        remember(&mut self.removed, *entry.spec.submission);
+        remember(&mut self.removed, entry.spec.submission);
         let Entry { spec, removed_sources, kept, .. } =
             self.jobs.remove(&job).expect("it was just found");
         self.jobs.reindex();
@@ -815,11 +806,6 @@ impl Catalog {
         JobId(self.submitted + 1)
     }
 
-    /// The consortium's version. Nothing that needs a newer one is written.
-    pub fn version(&self) -> ProtocolVersion {
-        self.version.0
-    }
-
     pub fn allowances(&self) -> &Allowances {
         &self.allowances
     }
@@ -859,4 +845,4 @@ fn remember(latest: &mut VecDeque<SubmissionId>, submission: Option<SubmissionId
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(catalog, Versioned: Command, Catalog);
+gridspan_schema::keep!(catalog, Free: Command, Catalog);

@@ -10,7 +10,7 @@ use super::Catalog;
 pub type Readers = BTreeMap<(Peer, String, Option<SubmissionId>), BTreeSet<User>>;
 
 fn key(spec: &JobSpec) -> (Peer, String, Option<SubmissionId>) {
-    (spec.owner, spec.name.clone(), *spec.submission)
+    (spec.owner, spec.name.clone(), spec.submission)
 }
 
 impl Catalog {

@@ -2,11 +2,7 @@
 
 use std::sync::Arc;
 
-use gridspan_model::{
-    User,
-    status::Outcome,
-    version::{InForce, ProtocolVersion},
-};
+use gridspan_model::{User, status::Outcome, version::ProtocolVersion};
 use gridspan_protocol::gang::Record;
 
 use super::{Catalog, Ending};
@@ -32,7 +28,7 @@ fn keep_bare_tree(record: &mut Record) {
 impl Catalog {
     /// False in the log of an earlier release, until [`super::Command::TakeOverAt`].
     pub fn is_taken_over(&self) -> bool {
-        self.is_past(ProtocolVersion::OLDEST_PEER)
+        self.is_past(ProtocolVersion::NEWEST)
     }
 
     fn is_past(&self, version: ProtocolVersion) -> bool {
@@ -61,7 +57,6 @@ impl Catalog {
         if !self.is_past(NAMES_HAVE_SITES) {
             self.give_names_sites(users);
         }
-        self.version = InForce(version);
         self.is_taken_over = true;
         self.last_break = Some(version);
     }

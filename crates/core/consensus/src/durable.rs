@@ -207,4 +207,4 @@ pub fn follow(index: Index, entries: &[Entry]) -> bool {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(log_file, Versioned: Write);
+gridspan_schema::keep!(log_file, Free: Write);

@@ -21,7 +21,7 @@ mod witnesses;
 
 pub use clocks::{ClocksAtStart, Reading, Readings};
 pub use durable::{Durable, Index, Write};
-use gridspan_model::{codec, version::ProtocolVersion};
+use gridspan_model::codec;
 pub use members::{Members, objection_to_retiring};
 pub use message::{Envelope, RollCallSupport};
 pub use node::{Confirmation, Consensus, Event, Start};
@@ -34,11 +34,6 @@ pub trait Machine: Default + Serialize + DeserializeOwned {
     type Command: Serialize + DeserializeOwned;
 
     fn apply(&mut self, command: Self::Command);
-
-    /// Whether the log may hold this command yet, given the version that it needs.
-    fn admits(&self, _command: &Self::Command, needed: ProtocolVersion) -> bool {
-        needed == ProtocolVersion::FIRST
-    }
 }
 
 fn encode(value: &impl Serialize) -> bytes::Bytes {

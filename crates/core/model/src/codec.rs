@@ -4,14 +4,13 @@
 //! follows. There a record states how many fields and bytes it has, so a reader skips the fields
 //! that it does not know, and gives those that are missing their defaults.
 //!
-//! The first byte is worked out from the value, so a new build writes old bytes until a new feature
-//! is used. Bulk bytes never pass through here: they follow a value on its stream.
+//! Bulk bytes never pass through here: they follow a value on its stream.
 
-use std::{cell::Cell, io};
+use std::io;
 
 use bytes::Bytes;
 use postbag::cfg::Slim;
-use serde::{Deserialize, Serialize, Serializer, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::version::ProtocolVersion;
 
@@ -39,25 +38,27 @@ impl From<Error> for io::Error {
     }
 }
 
-thread_local! {
-    /// What the value that is being encoded needs so far. Serde has no other way for a part of a
-    /// value to tell the whole.
-    static NEEDED: Cell<ProtocolVersion> = const { Cell::new(ProtocolVersion::FIRST) };
-}
-
-pub(crate) fn require(version: ProtocolVersion) {
-    NEEDED.set(NEEDED.get().max(version));
-}
-
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     append(value, Vec::new())
 }
 
-pub fn append<T: Serialize + ?Sized>(value: &T, mut buffer: Vec<u8>) -> Vec<u8> {
-    let (start, outer) = (buffer.len(), NEEDED.replace(ProtocolVersion::FIRST));
-    buffer.push(0);
+/// The bytes do not depend on the release, so they may be hashed.
+pub fn append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
+    append_for(ProtocolVersion::FIRST, value, buffer)
+}
+
+/// For a daemon's disk. An earlier release refuses the value, and so never drops a part of it.
+pub fn append_stamped<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
+    append_for(ProtocolVersion::NEWEST, value, buffer)
+}
+
+fn append_for<T: Serialize + ?Sized>(
+    oldest: ProtocolVersion,
+    value: &T,
+    mut buffer: Vec<u8>,
+) -> Vec<u8> {
+    buffer.push(oldest.0);
     postbag::serialize(FORMAT, &mut buffer, value).expect("Gridspan's own types can be encoded");
-    buffer[start] = NEEDED.replace(outer).0;
     buffer
 }
 
@@ -83,65 +84,46 @@ pub fn check_version(bytes: &[u8]) -> Result<(), Error> {
     }
 }
 
-/// A value that is already encoded, or nothing. Whatever contains it needs the version that it does.
-#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
+/// A value that is already encoded, or nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Encoded(pub Bytes);
 
 impl Encoded {
     pub fn of<T: Serialize + ?Sized>(value: &T) -> Self {
         Self(encode(value).into())
     }
-
-    pub fn version(&self) -> ProtocolVersion {
-        self.0.first().copied().map_or(ProtocolVersion::FIRST, ProtocolVersion)
-    }
-}
-
-impl Serialize for Encoded {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        require(self.version());
-        serializer.serialize_newtype_struct("Encoded", &self.0)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::version::{InForce, Requires, Since};
-
-    const NEXT: u8 = ProtocolVersion::NEWEST.0 + 1;
-    const TOO_NEW: Error = Error::Newer(ProtocolVersion(NEXT));
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Old {
         chunk: u64,
     }
 
-    #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Grown {
         chunk: u64,
         #[serde(default)]
         figure: u64,
-        #[serde(default)]
-        feature: Since<NEXT, bool>,
     }
 
     #[test]
     fn a_grown_record_leaves_its_neighbours_alone_in_both_directions() {
-        let grown = |chunk, figure| Grown { chunk, figure, ..Grown::default() };
+        let grown = |chunk, figure| Grown { chunk, figure };
         let (old, new) = (vec![Old { chunk: 1 }, Old { chunk: 2 }], vec![grown(1, 8), grown(2, 9)]);
         assert_eq!(decode(&encode(&(&old, 7u8))), Ok((vec![grown(1, 0), grown(2, 0)], 7u8)));
         assert_eq!(decode(&encode(&(&new, 7u8))), Ok((old, 7u8)));
     }
 
     #[test]
-    fn a_new_feature_is_refused_and_never_dropped() {
-        let used = vec![Grown { feature: Since(true), ..Grown::default() }];
-        assert_eq!(decode::<Vec<Old>>(&encode(&used)), Err(TOO_NEW));
-        assert_eq!(decode::<()>(&encode(&Requires::<NEXT>)), Err(TOO_NEW));
-        assert_eq!(decode::<u8>(&encode(&InForce(ProtocolVersion(NEXT)))), Err(TOO_NEW));
-        assert_eq!(decode::<Encoded>(&encode(&Encoded::of(&used))), Err(TOO_NEW));
-        assert_eq!(Encoded::of(&Grown::default()).version(), ProtocolVersion::FIRST);
+    fn what_a_later_release_has_stamped_is_refused() {
+        let mut bytes = append_stamped(&7u8, Vec::new());
+        assert_eq!(decode(&bytes), Ok(7u8));
+        bytes[0] += 1;
+        assert_eq!(decode::<u8>(&bytes), Err(Error::Newer(ProtocolVersion(bytes[0]))));
     }
 
     #[test]

@@ -55,7 +55,7 @@ impl Measurements {
     /// they are the same only for the same program.
     pub fn is_about(&self, work: &Divisible) -> bool {
         self.survey == work.survey.manifest.blob.digest
-            && (!*work.survey.has_no_input || self.program == work.program_digest())
+            && (!work.survey.has_no_input || self.program == work.program_digest())
     }
 
     /// The measurements that apply to another job on the survey. Paces and output sizes apply only

@@ -31,7 +31,7 @@ pub struct Membership {
     pub certificate_life_s: u64,
     /// Sites that get no new work.
     pub draining: BTreeSet<Site>,
-    /// The gateway whose operator gives the orders that hold at every site, such as `upgrade finish`.
+    /// The gateway whose operator gives the orders that hold at every site, such as `queue allow`.
     pub authority: Peer,
     /// The first replicas, which alone may bootstrap the log.
     pub founders: Vec<Peer>,
@@ -602,4 +602,4 @@ mod tests {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(membership, Versioned: Membership, SiteRecord);
+gridspan_schema::keep!(membership, Free: Membership, SiteRecord);

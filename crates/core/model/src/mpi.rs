@@ -10,12 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Digest, HostId, Needs, Peer, Site,
-    folder::SharedFolder,
-    job::Blob,
-    version::{Ignorable, Requires, Since},
-};
+use crate::{Digest, HostId, Needs, Peer, Site, folder::SharedFolder, job::Blob};
 
 /// The name among an MPI job's files of its packed software, if it brings any. No host has this path.
 pub const SOFTWARE_PATH: &str = "/proc/gridspan/software";
@@ -60,26 +55,26 @@ pub struct Mpi {
     pub outage_limit: Duration,
     /// The user's files that are served to the ranks, unless they work in place.
     #[serde(default)]
-    pub folder: Since<3, Option<SharedFolder>>,
+    pub folder: Option<SharedFolder>,
     /// Empty unless the world has several.
     #[serde(default)]
-    pub programs: Since<3, Vec<AppContext>>,
+    pub programs: Vec<AppContext>,
     #[serde(default)]
     pub inherited: Inherited,
     #[serde(default)]
     pub in_place: Option<InPlace>,
     /// Whether `max_restarts` counts only the restarts since the last new checkpoint.
     #[serde(default)]
-    pub counts_restarts_anew: Ignorable<bool>,
+    pub counts_restarts_anew: bool,
     /// The user's. Without one, ranks have their node's.
     #[serde(default)]
-    pub umask: Ignorable<Option<u32>>,
+    pub umask: Option<u32>,
     /// The user's `ulimit -s`, with `u64::MAX` for unlimited. Without one, ranks have their node's.
     #[serde(default)]
-    pub stack_bytes: Ignorable<Option<u64>>,
+    pub stack_bytes: Option<u64>,
     /// Stands for what its software computes. A retry may bring another archive of the same essence.
     #[serde(default)]
-    pub software_essence: Ignorable<Option<Digest>>,
+    pub software_essence: Option<Digest>,
     /// The patterns of `--restart-files`.
     #[serde(default)]
     pub restart_files: Vec<String>,
@@ -169,7 +164,7 @@ pub enum Abi {
     OpenMpi,
     Mpich,
     /// That of the MPI 5 standard, which any vendor may offer beside its own.
-    Standard(Requires<3>),
+    Standard,
 }
 
 /// What takes a job's checkpoints.
@@ -202,7 +197,7 @@ pub struct Pin {
     pub stamp: u64,
     /// Only a script or a parameter file names it, perhaps as an output.
     #[serde(default)]
-    pub is_indirect: Ignorable<bool>,
+    pub is_indirect: bool,
 }
 
 /// The ranks of one site in one incarnation. What they print makes one stream of records.
@@ -296,7 +291,7 @@ impl MapBy {
 }
 
 impl Abi {
-    pub const STANDARD: Self = Self::Standard(Requires);
+    pub const STANDARD: Self = Self::Standard;
     pub const ALL: [Self; 3] = [Self::OpenMpi, Self::Mpich, Self::STANDARD];
 
     /// The names by which programs ask the loader for an MPI. Debian gives MPICH a name of its own.
@@ -319,7 +314,7 @@ impl Abi {
         match self {
             Self::OpenMpi => "libgridspan_openmpi.so",
             Self::Mpich => "libgridspan_mpich.so",
-            Self::Standard(_) => "libgridspan_standard_abi.so",
+            Self::Standard => "libgridspan_standard_abi.so",
         }
     }
 }
@@ -329,7 +324,7 @@ impl fmt::Display for Abi {
         f.pad(match self {
             Self::OpenMpi => "Open MPI",
             Self::Mpich => "MPICH",
-            Self::Standard(_) => "the MPI 5 standard ABI",
+            Self::Standard => "the MPI 5 standard ABI",
         })
     }
 }

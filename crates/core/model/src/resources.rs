@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Site, software::Platform, version::Since};
+use crate::{Name, Site, software::Platform};
 
 /// A GPU is counted in so many parts, which up to eight chunks, or sixteen, can share evenly.
 pub const PARTS_OF_A_GPU: u32 = 1680;
@@ -70,7 +70,7 @@ pub struct Needs {
     pub ranks_per_node: Option<NonZeroU32>,
     /// Whether its ranks share a folder, which their nodes mount.
     #[serde(default)]
-    pub fuse: Since<3, bool>,
+    pub fuse: bool,
     /// If it takes only part of a GPU: how many such chunks fill one. `gpus` is then 1.
     #[serde(default)]
     pub chunks_per_gpu: Option<NonZeroU32>,
@@ -90,7 +90,7 @@ impl Default for Needs {
             platform: Platform::default(),
             nodes: NonZeroU32::MIN,
             ranks_per_node: None,
-            fuse: Since(false),
+            fuse: false,
         }
     }
 }
@@ -152,7 +152,7 @@ impl Resources {
         {
             lacks.push(format!("has room for {fit} of the {ranks} ranks that -N asks for"));
         }
-        if *needs.fuse && !self.has_fuse {
+        if needs.fuse && !self.has_fuse {
             let advice = "`gridspan doctor` says why, and --no-shared-folder does without";
             lacks.push(format!("cannot mount the ranks' shared folder ({advice})"));
         }
@@ -172,7 +172,7 @@ impl Resources {
 
     /// How many chunks with these needs the node can run at once.
     pub fn slots(&self, needs: &Needs) -> u32 {
-        let is_equipped = needs.tags.is_subset(&self.tags) && (self.has_fuse || !*needs.fuse);
+        let is_equipped = needs.tags.is_subset(&self.tags) && (self.has_fuse || !needs.fuse);
         if is_equipped && self.platform.lacks(&needs.platform).is_none() {
             let fit = self.capacity.fits(needs.on(self.capacity));
             needs

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Chunk, ChunkSet, InputDigest, Site, cost::Measurements, job::Blob, mpi::MpiProgress,
-    planted::Bug, version::Ignorable,
+    planted::Bug,
 };
 
 /// How a job ended. The log commits it once, and it never changes.
@@ -164,10 +164,10 @@ pub struct JobRecord {
     pub measurements: Option<Measurements>,
     /// Each site's slowest few chunks, with the times at which they ended.
     #[serde(default)]
-    pub slowest: Ignorable<BTreeMap<Site, Vec<(SlowChunk, f64)>>>,
+    pub slowest: BTreeMap<Site, Vec<(SlowChunk, f64)>>,
     /// A few of each site's chunks that are running, and may hold up the job's end.
     #[serde(default)]
-    pub lagging: Ignorable<BTreeMap<Site, Vec<Chunk>>>,
+    pub lagging: BTreeMap<Site, Vec<Chunk>>,
 }
 
 /// A chunk that took long, and where it ran.
@@ -219,7 +219,7 @@ pub struct SiteSample {
     pub planned: u64,
     pub busy_slots: u64,
     #[serde(default)]
-    pub memory: Ignorable<MemoryUse>,
+    pub memory: MemoryUse,
     #[serde(default)]
     pub slots: u64,
     /// Those that no job is using.

@@ -8,7 +8,6 @@ use gridspan_model::{
     counters::Purpose,
     export::Access,
     job::{Blob, ChunkLocation, Keeping, Output, Split, Survey},
-    version::Requires,
 };
 use serde::{Deserialize, Serialize};
 
@@ -147,7 +146,7 @@ pub enum Call {
     Thumbnail(Subject, Grid),
     /// A node asks its parent for the blocks of an MPI job's folder, with the key that their site
     /// proxy gave it.
-    FolderBlocks(Requires<3>, ReaderKey),
+    FolderBlocks(ReaderKey),
     /// Has a host of the site look for its sick parts. Answered with an
     /// [`Examination`](crate::health::Examination). The caller may then send pings.
     Examine,

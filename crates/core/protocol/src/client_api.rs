@@ -15,7 +15,6 @@ use gridspan_model::{
         Blob, Earlier, GatherKeys, Input, Listing, Run, Segment, SiteFile, Split, Survey, Tiling,
     },
     mpi::Printer,
-    version::Requires,
 };
 use serde::{Deserialize, Serialize};
 
@@ -88,7 +87,7 @@ pub enum ApiRequest {
     /// packs follow, or without any those of its manifest.
     Changes { job: String, packs: Option<Vec<Blob>> },
     /// Answered in bulk with those bytes of the job's result, or of what has been saved of it so far.
-    Thumbnail { since: Requires<3>, job: String, grid: Grid },
+    Thumbnail { job: String, grid: Grid },
     /// What the user's kernel would find on each site's nodes now. Answered in bulk with
     /// [`PresentEverywhere`](crate::reads::PresentEverywhere).
     Present(gridspan_model::job::Kernel, Vec<crate::reads::Use>),

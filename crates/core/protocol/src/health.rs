@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridspan_model::{HostPart, LinkTraffic, Network, Peer, Site, version::ProtocolVersion};
+use gridspan_model::{HostPart, LinkTraffic, Network, Peer, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::request::ClusterStatus;
@@ -12,11 +12,8 @@ use crate::request::ClusterStatus;
 pub struct Health {
     pub peer: Peer,
     pub host: String,
-    /// The release that it runs, and the newest version of the protocol that it knows.
+    /// The release that it runs.
     pub version: String,
-    pub newest_protocol: ProtocolVersion,
-    /// The daemons that are connected to it, and know only an older one.
-    pub older_peers: Vec<Peer>,
     /// For a replica: why it takes no part in the log yet.
     pub waiting: Option<String>,
     /// Its certificate's validity period, and what is left of it.

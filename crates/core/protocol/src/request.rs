@@ -8,11 +8,9 @@ use std::{
 
 use gridspan_model::{
     Digest, FileId, JobId, Needs, Network, Peer, Resources, Site, User,
-    codec::Encoded,
     job::{Blob, Glob, JobSpec},
     mpi::{Folder, Transcript},
     status::{JobRecord, Outcome, Progress, Stall},
-    version::ProtocolVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -138,8 +136,6 @@ pub enum Operation {
     },
     /// Changes a user's allowance, or the default, unless [`Queue::allowance_changes`] has passed `after`.
     Allow { user: Option<User>, change: AllowanceChange, after: u64 },
-    /// Raises the consortium's version, unless it is as high. Answered with `Confirmed`.
-    RaiseVersion(ProtocolVersion),
     /// As `List`, for the jobs that have ended.
     ListEnded(Option<User>),
     /// Answered with `Stored`.
@@ -274,7 +270,6 @@ pub struct ClusterStatus {
     /// How many jobs are open, whoever owns them.
     pub open_jobs: u64,
     pub stalled: Vec<StalledJob>,
-    pub version: ProtocolVersion,
     /// How many saved files no replica has any more.
     #[serde(default)]
     pub lost_files: u64,
@@ -356,17 +351,6 @@ impl Request {
     pub fn remove(status: &JobStatus) -> Self {
         Self::RemoveJob(status.spec.name.clone(), status.job)
     }
-}
-
-/// Why a request is refused if it uses what the consortium's version does not have.
-pub fn objection_to_version(request: &Request, version: ProtocolVersion) -> Option<String> {
-    let needed = Encoded::of(request).version();
-    (needed > version).then(|| {
-        format!(
-            "this needs version {needed}, and the consortium is at {version} until its operators \
-             have upgraded every host and run `gridspan upgrade finish`"
-        )
-    })
 }
 
 /// Whether [`different_job`] has given this reason.

@@ -287,4 +287,4 @@ pub async fn receive_block(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(folder, Free: Request, ToMount, FolderCall, Ticket, FromSequencer);
+gridspan_schema::keep!(folder, Sent: Request, ToMount, FolderCall, Ticket, FromSequencer);

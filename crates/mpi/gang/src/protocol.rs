@@ -202,4 +202,4 @@ impl FromIterator<Contribution> for Contribution {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(gangs, Free: ChannelToProxy, ChannelToLauncher, LaunchSpec, ToRankLauncher, FromRankLauncher, Contribution, BlockRead, CutCall);
+gridspan_schema::keep!(gangs, Sent: ChannelToProxy, ChannelToLauncher, LaunchSpec, ToRankLauncher, FromRankLauncher, Contribution, BlockRead, CutCall);

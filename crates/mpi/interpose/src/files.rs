@@ -129,7 +129,7 @@ unsafe fn spans_sites(communicator: Word) -> bool {
 pub fn world_communicator() -> Word {
     match abi::own() {
         Some(Abi::Mpich) => MPICH_WORLD,
-        Some(Abi::Standard(_)) => STANDARD_WORLD,
+        Some(Abi::Standard) => STANDARD_WORLD,
         // SAFETY: the name is a C string.
         _ => unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"ompi_mpi_comm_world".as_ptr()) as Word },
     }

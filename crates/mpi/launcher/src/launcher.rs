@@ -72,9 +72,7 @@ impl Launcher {
         let pmix = match abi {
             Some(Abi::OpenMpi) => Some(pmix::Server::start(&layout, requests.clone()).await?),
             Some(Abi::Mpich) => None,
-            Some(Abi::Standard(_)) | None => {
-                pmix::Server::start(&layout, requests.clone()).await.ok()
-            }
+            Some(Abi::Standard) | None => pmix::Server::start(&layout, requests.clone()).await.ok(),
         };
         let pmi = (abi != Some(Abi::OpenMpi))
             .then(|| pmi::Server::new(layout.world_size, layout.ranks.len(), requests));

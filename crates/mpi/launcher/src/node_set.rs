@@ -299,4 +299,4 @@ async fn append(link: &mut impl Link, mut bytes: u64, mut output: &File) -> Resu
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(node_set, Free: Report);
+gridspan_schema::keep!(node_set, Sent: Report);

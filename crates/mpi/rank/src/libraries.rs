@@ -24,8 +24,8 @@ impl Build {
     pub fn new(abi: Abi, description: &str, ucx_version: Option<&str>) -> Self {
         let field = |name: &str| description.lines().find_map(|it| it.strip_prefix(name));
         let abi = match abi {
-            Abi::Standard(_) if description.starts_with("Open MPI") => Abi::OpenMpi,
-            Abi::Standard(_) => Abi::Mpich,
+            Abi::Standard if description.starts_with("Open MPI") => Abi::OpenMpi,
+            Abi::Standard => Abi::Mpich,
             own => own,
         };
         let version = field("Open MPI v").and_then(|rest| rest.split(',').next());

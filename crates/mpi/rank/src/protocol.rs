@@ -165,4 +165,4 @@ pub fn read<T: DeserializeOwned>(mut stream: impl Read) -> io::Result<T> {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(ranks, Free: Request, Arrival, crate::World, crate::values::Values);
+gridspan_schema::keep!(ranks, Sent: Request, Arrival, crate::World, crate::values::Values);

@@ -121,9 +121,6 @@ impl Driver {
             Ok(message) => self.handle(Event::Message { from, message }),
             Err(error) => tracing::warn!(%from, %error, "cannot read a message"),
         }
-        if let Some(version) = self.gateway.version() {
-            self.context.fabric.credentials().adopt_version(version);
-        }
         for (&job, &number) in self.gateway.closing_checks() {
             self.context.job(job).inspect(|job| publish(&job.closing_check, Some(number)));
         }
@@ -257,7 +254,7 @@ impl Driver {
                 context.site_proxies.perform(context.clone(), gang, effect)
             }
             Effect::Broadcast(job) => self.job(job).wants_files.cancel(),
-            Effect::Fetch { job, chunk, .. } if *self.job(job).work.survey.has_no_input => {
+            Effect::Fetch { job, chunk, .. } if self.job(job).work.survey.has_no_input => {
                 let fetched = Event::Fetched { job, chunk, outcome: Ok(()) };
                 self.tasks.start((job, Task::Fetch(chunk)), async { fetched });
             }

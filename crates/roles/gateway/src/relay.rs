@@ -10,7 +10,7 @@ use gridspan_protocol::{
     carried::Carried,
     client_api::ApiError,
     recovery::Resumption,
-    request::{Request, Response, objection_to_version},
+    request::{Request, Response},
 };
 use gridspan_transport::{Stream, heartbeat, wire};
 use rand::seq::IteratorRandom;
@@ -67,7 +67,7 @@ pub async fn serve(
         request = Request::WaitAmongRanks(name.clone(), ranks);
     }
     let (mut response, mut exchange) =
-        heartbeat::during(client, begin(context, user, request)).await?;
+        heartbeat::during(client, forward(context, user, request)).await?;
     if matches!(response, Response::Rejected(_) | Response::Unavailable { .. }) {
         context.uploads.doubt(user.user());
     }
@@ -82,7 +82,7 @@ pub async fn serve(
 }
 
 pub async fn ask(context: &Context, user: Peer, request: Request) -> Response {
-    begin(context, user, request).await.0
+    forward(context, user, request).await.0
 }
 
 /// Makes a request in this gateway's own name, until the log has it or will never take it. Returns
@@ -99,28 +99,6 @@ pub async fn record(context: &Context, request: Request) -> bool {
             _ => backoff.pause().await,
         }
     }
-}
-
-async fn begin(context: &Context, user: Peer, request: Request) -> (Response, Option<Exchange>) {
-    // An older scheduler could not even decode such a request, so the gateway explains the refusal.
-    let version = context.fabric.credentials().version();
-    if version.is_some_and(|version| objection_to_version(&request, version).is_some()) {
-        // The version may have been raised since this gateway last heard of it.
-        let refusal = match forward(context, user, Request::Cluster).await.0 {
-            Response::Cluster(it) => {
-                objection_to_version(&request, it.version).map(Response::Rejected)
-            }
-            Response::Unknown => Some(Response::Unavailable {
-                leader: None,
-                why: "the scheduler did not answer".into(),
-            }),
-            other => Some(other),
-        };
-        if let Some(refusal) = refusal {
-            return (refusal, None);
-        }
-    }
-    forward(context, user, request).await
 }
 
 async fn forward(context: &Context, user: Peer, request: Request) -> (Response, Option<Exchange>) {

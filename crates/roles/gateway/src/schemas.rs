@@ -19,13 +19,13 @@ use gridspan_protocol::{
 };
 use gridspan_site::gateway::{SourceFault, UploadFault};
 
-gridspan_schema::keep!(messages, Free: Message, ToNode, FromNode, Call, ApiRequest, BroadcastMessage, InputBlock, BlockCall);
+gridspan_schema::keep!(messages, Sent: Message, ToNode, FromNode, Call, ApiRequest, BroadcastMessage, InputBlock, BlockCall);
 
-gridspan_schema::keep!(answers, Free:
+gridspan_schema::keep!(answers, Sent:
     gridspan_protocol::reads::Present,
     Response, ApiError, Inspected, KeptWork, Preview, HostListing, Location, Arrival, Carriage, SourceFault, UploadFault,
     Health, Overview, Printed, Network, ChunkSet, Piece, Room, SiteUsage, DiskUsage, Offer, Staging,
     Staged, Assignment, Answer, Refusal,
 );
 
-gridspan_schema::keep!(cache_index, Versioned: CacheChange);
+gridspan_schema::keep!(cache_index, Free: CacheChange);

@@ -237,7 +237,7 @@ async fn ready(
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
     if !runner.is_traced() {
-        if !*job.work.acceptance.allowed.untraced {
+        if !job.work.acceptance.allowed.untraced {
             let why = format!(
                 "the kernel cannot be traced, since its host is `uncontained`. {UNTRACED_REMEDY}"
             );
@@ -265,7 +265,7 @@ async fn judge(
         runner.stop_idle_kernels();
         return Err(damaged_files(context));
     }
-    if (seen.is_disturbed || seen.is_unreadable) && !*job.work.acceptance.allowed.untraced {
+    if (seen.is_disturbed || seen.is_unreadable) && !job.work.acceptance.allowed.untraced {
         runner.stop_idle_kernels();
         return Err(job.reads.disturb());
     }
@@ -371,7 +371,7 @@ async fn runner(
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
 /// next run another user's work.
 fn stays_warm(context: &Context, job: &NodeJob) -> bool {
-    *job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
+    job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
 }
 
 /// It blocks.

@@ -37,7 +37,7 @@ pub async fn load(
 ) -> Result<(), ChunkFault> {
     let job = job.map_err(own_fault)?;
     let permit = context.loads.acquire().await;
-    let loaded = match *job.work.survey.has_no_input {
+    let loaded = match job.work.survey.has_no_input {
         true => job.inputs.create(0).map_err(TransferError::Sink),
         false => read_and_label(&context, &job, location).await,
     };

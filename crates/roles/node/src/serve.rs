@@ -53,7 +53,7 @@ async fn work(
             prepare::trade(&download, host.address, stream).await
         }
         Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
-        Call::FolderBlocks(_, key) => context.folder_readers.serve(key, stream).await,
+        Call::FolderBlocks(key) => context.folder_readers.serve(key, stream).await,
         Call::Hash(request, cached) => {
             calls::reply_after(stream, OpenRange::hash(&context.home, &request, cached)).await
         }

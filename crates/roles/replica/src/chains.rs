@@ -118,7 +118,7 @@ async fn lost_chunks(
     let summary = Survey::choosing(&listing, &selection, Some(&lost));
     let Survey { stretches, manifest, .. } = saved(context, summary).await?;
     let mut survey = Survey { stretches, manifest, ..whole.clone() };
-    *survey.subset = Some(Subset { chosen: whole.numbers_of(&lost), of: whole.input_chunks() });
+    survey.subset = Some(Subset { chosen: whole.numbers_of(&lost), of: whole.input_chunks() });
     Ok(survey)
 }
 

@@ -4,7 +4,7 @@ use std::{fs, io, path::Path, time::SystemTime};
 
 use futures::future::join_all;
 use gridspan_io::transfer::{INTRA_SITE_STALL, within};
-use gridspan_model::{Peer, Role, config::Config, version::ProtocolVersion};
+use gridspan_model::{Peer, Role, config::Config};
 use gridspan_protocol::health::{DialFailure, DialFailureKind, Disk, GatewayHealth, Health};
 use gridspan_transport::{Credentials, Fabric};
 
@@ -40,8 +40,6 @@ pub async fn examine(credentials: &Credentials, config: &Config, data: &Path) ->
         peer: me,
         host: host_name(),
         version: env!("CARGO_PKG_VERSION").into(),
-        newest_protocol: ProtocolVersion::NEWEST,
-        older_peers: credentials.older_daemons().into_iter().collect(),
         waiting: None,
         certificate_validity: holder.expires.duration_since(holder.issued).unwrap_or_default(),
         certificate_left: holder.expires.duration_since(SystemTime::now()).unwrap_or_default(),

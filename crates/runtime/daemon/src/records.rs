@@ -13,7 +13,7 @@ use serde::{Serialize, de::DeserializeOwned};
 const MAGIC: &[u8] = b"gridrec1";
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let body = codec::encode(value);
+    let body = codec::append_stamped(value, Vec::new());
     let head = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
     [MAGIC, head.as_flattened(), &body].concat()
 }

@@ -216,7 +216,7 @@ impl Lease {
         }
         // Any library may write there, and a warm kernel would then be replaced for each new model.
         let is_given =
-            |(variable, _): &(&str, &str)| !(*kernel.warm && *variable == "XDG_CACHE_HOME");
+            |(variable, _): &(&str, &str)| !(kernel.warm && *variable == "XDG_CACHE_HOME");
         for (variable, name) in VARIABLES.into_iter().filter(is_given) {
             command.environment.entry(variable.into()).or_insert(self.path().join(name).into());
         }

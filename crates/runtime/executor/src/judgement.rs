@@ -63,7 +63,7 @@ fn fault(mishaps: &Mishaps, is_empty: bool, allowed: Allowances) -> Option<Strin
             path.display()
         ));
     }
-    if let Some(name) = mishaps.missing_program.as_ref().filter(|_| !*allowed.missing_programs) {
+    if let Some(name) = mishaps.missing_program.as_ref().filter(|_| !allowed.missing_programs) {
         let name = if name.is_empty() { "a program".into() } else { format!("`{name}`") };
         return Some(format!(
             "a process of the kernel could not find or start {name} (status 126 or 127). If the \
@@ -168,7 +168,6 @@ impl Runner {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::version::Since;
 
     use super::*;
 
@@ -182,12 +181,8 @@ mod tests {
                 crash: crashed.then_some(libc::SIGSEGV),
                 ..Mishaps::default()
             };
-            let allowed = Allowances {
-                empty,
-                missing_programs: Since(may_miss),
-                site_builds,
-                untraced: Since(true),
-            };
+            let allowed =
+                Allowances { empty, missing_programs: may_miss, site_builds, untraced: true };
             let expected = [
                 (crashed, "SIGSEGV"),
                 (is_missing && !may_miss, "--allow-missing-programs"),

@@ -108,4 +108,4 @@ pub enum EnrolmentError {
 pub type EnrolmentResult = Result<EnrolmentResponse, EnrolmentError>;
 
 #[cfg(test)]
-gridspan_schema::keep!(enrolment, Free: EnrolmentRequest, Application, EnrolmentResult);
+gridspan_schema::keep!(enrolment, Sent: EnrolmentRequest, Application, EnrolmentResult);

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{Peer, Role, version::ProtocolVersion};
+use gridspan_model::{Peer, Role};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     runtime::Handle,
@@ -92,7 +92,7 @@ fn admit(me: Peer, other: Peer) -> Admission {
 const NO_COMMON_VERSION: &str = concat!(
     "it has no version of the protocol in common with Gridspan ",
     env!("CARGO_PKG_VERSION"),
-    ". Release 0.6 works beside no earlier one: upgrade all hosts and clients together"
+    ". A release works beside no other: install the same one on all hosts and for all users"
 );
 
 fn explain(address: &str, error: io::Error) -> io::Error {
@@ -144,10 +144,6 @@ impl Dialled {
 impl Duplex for Dialled {
     fn remote_address(&self) -> Option<std::net::IpAddr> {
         Some(tls::tcp(self.tls.as_ref()?).peer_addr().ok()?.ip().to_canonical())
-    }
-
-    fn version(&self) -> Option<ProtocolVersion> {
-        self.tls.as_deref().map(tls::version)
     }
 }
 

@@ -228,4 +228,4 @@ async fn append(
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(frames, Free: Header);
+gridspan_schema::keep!(frames, Sent: Header);

@@ -10,7 +10,6 @@ use std::{
 };
 
 use bytes::{Bytes, BytesMut};
-use gridspan_model::version::ProtocolVersion;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::{StreamPriority, frame::MAX_PAYLOAD_BYTES};
@@ -19,10 +18,6 @@ use crate::{StreamPriority, frame::MAX_PAYLOAD_BYTES};
 /// of its own.
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync {
     fn priority(&self) -> Option<StreamPriority> {
-        None
-    }
-
-    fn version(&self) -> Option<ProtocolVersion> {
         None
     }
 
@@ -58,12 +53,6 @@ impl Stream {
     /// A handle with which to raise its priority. A connection inside a site has none.
     pub fn priority(&self) -> Option<StreamPriority> {
         self.0.priority()
-    }
-
-    /// The version on which the two ends agreed. A stream across the overlay has no handshake of
-    /// its own, and so has none.
-    pub fn version(&self) -> Option<ProtocolVersion> {
-        self.0.version()
     }
 
     /// Where the other end is. A stream across the overlay has no address.

@@ -33,8 +33,7 @@ const WRITE_BUFFER_BYTES: usize = 260 << 10;
 /// A TLS connection over TCP.
 pub type Tls = TlsStream<BufReader<Socket>>;
 
-/// What a connection speaks. Each side offers a name for each of its versions, so the handshake
-/// agrees on the newest that both have, and fails if there is none.
+/// What a connection speaks. Its name has the version, so a handshake with another release fails.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Protocol {
     Dialled,
@@ -52,27 +51,14 @@ impl Protocol {
         }
     }
 
-    /// The preferred one is first.
-    pub fn names(self) -> impl Iterator<Item = Vec<u8>> {
-        ProtocolVersion::offered().map(move |version| format!("{}{version}", self.prefix()).into())
+    pub fn name(self) -> Vec<u8> {
+        format!("{}{}", self.prefix(), ProtocolVersion::NEWEST).into()
     }
 
     pub fn of(tls: &Tls) -> Option<Self> {
-        Self::parse(tls.get_ref().1.alpn_protocol()?).map(|(protocol, _)| protocol)
+        let agreed = tls.get_ref().1.alpn_protocol()?;
+        [Self::Dialled, Self::Overlay, Self::Joining].into_iter().find(|it| it.name() == agreed)
     }
-
-    fn parse(name: &[u8]) -> Option<(Self, ProtocolVersion)> {
-        let name = str::from_utf8(name).ok()?;
-        [Self::Dialled, Self::Overlay, Self::Joining].into_iter().find_map(|protocol| {
-            Some((protocol, ProtocolVersion(name.strip_prefix(protocol.prefix())?.parse().ok()?)))
-        })
-    }
-}
-
-/// The version on which the handshake agreed.
-pub fn version(tls: &Tls) -> ProtocolVersion {
-    let agreed = tls.get_ref().1.alpn_protocol().and_then(Protocol::parse);
-    agreed.map_or(ProtocolVersion::FIRST, |(_, version)| version)
 }
 
 pub async fn reach(address: &str) -> io::Result<TcpStream> {
@@ -111,7 +97,7 @@ pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<
     let handshake = async {
         let begun = LazyConfigAcceptor::new(Acceptor::default(), buffered(stream)?).await?;
         let first = begun.client_hello().alpn().and_then(|mut offered| offered.next());
-        let joining = matches!(first.and_then(Protocol::parse), Some((Protocol::Joining, _)));
+        let joining = first.is_some_and(|name| name == Protocol::Joining.name());
         begun.into_stream(credentials.server(joining)).await
     };
     let mut tls = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
@@ -121,10 +107,10 @@ pub async fn accept(credentials: &Credentials, stream: TcpStream) -> io::Result<
 
 /// Says who is at the other end, or why they are refused. It is called on every connection,
 /// since a resumed session skips the checks of a full handshake. From here on, the connection ends
-/// if their certificate is revoked, or the consortium leaves their version behind.
+/// if their certificate is revoked.
 pub fn authenticate(credentials: &Credentials, tls: &mut Tls) -> io::Result<Result<Peer, String>> {
-    let (chain, version) = (chain(tls)?, version(tls));
-    Ok(credentials.register(tls.get_mut().0.get_mut(), chain, version))
+    let chain = chain(tls)?;
+    Ok(credentials.register(tls.get_mut().0.get_mut(), chain))
 }
 
 pub fn tcp(tls: &Tls) -> &TcpStream {

@@ -130,7 +130,7 @@ impl LogFile {
         let replacement = writes.iter().rposition(|write| matches!(write, Write::Replace(_)));
         let mut records = Vec::new();
         for write in &writes[replacement.unwrap_or(0)..] {
-            records = codec::append(write, records);
+            records = codec::append_stamped(write, records);
         }
         let (bytes, mut checksum) = match replacement {
             Some(_) => Default::default(),

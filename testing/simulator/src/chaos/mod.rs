@@ -11,6 +11,7 @@ mod profiles;
 mod regressions;
 mod remigration;
 mod repairs;
+mod rolling;
 mod scenario;
 mod series;
 mod stores;
@@ -18,7 +19,6 @@ mod stores;
 mod tests;
 #[cfg(test)]
 mod tiles;
-mod upgrade;
 mod users;
 
 use std::{
@@ -42,7 +42,6 @@ pub use mpi::MpiUsers;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 pub use repairs::FIRST_SEED as FIRST_SEED_WITH_BAD_SHOTS;
-pub use upgrade::Upgrade;
 
 use self::users::Users;
 use crate::{
@@ -100,8 +99,8 @@ impl Verdict {
     /// From this seed on, MPI jobs run beside the others.
     pub const FIRST_WITH_RANKS: u64 = 3_000_000_000;
 
-    /// From this seed up to those with bad shots, the consortium is also upgraded from the previous release.
-    pub const FIRST_WITH_UPGRADES: u64 = 4_000_000_000;
+    /// From this seed up to those with bad shots, every daemon is also restarted in turn.
+    pub const FIRST_WITH_RESTARTS: u64 = 4_000_000_000;
 
     /// From this seed on, links also blip, and parts of hosts are slow or hung.
     pub const FIRST_WITH_SICK_PARTS: u64 = 2 * repairs::FIRST_SEED;
@@ -194,10 +193,10 @@ fn play(world: &mut World, seed: u64) -> Result<(), String> {
     world.log(format_args!("{topology:?}"));
     let generator = &mut Generator::new(seed, &topology);
     let (users, mut window) = (Users::default(), world.some_seconds(6.0..24.0));
-    if (Verdict::FIRST_WITH_UPGRADES..repairs::FIRST_SEED).contains(&seed) {
-        // The longer windows leave time for the restarts, so the version is often raised in them.
+    if (Verdict::FIRST_WITH_RESTARTS..repairs::FIRST_SEED).contains(&seed) {
+        // The longer windows leave time for the restarts.
         window = world.some_seconds(18.0..24.0);
-        upgrade::begin(world, &users);
+        rolling::begin(world);
         users.arrive(world, window);
     }
     world.faults.backups.push(world.disks.clone());
@@ -222,7 +221,8 @@ fn play(world: &mut World, seed: u64) -> Result<(), String> {
     users.stop_arriving();
     (world.net.noise, world.faults.kernel_fault_chance) = (Noise::default(), 0.0);
     world.heal();
-    let mut course = demand(world, ENDING_LIMIT, "the upgrade ends", |it| !it.upgrade.is_pending());
+    let mut course =
+        demand(world, ENDING_LIMIT, "the restarts end", |world| world.planned_restarts == 0);
     if course.is_ok() && world.chance(0.25) {
         course = do_without_a_site(world, &users);
     }
@@ -259,7 +259,6 @@ fn settle(world: &mut World, users: &Users) -> Result<(), String> {
     users.stop_arriving();
     world.heal();
     demand(world, REPAIR_LIMIT, "every replica has every result", is_whole)?;
-    demand(world, TIDYING_LIMIT, "every replica has the raised version", upgrade::is_kept)?;
     tidy_up(world)
 }
 

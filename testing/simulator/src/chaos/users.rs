@@ -1,13 +1,13 @@
 //! Users who submit, retry with the same id, give up, wait, cancel and fetch, from any site.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use gridspan_checkers::{Answer, ClientCall, State};
-use gridspan_model::{Site, job::Origin, version::Since};
+use gridspan_model::{Site, job::Origin};
 use gridspan_protocol::request::Request;
 use rand::Rng;
 
-use super::{Upgrade, repairs, scenario};
+use super::{repairs, scenario};
 use crate::{
     job::SimulatedJob,
     world::{SiteIndex, World},
@@ -71,10 +71,6 @@ impl Users {
     pub fn begin(&self, world: &mut World, site: SiteIndex, seconds: f64) {
         if self.faults_are_allowed() {
             let mut job = scenario::job(world, seconds);
-            if world.upgrade != Upgrade::Needless && world.chance(0.3) {
-                // It needs the newest version, and changes nothing that is simulated.
-                Arc::make_mut(&mut job.work).acceptance.allowed.untraced = Since(true);
-            }
             if world.has_bad_shots {
                 repairs::spoil(world, &mut job);
                 repairs::cancel_perhaps(world, self, &job);

@@ -138,7 +138,6 @@ impl World {
         last: bool,
     ) {
         let Some(exchange) = self.clients.exchanges.get(&ticket) else { return };
-        self.assert_readable(exchange.client_api.pid, &response);
         self.call(replica, exchange.client_api.pid, move |world, client_api| {
             if client_api.is_some() {
                 world.hear_response(ticket, response, last);

@@ -32,8 +32,6 @@ use crate::{
 };
 
 const FETCH_LIMIT: Duration = Duration::from_secs(30);
-/// A user whose job needs a version that is not yet in force tries again after this long.
-const REJECTED_PAUSE: Duration = Duration::from_secs(1);
 
 type Callback<T> = Box<dyn FnOnce(&mut World, T)>;
 
@@ -134,25 +132,10 @@ impl World {
                     submitted_at,
                     work,
                 };
-                let asked_at = world.now;
                 let both = (Arc::new(spec), job.clone());
-                let hear = move |world: &mut Self, response: Response| {
-                    match &response {
-                        // The checkers know of no refusal but for want of a majority.
-                        Response::Rejected(why) if *job.work.acceptance.allowed.untraced => {
-                            world.note_early_feature(asked_at, why);
-                            return world.after(REJECTED_PAUSE, |it| record(it, Response::Unknown));
-                        }
-                        Response::Job(_) if *job.work.acceptance.allowed.untraced => {
-                            world.note_new_feature()
-                        }
-                        _ => {}
-                    }
-                    record(world, response);
-                };
                 world.prepare_submission(site, both, move |world, prepared| match prepared {
-                    Ok(request) => world.ask(site, request, hear),
-                    Err(response) => hear(world, response),
+                    Ok(request) => world.ask(site, request, record),
+                    Err(response) => record(world, response),
                 });
             }
             response => record(world, response),

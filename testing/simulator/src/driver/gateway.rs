@@ -92,7 +92,6 @@ impl World {
     }
 
     pub fn deliver(&mut self, to: Incarnation, from: Peer, message: Message) {
-        self.assert_readable(to.pid, &message);
         match self.processes[to.pid].peer.role {
             Role::Gateway => self.tell_gateway(to, Event::Message { from, message }),
             _ => {

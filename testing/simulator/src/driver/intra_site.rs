@@ -73,7 +73,6 @@ impl World {
         let id = self.node(node).hello.node;
         self.later(remote, INTRA_SITE_DELAY, move |world| {
             if world.gateway(remote).sessions.get(&id).is_some_and(|s| s.number == number) {
-                world.assert_readable(remote.pid, &message);
                 world.tell_gateway(remote, gateway::Event::NodeSaid(id, message));
             }
         });
@@ -89,7 +88,6 @@ impl World {
         let peer = self.processes[gateway.pid].peer;
         self.later(remote, INTRA_SITE_DELAY, move |world| {
             if world.node(remote).sessions.get(&peer).is_some_and(|s| s.number == number) {
-                world.assert_readable(remote.pid, &message);
                 world.tell_worker(remote, worker::Event::Told(peer, message));
             }
         });

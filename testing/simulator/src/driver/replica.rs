@@ -98,7 +98,6 @@ impl World {
     pub fn start_replica(&mut self, incarnation: Incarnation) {
         let (me, listed) = (self.processes[incarnation.pid].peer, self.replica_peers());
         let (disk, seed) = (self.disk(incarnation).log.clone(), self.random.random());
-        self.assert_readable(incarnation.pid, &disk);
         let trust_disk = self.processes[incarnation.pid].machine.trusts_disk;
         let replica = Replica::new(
             self.clock(incarnation),

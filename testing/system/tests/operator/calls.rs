@@ -8,7 +8,6 @@ use gridspan_model::{
     job::{Blob, SiteFile, Split},
     mpi::Incarnation,
     tiles::{PartialVersion, Slice},
-    version::Requires,
 };
 use gridspan_protocol::{
     allowance::AllowanceChange,
@@ -130,7 +129,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         ),
         (Call::Tile { job, tile: 0, name: <_>::default() }, "*r>r"),
         (Call::Partial { job, partial }, "g>n n>n *r>r"),
-        (Call::FolderBlocks(Requires, ReaderKey(1)), "n>n"),
+        (Call::FolderBlocks(ReaderKey(1)), "n>n"),
         (Call::ListPartials(unfinished.clone()), "*g>r *r>r"),
         (Call::Preview(unfinished), "*g>r"),
         (Call::Thumbnail(Subject::Saved(blob), Grid::default()), "*g>r"),

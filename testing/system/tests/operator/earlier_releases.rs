@@ -22,7 +22,7 @@ const LEAVE_A_CHECKPOINT: &str = "mkdir export/case; cd export/case; echo yester
     until gridspan status open | grep 'checkpoint [1-9] saved'; do sleep 0.2; done; kill -9 $!";
 
 fn the_checkpoints_files_come_back(world: &World) {
-    world.fails(USER, "cd export/case; gridspan wait open", "upgraded to Gridspan 0.6");
+    world.fails(USER, "cd export/case; gridspan wait open", "upgraded to Gridspan 0.7");
     // What the job appended comes back beside the log, and is in it too if `mpirun` had followed it.
     let log = world.run(USER, "cd export/case; seq 99999 | cmp - rows; sort -u run.log*");
     assert_eq!(log, "today\nyesterday\n");
@@ -90,7 +90,7 @@ fn results_owners_members_and_revocations_of_0_3_survive_the_break() {
     let fetch = |user, id| world.run(user, &format!("gridspan fetch {id} -o out; cat out"));
     assert_eq!([fetch(BOB, "image"), fetch(MOVED, "hers")], ["bob\n", "mia\n"]);
     world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
-    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.6");
+    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.7");
     the_checkpoints_files_come_back(world);
     for revoked in [EVE, MOVED_FROM] {
         world.fails(revoked, "gridspan status", "revoked");
@@ -187,7 +187,7 @@ fn upgrade_from(release: &str) {
     assert_eq!(world.run(USER, "gridspan fetch ranks -o fetched >&2; cat fetched/said"), "hello\n");
     assert_eq!(world.run(BOB, "gridspan fetch image -o out; cat out"), "bob\n");
     world.fails(BOB, "gridspan fetch sums -o stolen", "no job");
-    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.6");
+    world.fails(BOB, "gridspan wait unfinished", "upgraded to Gridspan 0.7");
     the_checkpoints_files_come_back(world);
     for input in ["stage:raw", "job:kept --split bytes:999"].into_iter().filter(|_| has_stages) {
         let copy = format!("gridspan run -i {input} --reduce concat -o copy -- cat");

@@ -96,7 +96,7 @@ pub fn where_files_are(status: &JobStatus) -> String {
         return String::new();
     };
     let fetch = format!("`gridspan fetch {id} --output FOLDER` writes them");
-    match &*work.folder {
+    match &work.folder {
         Some(folder) => format!(
             "The job's files have not been brought here. Its folder is {}:{}, and {fetch} to any other.\n",
             folder.site,

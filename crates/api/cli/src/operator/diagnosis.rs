@@ -426,8 +426,6 @@ mod tests {
             peer: "oslo/node/shared".parse::<MemberPattern>().unwrap().peer().unwrap(),
             host: format!("n{number}"),
             version: env!("CARGO_PKG_VERSION").into(),
-            newest_protocol: gridspan_model::version::ProtocolVersion::NEWEST,
-            older_peers: Vec::new(),
             waiting: None,
             certificate_validity: year,
             certificate_left: year / 2,

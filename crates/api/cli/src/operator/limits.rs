@@ -133,8 +133,6 @@ mod tests {
             peer: Peer { site: here, role: Role::Gateway, name: "g0".parse().unwrap() },
             host: String::new(),
             version: String::new(),
-            newest_protocol: gridspan_model::version::ProtocolVersion::NEWEST,
-            older_peers: Vec::new(),
             waiting: None,
             certificate_validity: Duration::ZERO,
             certificate_left: Duration::ZERO,

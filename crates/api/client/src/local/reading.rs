@@ -34,7 +34,7 @@ impl LocalJob {
     }
 
     fn copy_chunk(&self, chunk: Chunk, sink: impl Write) -> Result<InputDigest, Error> {
-        if *self.work.survey.has_no_input {
+        if self.work.survey.has_no_input {
             return Ok(InputDigest::default());
         }
         let input = self.locate(chunk);

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::{Digest, job::Blob, mpi::Pin, version::Since};
+use gridspan_model::{Digest, job::Blob, mpi::Pin};
 use gridspan_storage::{
     base::{Followed, Working},
     exports,
@@ -120,7 +120,7 @@ pub fn pin_indirect(behind: &BTreeSet<PathBuf>, roots: &[PathBuf]) -> BTreeMap<P
     };
     let files = behind.iter().filter(|path| path.is_file());
     let places = BTreeSet::from_iter(files.flat_map(|path| places_on_a_node(path, roots)));
-    let pin = |path: PathBuf| pin(&path).map(|it| (path, Pin { is_indirect: Since(true), ..it }));
+    let pin = |path: PathBuf| pin(&path).map(|it| (path, Pin { is_indirect: true, ..it }));
     places.into_iter().filter(|it| is_data(it)).take(MOST_PINS).filter_map(pin).collect()
 }
 
@@ -210,7 +210,7 @@ fn pin(path: &Path) -> Option<Pin> {
     let mut hasher = blake3::Hasher::new();
     hasher.update_reader(File::open(path).ok()?).ok()?;
     let blob = Blob { digest: Digest(hasher.finalize().into()), bytes: hasher.count() };
-    Some(Pin { blob, inode: found.ino(), stamp: exports::stamp(&found), is_indirect: Since(false) })
+    Some(Pin { blob, inode: found.ino(), stamp: exports::stamp(&found), is_indirect: false })
 }
 
 #[cfg(test)]

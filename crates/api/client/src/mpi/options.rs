@@ -19,7 +19,6 @@ use gridspan_model::{
     job::Work,
     mpi::{Abi, File, Inherited, MapBy, Mpi, Pin, SOFTWARE_PATH, Trigger},
     software::Software,
-    version::Since,
 };
 use gridspan_software::Packed;
 use gridspan_storage::{base::Working, input::FileSource};
@@ -114,7 +113,7 @@ impl Client {
         let trigger = options.trigger()?;
         needs.ranks_per_node = options.ranks_per_node;
         let sharing = &options.sharing;
-        *needs.fuse = !sharing.in_place && !sharing.no_shared_folder;
+        needs.fuse = !sharing.in_place && !sharing.no_shared_folder;
         let mut sites = self.sites_for(&options.needs.sites_in_order()?)?;
         let mut environment = options.exported()?;
         let mut programs = segments.iter().map(Segment::program).collect::<Result<Vec<_>, _>>()?;
@@ -145,7 +144,7 @@ impl Client {
             .software
             .clone()
             .or_else(|| unasked().filter(|_| may_leave && segments.len() == 1));
-        let mut software_essence = Since(None);
+        let mut software_essence = None;
         if let Some(path) = chosen.filter(|path| path != NO_SOFTWARE) {
             let packed = tokio::task::spawn_blocking(move || pack(&path));
             let packed = packed.await.expect("packing does not panic")?;
@@ -159,7 +158,7 @@ impl Client {
             }
             let archive = packed.archive.as_deref().expect("a folder is packed");
             let file = File { blob: self.upload_path(archive).await?, executable: false };
-            *software_essence = packed.essence;
+            software_essence = packed.essence;
             (software, needs.platform) = (Some((SOFTWARE_PATH.into(), file)), packed.needs);
         }
         let variables = environment.iter().chain(programs.iter().flat_map(|it| &it.environment));
@@ -245,14 +244,14 @@ impl Client {
                 USUAL_RESTARTS
             }),
             outage_limit: Duration::from_secs(options.outage_limit.into()),
-            folder: Since((!sharing.in_place).then_some(folder)),
-            programs: Since(programs),
+            folder: (!sharing.in_place).then_some(folder),
+            programs,
             inherited,
             in_place,
-            counts_restarts_anew: Since(options.max_restarts.is_none()),
+            counts_restarts_anew: options.max_restarts.is_none(),
             // In place the files belong to the nodes' account, and it could shut the user out.
-            umask: Since(umask().filter(|_| !sharing.in_place)),
-            stack_bytes: Since(Some(getrlimit(Resource::Stack).current.unwrap_or(u64::MAX))),
+            umask: umask().filter(|_| !sharing.in_place),
+            stack_bytes: Some(getrlimit(Resource::Stack).current.unwrap_or(u64::MAX)),
             software_essence,
         })))
     }
@@ -268,7 +267,7 @@ impl Client {
         let Some(earlier) = earlier else { return Ok(pins) };
         let Work::Mpi(work) = &earlier.spec.work else { return Ok(pins) };
         if earlier.outcome.is_none() {
-            pins.retain(|_, pin| !*pin.is_indirect);
+            pins.retain(|_, pin| !pin.is_indirect);
         } else if pins
             .iter()
             .any(|(path, pin)| work.pins.get(path).is_some_and(|it| it.blob != pin.blob))

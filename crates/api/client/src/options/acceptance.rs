@@ -1,10 +1,7 @@
 //! The options that say which attempts count, and those that `resume` may change.
 
 use clap::Args;
-use gridspan_model::{
-    job::{Acceptance, Allowances, Percentage},
-    version::Since,
-};
+use gridspan_model::job::{Acceptance, Allowances, Percentage};
 
 use super::{
     JobOptions, Location,
@@ -43,9 +40,9 @@ impl AllowanceOptions {
     pub(crate) fn allowances(self) -> Allowances {
         Allowances {
             empty: self.allow_empty,
-            missing_programs: Since(self.allow_missing_programs),
+            missing_programs: self.allow_missing_programs,
             site_builds: self.site_builds,
-            untraced: Since(self.allow_untraced),
+            untraced: self.allow_untraced,
         }
     }
 
@@ -53,9 +50,9 @@ impl AllowanceOptions {
         let both = self.allowances().with(other.allowances());
         Self {
             allow_empty: both.empty,
-            allow_missing_programs: *both.missing_programs,
+            allow_missing_programs: both.missing_programs,
             site_builds: both.site_builds,
-            allow_untraced: *both.untraced,
+            allow_untraced: both.untraced,
         }
     }
 }

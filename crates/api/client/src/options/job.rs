@@ -15,7 +15,6 @@ use gridspan_model::{
         Acceptance, Chain, Divisible, Earlier, Kernel, NamedFile, NamedResult, Output, Program,
         Selection, Split, Survey,
     },
-    version::{Requires, Since},
 };
 use rand::{TryRngCore, rngs::OsRng};
 
@@ -221,7 +220,7 @@ impl ValidJob {
             output: self.output.clone(),
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
-            software_essence: Since(self.software_essence),
+            software_essence: self.software_essence,
             acceptance: self.acceptance.clone(),
         };
         self.check_program()?;
@@ -285,7 +284,7 @@ fn output(options: &JobOptions) -> Result<Output, Error> {
     }
     let results = each("--result", result, values::named_result)?;
     let is_sound = NamedResult::are_sound(&results);
-    let output = Output::Named { since: Requires, results, windows };
+    let output = Output::Named { since: (), results, windows };
     let why = if reduce.is_some() || cells.is_some() {
         "each has its own operator and shape, so leave out --reduce and --cells".into()
     } else if !is_sound {
@@ -340,7 +339,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         environment: each("--env", &options.env, values::variable)?,
         timeout: timeout.map(|time| one("--chunk-timeout", time, values::duration)).transpose()?,
         long_lived: options.long_lived || options.warm,
-        warm: Since(options.warm),
+        warm: options.warm,
         software: None,
         folders: Vec::new(),
         expected: Vec::new(),

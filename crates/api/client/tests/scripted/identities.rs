@@ -3,7 +3,7 @@
 use std::{io, pin::pin, sync::Mutex};
 
 use gridspan_client::{Client, Error, JobOptions, JobStatus, Outcome, ValidJob};
-use gridspan_model::{JobId, SubmissionId, job::JobSpec, version::Since};
+use gridspan_model::{JobId, SubmissionId, job::JobSpec};
 use gridspan_protocol::{
     client_api::{ApiError, ApiRequest},
     request::{Request, Response},
@@ -29,8 +29,7 @@ async fn a_later_job_of_the_same_id_is_not_awaited_cancelled_or_removed() {
     let scheduler = Scheduler::default();
     let call = async |client: Client| {
         let own = client.submit(&job()).await.unwrap().status;
-        let spec =
-            JobSpec { submission: Since(Some(SubmissionId(0))), ..JobSpec::clone(&own.spec) };
+        let spec = JobSpec { submission: Some(SubmissionId(0)), ..JobSpec::clone(&own.spec) };
         let later = JobStatus { job: JobId(2), began_as: JobId(2), spec: spec.into(), ..own };
         *scheduler.job.lock().unwrap() = Some(later.clone());
         assert!(matches!(client.cancel_submitted("night").await, Err(Error::Failed(_))));

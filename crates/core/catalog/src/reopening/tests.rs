@@ -226,12 +226,12 @@ fn a_job_that_stops_at_once_keeps_its_inheritance_until_it_is_salvaged() {
 
 #[test]
 fn no_work_of_release_0_5_is_taken_over() {
-    use gridspan_model::version::{InForce, ProtocolVersion};
+    use gridspan_model::version::ProtocolVersion;
 
     let mut catalog = with_a_reader();
     catalog.last_break = Some(ProtocolVersion(5));
     end(&mut catalog, 2, Outcome::Cancelled);
-    catalog.apply(Command::TakeOverAt(InForce(ProtocolVersion(6)), Vec::new()));
+    catalog.apply(Command::TakeOverAt(ProtocolVersion(6), Vec::new()));
     inherit_one_chunk(&mut catalog, 2);
     assert_eq!(inherited(&catalog, 3), 0);
     let repair = ChainStep::Repair { lost: JobId(1), site: "b".parse().unwrap(), reader: None };

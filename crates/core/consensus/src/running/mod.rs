@@ -123,7 +123,6 @@ impl<M: Machine> Running<M> {
 
     pub fn propose(&mut self, command: &M::Command) -> Option<Index> {
         let encoded = Encoded::of(command);
-        assert!(self.machine.admits(command, encoded.version()), "a command is newer than the log");
         self.raft.propose(Vec::new(), encoded.0.into()).ok()?;
         Some(self.raft.raft.raft_log.last_index())
     }

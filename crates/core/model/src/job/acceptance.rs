@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, version::Since};
+use crate::Chunk;
 
 /// The options that decide whether an attempt's output counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +20,12 @@ pub struct Allowances {
     /// The kernel may rightly write nothing.
     pub empty: bool,
     /// The kernel looks for programs that it can do without.
-    pub missing_programs: Since<5, bool>,
+    pub missing_programs: bool,
     /// The sites' own builds of the programs and libraries that it uses are equivalent.
     pub site_builds: bool,
     /// The kernel may run although nodes cannot see what it reads.
     #[serde(default)]
-    pub untraced: Since<6, bool>,
+    pub untraced: bool,
 }
 
 impl Allowances {

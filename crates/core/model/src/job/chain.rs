@@ -222,7 +222,7 @@ impl Earlier {
         spec: &JobSpec,
         outcome: Option<&Outcome>,
     ) -> Result<Option<Made>, String> {
-        if *spec.submission != self.submission {
+        if spec.submission != self.submission {
             return Err(self.removed());
         }
         let Some(work) = spec.work.divisible() else {

@@ -27,12 +27,8 @@ pub use survey::*;
 pub use task_array::{Collection, TaskArray};
 
 use crate::{
-    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree,
-    cost::Costs,
-    folder::RawPath,
-    mpi::Mpi,
-    software::Software,
-    version::{Ignorable, Requires, Since},
+    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree, cost::Costs,
+    folder::RawPath, mpi::Mpi, software::Software,
 };
 
 /// A job as it was submitted: who owns it, and what it is to do.
@@ -53,10 +49,10 @@ pub struct JobSpec {
     pub uploaded_from: Vec<(String, PathBuf)>,
     /// `None` if an older build has made the description, or passed it on.
     #[serde(default)]
-    pub submission: Ignorable<Option<SubmissionId>>,
+    pub submission: Option<SubmissionId>,
     /// What its globs have matched. The catalog takes this out as it admits the job.
     #[serde(default)]
-    pub globs: Ignorable<Globs>,
+    pub globs: Globs,
     /// The digests that the installed programs in its command and scripts have on the user's
     /// machine, by name or by absolute path. A node that runs one must have the same.
     #[serde(default)]
@@ -104,7 +100,7 @@ pub struct Divisible {
     pub series: Option<String>,
     /// Stands for what its software computes. A retry may bring another archive of the same essence.
     #[serde(default)]
-    pub software_essence: Ignorable<Option<Digest>>,
+    pub software_essence: Option<Digest>,
     #[serde(default)]
     pub acceptance: Acceptance,
     #[serde(default)]
@@ -193,7 +189,7 @@ pub struct Kernel {
     pub folders: Vec<String>,
     /// Whether a long-lived one may stay alive for its user's next job.
     #[serde(default)]
-    pub warm: Since<4, bool>,
+    pub warm: bool,
     /// Programs of the user's own that their shell would run for this command, and that are not
     /// sent. A node must have each on its `PATH`, or it would run another of the same name.
     #[serde(default)]
@@ -230,7 +226,8 @@ pub enum Output {
     Concat,
     /// Several arrays, end to end. A window lies within one, and its first cell counts through all.
     Named {
-        since: Requires<3>,
+        /// Unused. It holds its place in stored jobs.
+        since: (),
         results: Vec<NamedResult>,
         windows: bool,
     },
@@ -337,7 +334,7 @@ impl Kernel {
             long_lived: false,
             software: None,
             folders: Vec::new(),
-            warm: Since(false),
+            warm: false,
             expected: Vec::new(),
             array: None,
             collection: None,
@@ -360,7 +357,7 @@ impl Divisible {
     pub fn program_digest(&self) -> Digest {
         // Each array has a number of its own.
         let kernel = Kernel { array: None, ..self.kernel.clone() };
-        let bytes = match *self.survey.has_no_input {
+        let bytes = match self.survey.has_no_input {
             // The files are all that tasks read, and may hold the program itself.
             true => postcard::to_stdvec(&(&kernel, &self.needs, &self.files)),
             false => postcard::to_stdvec(&(&kernel, &self.needs)),

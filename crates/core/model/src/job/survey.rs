@@ -9,7 +9,7 @@ use std::{ops::Range, path::PathBuf};
 use serde::{Deserialize, Serialize};
 
 use super::{Blob, Earlier, Input, Lineage, Listing, Malformed, Page, Source, Split, TraceFormat};
-use crate::{Chunk, ChunkSet, Digest, Site, version::Since};
+use crate::{Chunk, ChunkSet, Digest, Site};
 
 /// A manifest this small, of about a hundred files, is put in the job's description. That saves
 /// round trips to the replicas.
@@ -27,10 +27,10 @@ pub struct Survey {
     pub manifest: Manifest,
     /// If the job runs on only some of its input's chunks. The rest of the survey lists only those.
     #[serde(default)]
-    pub subset: Since<3, Option<Subset>>,
+    pub subset: Option<Subset>,
     /// The chunks are numbered tasks, which are listed as [`Listing::of_tasks`] and never read.
     #[serde(default)]
-    pub has_no_input: Since<3, bool>,
+    pub has_no_input: bool,
     /// The key of [`Split::Gathers`], so that a node can tell which gather a chunk is.
     #[serde(default)]
     pub gathers: Option<(TraceFormat, String)>,
@@ -125,8 +125,8 @@ impl Survey {
             Self {
                 stretches,
                 manifest: Manifest { blob, table, selection: selection.digest(), inline },
-                subset: Since(None),
-                has_no_input: Since(false),
+                subset: None,
+                has_no_input: false,
                 earlier: Vec::new(),
                 lineage: Lineage::new(),
                 gathers: match &selection.split {
@@ -155,7 +155,7 @@ impl Survey {
             ));
         }
         let (mut survey, manifest) = Self::new(&listing, selection).map_err(malformed)?;
-        *survey.subset = Some(Subset { chosen: chosen.clone(), of });
+        survey.subset = Some(Subset { chosen: chosen.clone(), of });
         Ok((survey, manifest))
     }
 
@@ -170,7 +170,7 @@ impl Survey {
 
     /// Whether the input is files that only their own sites can read, and that may change.
     pub fn is_exported(&self) -> bool {
-        !*self.has_no_input && self.earlier.is_empty()
+        !self.has_no_input && self.earlier.is_empty()
     }
 
     /// A survey of these files, named one by one, for tests and simulations.
@@ -211,7 +211,7 @@ impl Survey {
 
     /// The job's chunk that users know by this number, if the job has it.
     pub fn chunk_numbered(&self, number: u64) -> Option<Chunk> {
-        let Some(Subset { chosen, .. }) = &*self.subset else {
+        let Some(Subset { chosen, .. }) = &self.subset else {
             return (number < self.chunks()).then_some(number);
         };
         chosen.contains(number).then(|| chosen.within(0..number).map(|it| it.end - it.start).sum())
@@ -219,7 +219,7 @@ impl Survey {
 
     /// As [`number_of`](Self::number_of), for several.
     pub fn numbers_of(&self, chunks: &ChunkSet) -> ChunkSet {
-        let Some(subset) = &*self.subset else { return chunks.clone() };
+        let Some(subset) = &self.subset else { return chunks.clone() };
         let (mut numbers, mut first) = (ChunkSet::default(), 0);
         for range in subset.chosen.ranges() {
             let (shift, end) = (range.start - first, first + (range.end - range.start));
@@ -237,7 +237,7 @@ impl Survey {
     /// Where `site` gets its chunks. Tasks need nothing from another.
     pub fn sources_for(&self, site: Site) -> Vec<Source> {
         let own = || vec![Source { site, chunks: (0..self.chunks()).into() }];
-        if *self.has_no_input { own() } else { self.sources() }
+        if self.has_no_input { own() } else { self.sources() }
     }
 
     pub fn sources(&self) -> Vec<Source> {
@@ -396,7 +396,7 @@ mod tests {
         assert_eq!((chunks(&listing), of), (wanted.collect(), 21));
 
         let mut survey = Survey::new(&listing, &selection()).unwrap().0;
-        *survey.subset = Some(Subset { chosen, of });
+        survey.subset = Some(Subset { chosen, of });
         assert_eq!([0, 1, 4, 6].map(|chunk| survey.number_of(chunk)), [1, 3, 13, 20]);
         assert_eq!(survey.numbers_of(&(3..5).into()), ChunkSet::from_iter([5..6, 13..14]));
     }

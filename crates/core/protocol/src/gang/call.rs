@@ -9,7 +9,6 @@ use gridspan_model::{
     folder::{RawPath, SharedFolder},
     job::Blob,
     mpi::Rank,
-    version::Requires,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +25,7 @@ pub enum GangCall {
     /// Another site makes [`BlockCall`]s, each answered with an `Option<Bytes>`.
     Blocks,
     /// Another site follows the log of the shared folder, or wants what a rank here wrote to it.
-    Folder(Requires<3>),
+    Folder,
     /// Another site takes part in a checkpoint.
     Cut,
 }
@@ -206,7 +205,7 @@ impl GangCall {
             | Self::Tunnel(_)
             | Self::Console(..)
             | Self::Blocks
-            | Self::Folder(_)
+            | Self::Folder
             | Self::Cut => caller.role == Role::Gateway,
         }
     }

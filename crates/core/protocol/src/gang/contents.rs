@@ -10,7 +10,6 @@ use gridspan_model::{
     folder::{Modified, RawPath, SavedChanges},
     job::Blob,
     mpi::{Folder, Rank, Transcript},
-    version::{Ignorable, Requires, Since},
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,20 +36,20 @@ pub struct Contents {
     pub lost: BTreeSet<(Loss, PathBuf)>,
     /// The ranks' changes to their shared folder.
     #[serde(default)]
-    pub changes: Since<3, SavedChanges>,
+    pub changes: SavedChanges,
     /// What else is to be known of the ranks' own folders in `folders`.
     #[serde(default)]
-    pub layouts: Ignorable<BTreeMap<Rank, Layout>>,
+    pub layouts: BTreeMap<Rank, Layout>,
     /// Only in the log of release 0.4.
     #[serde(default)]
-    pub looks: Ignorable<BTreeSet<u64>>,
+    pub looks: BTreeSet<u64>,
     /// Only from a node to its gateway: the sizes of the files in folders that go with the job.
     #[serde(default)]
-    pub scratch_sizes: Ignorable<BTreeSet<u64>>,
+    pub scratch_sizes: BTreeSet<u64>,
     /// At this checkpoint, or one that the job has restarted from, such a folder may have held the
     /// only copy of a file of the user's.
     #[serde(default)]
-    pub has_strays: Ignorable<bool>,
+    pub has_strays: bool,
 }
 
 /// What a rank's own folder has besides its files' bytes. It repeats no name that the list of those
@@ -128,7 +127,7 @@ pub enum Loss {
     Restart,
     /// The checkpoint that the job restarted from may hold later writes to a file in this folder.
     /// Only in earlier logs, since such a checkpoint is now skipped.
-    Mapping(Requires<3>),
+    Mapping,
     /// It is in the ranks' own `/tmp` or `/var/tmp`, or under a dot in their home, and may be scratch
     /// or an output.
     Temporary,
@@ -158,15 +157,15 @@ impl Contents {
         self.printed.extend(other.printed);
         self.written.extend(other.written);
         self.lost.extend(other.lost);
-        self.changes.extend(other.changes.0);
-        self.layouts.extend(other.layouts.0);
-        self.scratch_sizes.extend(other.scratch_sizes.0);
-        *self.has_strays |= *other.has_strays;
+        self.changes.extend(other.changes);
+        self.layouts.extend(other.layouts);
+        self.scratch_sizes.extend(other.scratch_sizes);
+        self.has_strays |= other.has_strays;
     }
 
     /// Whether ranks have left files in folders that go with the job.
     pub fn tells_of_strays(&self) -> bool {
-        *self.has_strays
+        self.has_strays
             || self.lost.iter().any(|(loss, _)| matches!(loss, Loss::Uncollected | Loss::Temporary))
     }
 
@@ -236,7 +235,7 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
              ranks that take no checkpoints and share no folder",
         ),
         (
-            Loss::Mapping(Requires),
+            Loss::Mapping,
             "ranks of one node wrote through mappings of one file while only some had taken the \
              checkpoint that the job restarted from. Give each rank a file of its own, or call \
              msync and a barrier before each checkpoint and a barrier after it. The file is in",

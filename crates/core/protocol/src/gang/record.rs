@@ -8,7 +8,6 @@ use gridspan_model::{
     job::Blob,
     mpi::{Folder, Incarnation, IncarnationRecord, LeftoversStatus, Part, Transcript},
     planted::Bug,
-    version::{Requires, Since},
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,12 +24,12 @@ pub enum Step {
     Seal(FileSet),
     Halt(String),
     /// The user has cancelled the job, which ends once its shared folder is saved.
-    Cancel(Requires<3>),
+    Cancel,
     /// Only builds without roll calls write this: all replicas are to copy the drafted files before
     /// they are sealed.
-    Replicate(Requires<3>, FileSet),
+    Replicate(FileSet),
     /// As `Cancel`, for an operator, with the note that tells the job's owner so.
-    CancelWithNote(Requires<3>, String),
+    CancelWithNote(String),
     /// These gateways' own files have come so far. It counts even once the job has ended.
     Leftovers(BTreeMap<Peer, Leftovers>),
 }
@@ -79,14 +78,14 @@ pub struct Record {
     pub failed: Option<Incarnation>,
     /// What the job has done to its shared folder, once it has finished or failed.
     #[serde(default)]
-    pub changes: Since<3, SavedChanges>,
+    pub changes: SavedChanges,
     #[serde(default)]
-    pub is_cancelled: Since<3, bool>,
+    pub is_cancelled: bool,
     /// The file set that the replicas are to copy from each other, while it is the draft.
     #[serde(default)]
-    pub replicating: Since<3, Option<FileSet>>,
+    pub replicating: Option<FileSet>,
     #[serde(default)]
-    pub cancellation_note: Since<3, Option<String>>,
+    pub cancellation_note: Option<String>,
     /// What is missing from the result, or in doubt, although the job is done.
     #[serde(default)]
     pub shortfall: Option<String>,
@@ -107,9 +106,9 @@ impl Record {
     pub fn apply(&mut self, incarnation: Incarnation, step: Step) {
         let live = self.live().map(|(live, _)| live);
         match step {
-            Step::Cancel(_) => self.is_cancelled = Since(true),
-            Step::CancelWithNote(_, note) => {
-                (*self.is_cancelled, *self.cancellation_note) = (true, Some(note))
+            Step::Cancel => self.is_cancelled = true,
+            Step::CancelWithNote(note) => {
+                (self.is_cancelled, self.cancellation_note) = (true, Some(note))
             }
             _ if self.outputs.is_some() => {}
             Step::Start(parts) if live.is_none() && incarnation == self.next() => {
@@ -120,7 +119,7 @@ impl Record {
                     from_checkpoint: self.checkpoint.number,
                     halted: None,
                 });
-                self.changes = Since::default();
+                self.changes = Default::default();
             }
             Step::Start(_) => {}
             _ if live != Some(incarnation) => {}
@@ -129,11 +128,11 @@ impl Record {
                 self.draft = Some((file_set, folders))
             }
             Step::Draft(..) => {}
-            Step::Replicate(_, file_set) => *self.replicating = Some(file_set),
+            Step::Replicate(file_set) => self.replicating = Some(file_set),
             Step::Seal(file_set) => self.seal(incarnation, file_set),
             Step::Halt(why) => {
                 self.incarnations[incarnation.0 as usize].halted = Some(why);
-                (self.draft, *self.replicating) = (None, None);
+                (self.draft, self.replicating) = (None, None);
                 if Bug::CheckpointForgotten.is_planted() {
                     self.checkpoint = Checkpoint::default();
                 }
@@ -228,7 +227,7 @@ impl Record {
     pub fn close(&mut self) {
         let checkpointed = &self.checkpoint.contents.changes;
         if self.changes.manifest.is_none() && checkpointed.manifest.is_some() {
-            self.changes = Since(SavedChanges { tree: None, ..checkpointed.0.clone() });
+            self.changes = SavedChanges { tree: None, ..checkpointed.clone() };
         }
         (self.checkpoint.contents, self.resumed, self.draft) = Default::default();
     }
@@ -243,7 +242,7 @@ impl Record {
     }
 
     pub fn is_replicating(&self) -> bool {
-        self.draft.as_ref().is_some_and(|&(file_set, _)| *self.replicating == Some(file_set))
+        self.draft.as_ref().is_some_and(|&(file_set, _)| self.replicating == Some(file_set))
     }
 
     /// The blobs of a file set that is being stored. Replicas keep them, but do not repair them.

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-use gridspan_model::{
-    Chunk, ChunkSet, Epoch, JobId, Peer, Site, job::JobSpec, version::ProtocolVersion,
-};
+use gridspan_model::{Chunk, ChunkSet, Epoch, JobId, Peer, Site, job::JobSpec};
 use serde::{Deserialize, Serialize};
 
 use super::{Comparisons, Reducers};
@@ -24,10 +22,7 @@ pub struct Directive {
     pub open: Vec<JobId>,
     pub jobs: Vec<JobDirective>,
     pub gangs: Vec<gang::GangDirective>,
-    /// The consortium's version of the protocol.
-    pub version: ProtocolVersion,
-    /// The replicas on which a file must be saved. Older builds name none.
-    #[serde(default)]
+    /// The replicas on which a file must be saved.
     pub voters: Vec<Peer>,
     pub policy_facts: crate::site::PolicyFacts,
     /// Where the log's latest tenures have ended, and last where it stands.

@@ -106,7 +106,7 @@ impl LiveIncarnation {
         let is_ending = matches!(record.draft, Some((FileSet::Outputs, _)));
         let cancelled = Failure { at: Duration::MAX, exit_code: 1, message: String::new() };
         let failures = self.statuses().filter_map(|status| status.failure.clone());
-        let first = failures.chain((*record.is_cancelled && !is_ending).then_some(cancelled)).min();
+        let first = failures.chain((record.is_cancelled && !is_ending).then_some(cancelled)).min();
         if record.failed.is_some_and(|failed| record.live().is_some_and(|(it, _)| it == failed)) {
             // A new scheduler waits until it has heard every site, unless one is gone.
             if let Some(first) = first.clone().filter(|_| self.is_placed()) {
@@ -144,7 +144,7 @@ impl LiveIncarnation {
     /// rest. That needs the first site, which has the folder's log. A checkpoint is preferred, since
     /// it is of one instant and a program can go on from it.
     fn leave_out_silent_sites(&mut self, now: Time, record: &Record) {
-        let is_due = *record.is_cancelled
+        let is_due = record.is_cancelled
             && self.work.folder.is_some()
             && record.checkpoint.contents.changes.manifest.is_none()
             && self.command == Some(GangCommand::Stop);

@@ -151,7 +151,7 @@ impl GangJob {
             })
         });
         let gang = GangId { job: self.id, incarnation: *incarnation };
-        let (command, is_cancelled) = (run.command_for(gateway), *record.is_cancelled);
+        let (command, is_cancelled) = (run.command_for(gateway), record.is_cancelled);
         Some(GangDirective { gang, launch, is_inherited, command, is_cancelled })
     }
 
@@ -170,7 +170,7 @@ impl GangJob {
         let new = halts.skip(self.job_record.notes.len()).map(|why| note(format!("halted: {why}")));
         self.job_record.notes.extend(new);
         if self.cancellation_note.is_none() {
-            self.cancellation_note = record.cancellation_note.0.clone().map(note);
+            self.cancellation_note = record.cancellation_note.clone().map(note);
         }
         self.job_record.progress.elapsed_s = at_s;
         self.job_record.progress.mpi = Some(MpiProgress {
@@ -283,7 +283,7 @@ impl GangJob {
         self.job_record.progress.is_queued = false;
         self.job_record.progress.waiting_for = match silent.first() {
             Some(gateway) => Some(format!("{} is out of reach", gateway.site)),
-            None if *record.is_cancelled => Some("it is cancelled, and saves its files".into()),
+            None if record.is_cancelled => Some("it is cancelled, and saves its files".into()),
             None => (!run.has_started()).then(|| "its nodes are getting ready".into()),
         };
         let dead =
@@ -291,7 +291,7 @@ impl GangJob {
         let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
         Some(match halt.or_else(|| run.next_verdict(now, record))? {
             Verdict::Commit(step) => Command::Gang(gang, step),
-            Verdict::Fail(_) if *record.is_cancelled => {
+            Verdict::Fail(_) if record.is_cancelled => {
                 let shortfall = record.live().and_then(|(_, live)| run.shortfall(&live.parts));
                 let mpi = self.job_record.progress.mpi.get_or_insert_default();
                 mpi.shortfall = shortfall.or(mpi.shortfall.take());
@@ -408,7 +408,7 @@ impl GangJob {
         let newest_first = record.incarnations.iter().rev();
         let faulted = newest_first.filter(|it| it.halted.as_deref() != Some(EXPORT_CLOSED));
         let halts = faulted.clone().count();
-        if !*self.work.counts_restarts_anew {
+        if !self.work.counts_restarts_anew {
             return halts;
         }
         let futile = faulted.take_while(|it| it.from_checkpoint == record.checkpoint.number);

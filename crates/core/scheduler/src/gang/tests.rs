@@ -9,7 +9,6 @@ use gridspan_model::{
     job::{Blob, JobSpec, Work},
     mpi::{File, Folder, Incarnation, MapBy, Mpi, Part, Rank, Trigger},
     status::Outcome,
-    version::Since,
 };
 use gridspan_protocol::{gang::*, message::Leadership};
 use gridspan_site::gang::{GangEffect, SiteAgent};
@@ -72,11 +71,11 @@ impl Consortium {
             output_dir: Some("out".into()),
             max_restarts: 5,
             outage_limit: LIMIT,
-            folder: Since(folder),
+            folder,
             programs: Default::default(),
             inherited: Default::default(),
             in_place: None,
-            counts_restarts_anew: Since(true),
+            counts_restarts_anew: true,
             umask: Default::default(),
             stack_bytes: Default::default(),
             software_essence: Default::default(),
@@ -399,7 +398,7 @@ fn a_job_waits_aside_for_nodes_that_are_away_unless_even_they_are_too_few() {
     for (ranks, fits) in [(6, true), (7, false)] {
         let mut all = Consortium::new();
         let counts = SITES.map(|site| (gateway(site).site, 3)).into();
-        all.catalog.apply(Command::CountNodes(Default::default(), counts));
+        all.catalog.apply(Command::CountNodes(counts));
         let mut large = JobSpec::clone(&all.catalog.job(JOB).unwrap().spec);
         let Work::Mpi(work) = &mut large.work else { unreachable!() };
         (Arc::make_mut(work).ranks, large.name, large.priority) = (ranks, "large".into(), 1);
@@ -480,7 +479,7 @@ fn a_job_is_done_only_once_its_outputs_are_stored_and_new_files_win_over_leftove
 fn a_cancelled_job_takes_as_long_to_list_its_files_as_the_links_need() {
     let mut all = Consortium::running();
     let gang = GangId { job: JOB, incarnation: Incarnation(0) };
-    all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+    all.catalog.apply(Command::Gang(gang, Step::Cancel));
     (0..2).for_each(|site| all.set_status(site, |it| it.stopped = true));
     all.pass(600);
     all.cut_off.insert(1);
@@ -500,7 +499,7 @@ fn a_cancelled_job_takes_as_long_to_list_its_files_as_the_links_need() {
 fn a_cancel_waits_while_stores_still_arrive() {
     let mut all = Consortium::running();
     let gang = GangId { job: JOB, incarnation: Incarnation(0) };
-    all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+    all.catalog.apply(Command::Gang(gang, Step::Cancel));
     for _ in 0..5 {
         all.pass(30);
         assert_eq!(all.outcome(), None);
@@ -525,7 +524,7 @@ fn a_cancelled_job_that_cannot_save_its_files_says_so() {
     all.pass(1);
     all.cut_off.insert(1);
     let gang = GangId { job: JOB, incarnation: Incarnation(0) };
-    all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+    all.catalog.apply(Command::Gang(gang, Step::Cancel));
     all.pass(LIMIT.as_secs() + 10);
     let ending = all.catalog.job(JOB).unwrap().ending.clone().unwrap();
     assert_eq!(
@@ -540,7 +539,7 @@ fn a_cancelled_job_saves_its_files_first_even_if_a_site_is_away_for_a_while() {
         let (mut all, gang) =
             (Consortium::running(), GangId { job: JOB, incarnation: Incarnation(0) });
         all.cut_off.extend(is_cut_off.then_some(1));
-        all.catalog.apply(Command::Gang(gang, Step::Cancel(Default::default())));
+        all.catalog.apply(Command::Gang(gang, Step::Cancel));
         all.pass(LIMIT.as_secs() - 5);
         all.cut_off.clear();
         (0..2).for_each(|site| all.set_status(site, |it| it.stopped = true));

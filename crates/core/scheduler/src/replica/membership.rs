@@ -5,11 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_catalog::{Command, Entry};
-use gridspan_model::{
-    Peer, Role, Time,
-    job::JobSpec,
-    version::{InForce, ProtocolVersion},
-};
+use gridspan_model::{Peer, Role, Time, job::JobSpec, version::ProtocolVersion};
 
 use super::{Replica, operations::cancellation};
 
@@ -38,7 +34,7 @@ impl Replica {
             let peers = membership.members.iter().map(|member| member.peer);
             let users =
                 peers.filter(|&peer| peer.role == Role::User && !membership.is_revoked(peer));
-            let version = InForce(ProtocolVersion::OLDEST_PEER);
+            let version = ProtocolVersion::NEWEST;
             let command = Command::TakeOverAt(version, users.map(Peer::user).collect());
             lead.has_proposed_takeover = self.log.propose(&command).is_some();
         }

@@ -1,17 +1,12 @@
 //! Operators' requests about all users' jobs.
 //!
 //! Any site's operator may see the queue, and cancel or remove the jobs of that site's users. The
-//! authority's may do so to any job, and alone sets allowances and the version, since they hold at every site.
+//! authority's may do so to any job, and alone sets allowances, since they hold at every site.
 
 use std::collections::BTreeMap;
 
 use gridspan_catalog::{Catalog, Command, Entry};
-use gridspan_model::{
-    JobId, Peer, Role, User,
-    job::JobSpec,
-    status::Progress,
-    version::{InForce, ProtocolVersion, Requires},
-};
+use gridspan_model::{JobId, Peer, Role, User, job::JobSpec, status::Progress};
 use gridspan_protocol::{
     gang::{GangId, Step},
     request::{Operation, Queue, QueuedJob, Response},
@@ -73,7 +68,7 @@ pub fn advance(
             let is_meant = |number: JobId, Entry { spec, gang, ending, .. }: &Entry| {
                 ending.is_none()
                     && is_named(number, spec, *user, job, *before)
-                    && !*gang.is_cancelled
+                    && !gang.is_cancelled
             };
             let jobs =
                 || catalog.jobs().filter(|&(job, it)| is_meant(job, it) && has_say(&it.spec));
@@ -83,16 +78,6 @@ pub fn advance(
                 None => Next::Respond(list(known, catalog, is_meant)),
             }
         }
-        Operation::RaiseVersion(_) if !is_authority => {
-            refuse("only the authority's operator may raise the consortium's version")
-        }
-        &Operation::RaiseVersion(version) if version > ProtocolVersion::NEWEST => {
-            refuse(&format!("{} leads, and does not know version {version}", known.me))
-        }
-        &Operation::RaiseVersion(version) if version > catalog.version() => {
-            Next::Propose(Command::RaiseVersion(InForce(version)))
-        }
-        Operation::RaiseVersion(_) => Next::Respond(Response::Confirmed),
         Operation::Allow { .. } if !is_authority => {
             refuse("only the authority's operator may set weights and cap priorities")
         }
@@ -116,12 +101,12 @@ pub fn cancellation<'a>(
     why: String,
 ) -> Option<Command> {
     let mut others = Vec::new();
-    for (job, entry) in jobs.filter(|(_, entry)| !*entry.gang.is_cancelled) {
+    for (job, entry) in jobs.filter(|(_, entry)| !entry.gang.is_cancelled) {
         let Some(incarnation) = entry.running_in_folder() else {
             others.push((job, entry));
             continue;
         };
-        let step = Step::CancelWithNote(Requires, why);
+        let step = Step::CancelWithNote(why);
         return Some(Command::Gang(GangId { job, incarnation }, step));
     }
     others.truncate(CANCELLED_AT_ONCE);

@@ -16,7 +16,6 @@ use gridspan_model::{
     Digest, FileId, JobId, Peer, Role, Site, Time,
     job::{Blob, JobSpec, NamedFile, Origin, Work},
     status::{JobRecord, Outcome},
-    version::Requires,
 };
 use gridspan_protocol::{
     carried::{Carried, MOST_CARRIED_BYTES},
@@ -26,7 +25,7 @@ use gridspan_protocol::{
     recovery::{Resumption, Verified},
     request::{
         FILE_IS_GONE, MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING,
-        different_job, objection_to_version,
+        different_job,
     },
     series::Series,
 };
@@ -235,9 +234,6 @@ impl Pass<'_> {
     }
 
     fn begin(&mut self, open: &Open) -> Step {
-        if let Some(why) = objection_to_version(&open.request, self.catalog().version()) {
-            return Step::End(Response::Rejected(why));
-        }
         // Her gateway may not have heard. Or she has joined again, which this replica will soon hear.
         if open.user.role == Role::User
             && self.known.membership.is_some_and(|known| known.is_revoked(open.user))
@@ -400,7 +396,7 @@ impl Pass<'_> {
                 Step::End(Response::Outputs(outputs.unwrap_or_default()))
             }
             (Request::Changes(_), true) => {
-                let changes = self.catalog().job(job).map(|entry| entry.gang.changes.0.clone());
+                let changes = self.catalog().job(job).map(|entry| entry.gang.changes.clone());
                 Step::End(Response::Changes(changes.unwrap_or_default()))
             }
             (Request::Reads(_), _) => {
@@ -458,11 +454,12 @@ impl Pass<'_> {
     fn cancel(&mut self, job: JobId) -> Step {
         let entry = self.catalog().job(job).expect("it has a name");
         match entry.running_in_folder() {
-            Some(_) if *entry.gang.is_cancelled => {
+            Some(_) if entry.gang.is_cancelled => {
                 Step::End(self.known.job(self.catalog(), job, false))
             }
-            Some(incarnation) => self
-                .propose(Command::Gang(GangId { job, incarnation }, gang::Step::Cancel(Requires))),
+            Some(incarnation) => {
+                self.propose(Command::Gang(GangId { job, incarnation }, gang::Step::Cancel))
+            }
             None => {
                 let job_record = self.known.scheduler.job_record(job).cloned();
                 let progress = || self.known.unstarted_progress(entry);

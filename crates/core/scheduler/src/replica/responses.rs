@@ -89,7 +89,6 @@ impl LeaderView<'_> {
         jobs.reverse();
         Response::Cluster(Box::new(ClusterStatus {
             scheduler: self.me,
-            version: catalog.version(),
             node_counts: catalog
                 .leaderships()
                 .map(|it| (it.gateway.site, self.scheduler.node_counts(it.gateway)))

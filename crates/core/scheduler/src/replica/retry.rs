@@ -92,14 +92,14 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
 }
 
 fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
-    if *now.survey.has_no_input && earlier.survey.input_chunks() != now.survey.input_chunks() {
+    if now.survey.has_no_input && earlier.survey.input_chunks() != now.survey.input_chunks() {
         return Some("its --tasks differs".into());
     }
     if earlier.survey.subset != now.survey.subset {
         return Some("its --chunks or its input differs".into());
     }
     // Tasks are the same from whichever site they are submitted.
-    let are_tasks = *earlier.survey.has_no_input && *now.survey.has_no_input;
+    let are_tasks = earlier.survey.has_no_input && now.survey.has_no_input;
     if earlier.survey.manifest != now.survey.manifest && !are_tasks {
         return Some("its input or --split differs, or an input file has changed".into());
     }
@@ -147,7 +147,7 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
     // An earlier build's job lacks it, though its command was the same.
     now.counts_restarts_anew = earlier.counts_restarts_anew;
     // Hosts come and go, and their exports with them.
-    if let (Some(now), Some(earlier)) = (&mut *now.folder, &*earlier.folder) {
+    if let (Some(now), Some(earlier)) = (&mut now.folder, &earlier.folder) {
         now.exports.clone_from(&earlier.exports);
         now.software.clone_from(&earlier.software);
         now.home.clone_from(&earlier.home);
@@ -185,7 +185,7 @@ mod tests {
             };
             spec("stage:s", |work| {
                 work.chain.keeping = Some(keeping);
-                *work.acceptance.allowed.untraced = is_new;
+                work.acceptance.allowed.untraced = is_new;
             })
         };
         assert_eq!(difference(&stage(false).work, &stage(true).work), None);

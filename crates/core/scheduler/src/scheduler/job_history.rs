@@ -9,7 +9,6 @@ use gridspan_model::{
         JobRecord, LinkSample, MemoryUse, Note, NoteKind, Progress, Sample, SiteProgress,
         SiteSample, SlowChunk,
     },
-    version::Since,
 };
 use gridspan_protocol::{gang::Availability, message::JobReport};
 
@@ -89,12 +88,12 @@ impl JobHistory {
         let JobReport { memory, idle_slots, has_files, .. } = *report;
         self.readings.insert(site, Reading { memory, idle_slots, has_files });
         // A site's new leader knows only the chunks that it has seen end.
-        let slowest = self.job_record.slowest.0.entry(site).or_default();
+        let slowest = self.job_record.slowest.entry(site).or_default();
         for (chunk, ago) in std::mem::take(&mut report.slowest) {
             chunk.rank(at_s - ago.as_secs_f64(), slowest);
         }
         let lagging = report.stragglers.iter().map(|it| it.chunk).take(SlowChunk::NAMED);
-        self.job_record.lagging.0.insert(site, lagging.collect());
+        self.job_record.lagging.insert(site, lagging.collect());
         for (kind, text) in std::mem::take(&mut report.notes) {
             self.note(at_s, Some(site), kind, text);
         }
@@ -160,16 +159,7 @@ fn sample(view: View, progress: &Progress, readings: &BTreeMap<Site, Reading>) -
         |&SiteProgress { site, chunks, planned, busy_slots, slots, .. }| {
             let Reading { memory, idle_slots, has_files } =
                 readings.get(&site).copied().unwrap_or_default();
-            SiteSample {
-                site,
-                chunks,
-                planned,
-                busy_slots,
-                memory: Since(memory),
-                slots,
-                idle_slots,
-                has_files,
-            }
+            SiteSample { site, chunks, planned, busy_slots, memory, slots, idle_slots, has_files }
         },
     );
     let links = view.network.links.iter().map(|link| LinkSample {

@@ -450,7 +450,6 @@ impl Scheduler {
             lineage: Vec::new(),
             policy_facts: self.policies.facts_for(view.catalog, gateway, &jobs),
             serial: self.serial,
-            version: view.catalog.version(),
             leadership,
             jobs,
             gangs: self.gangs.directives(view.catalog, gateway),

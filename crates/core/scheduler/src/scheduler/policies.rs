@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridspan_catalog::{Catalog, Command, tuning::SLOW_ROUND};
-use gridspan_model::{
-    Capacity, JobId, Peer, Site, Time, User, policy::Edition, version::ProtocolVersion,
-};
+use gridspan_model::{Capacity, JobId, Peer, Site, Time, User, policy::Edition};
 use gridspan_protocol::{
     message::{JobDirective, Report},
     site::PolicyFacts,
@@ -36,8 +34,7 @@ impl Policies {
             editions.filter(|&(site, edition)| Some(edition) > catalog.policy_edition(site)),
         );
         let is_due = self.proposed_at.is_none_or(|at| now - at >= SLOW_ROUND);
-        let may_be_logged = catalog.version() >= ProtocolVersion(6);
-        (is_due && may_be_logged && !unlogged.is_empty()).then(|| {
+        (is_due && !unlogged.is_empty()).then(|| {
             self.proposed_at = Some(now);
             Command::NotePolicies(unlogged)
         })

@@ -11,8 +11,7 @@ use gridspan_catalog::{
     tuning::{ANSWER_TIME, LONG_WAIT, REPORT_TIMEOUT, SLOW_ROUND},
 };
 use gridspan_model::{
-    Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec,
-    planted::Bug, version::Requires,
+    Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec, planted::Bug,
 };
 use gridspan_protocol::message::{Leadership, Report, Serial};
 
@@ -127,7 +126,7 @@ impl Sites {
         let is_due = self.counted_at.is_none_or(|at| now - at >= SLOW_ROUND);
         (is_due && !grown.is_empty()).then(|| {
             self.counted_at = Some(now);
-            Command::CountNodes(Requires, grown)
+            Command::CountNodes(grown)
         })
     }
 

@@ -109,7 +109,7 @@ impl ScheduledJob {
 
     fn serving_sites(&self) -> impl Iterator<Item = Site> {
         let survey = &self.work.survey;
-        let inputs = survey.stretches.iter().filter(|_| !*survey.has_no_input);
+        let inputs = survey.stretches.iter().filter(|_| !survey.has_no_input);
         let files = self.work.files.iter().map(|file| self.work.origin_of(file));
         inputs.map(|stretch| stretch.site).chain(files)
     }

@@ -30,7 +30,6 @@ use context::SiteContext;
 use gridspan_catalog::{bounds::Bounded, message::Message, tuning::ROUND};
 use gridspan_model::{
     Chunk, ChunkSet, HostId, JobId, NodeId, Peer, Role, Site, Time, job::JobSpec, policy::Terms,
-    version::ProtocolVersion,
 };
 use gridspan_protocol::{
     gang,
@@ -59,7 +58,6 @@ pub struct Gateway {
     applied: Serial,
     /// The descriptions in directives that were overtaken, as a large one is by the next small one.
     overtaken: BTreeMap<JobId, Arc<JobSpec>>,
-    version: Option<ProtocolVersion>,
     next_report: Time,
     leader: Option<Leader>,
     site_agent: SiteAgent,
@@ -83,7 +81,6 @@ impl Gateway {
             voters: Vec::new(),
             applied: Serial::default(),
             overtaken: BTreeMap::new(),
-            version: None,
             next_report: Time::default(),
             leader: None,
             site_agent: SiteAgent::default(),
@@ -102,11 +99,6 @@ impl Gateway {
     /// The replicas that vote, or none until a scheduler has named them.
     pub fn voters(&self) -> &[Peer] {
         &self.voters
-    }
-
-    /// The consortium's version, once a scheduler has given it.
-    pub fn version(&self) -> Option<ProtocolVersion> {
-        self.version
     }
 
     pub fn leader_of(&self, site: Site) -> Option<Peer> {
@@ -258,7 +250,6 @@ impl Gateway {
         }
         self.applied = directive.serial;
         self.voters.clone_from(&directive.voters);
-        self.version = Some(directive.version);
         self.site.leaders.clone_from(&directive.leaders);
         self.site.reducers.clone_from(&directive.reducers);
         let epoch = directive.leadership.filter(|r| r.gateway == self.site.me).map(|r| r.epoch);

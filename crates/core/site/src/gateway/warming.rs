@@ -91,7 +91,7 @@ impl Warmer {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::{Needs, Peer, Role, version::ProtocolVersion};
+    use gridspan_model::{Needs, Peer, Role};
 
     use super::*;
 
@@ -110,7 +110,6 @@ mod tests {
             open: Vec::new(),
             jobs: Vec::new(),
             gangs: Vec::new(),
-            version: ProtocolVersion(1),
             voters: Vec::new(),
         };
         for is_cleared in [false, true] {

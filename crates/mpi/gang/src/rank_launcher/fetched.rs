@@ -81,7 +81,7 @@ pub async fn require_users_files(launcher: &RankLauncher) -> Result<()> {
     for (path, pin) in work.pins.iter().filter(|(path, _)| path.is_absolute()) {
         let Ok(found) = launcher.view()?.resolve(path) else { continue };
         let Ok(metadata) = found.metadata() else { continue };
-        if *pin.is_indirect && launcher.view()?.may_write(&found) {
+        if pin.is_indirect && launcher.view()?.may_write(&found) {
             continue;
         }
         // Ranks on other nodes may be writing to it already.

@@ -73,7 +73,7 @@ impl Workspace {
         policy.counted.push(launcher.scratch.root().into());
         policy.writable.push(launcher.scratch.root().into());
         let mut in_place = None;
-        let sandbox = match (&*work.folder, &work.in_place) {
+        let sandbox = match (&work.folder, &work.in_place) {
             (Some(folder), _) if folder.is_copied() => {
                 Folder::copy_for_ranks(launcher, &mut policy).await?;
                 Sandbox::start(&policy).await?
@@ -153,7 +153,7 @@ impl Workspace {
         command.program = path.clone().into();
         // The node reads what ranks write as its owner.
         command.umask = work.umask.map(|mask| mask & 0o077);
-        command.stack_bytes = *work.stack_bytes;
+        command.stack_bytes = work.stack_bytes;
         command.arguments = words.iter().map(Into::into).collect();
         command.envs(work.programs.get(program).into_iter().flat_map(|it| it.environment.clone()));
         command

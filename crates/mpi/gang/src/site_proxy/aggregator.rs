@@ -153,7 +153,7 @@ impl<'a> Aggregator<'a> {
                 self.status.taken = self.taken.values().copied().min();
             }
             FromRankLauncher::Listed(FileSet::Printed, strays) => {
-                self.strays.scratch_sizes.extend(strays.scratch_sizes.0);
+                self.strays.scratch_sizes.extend(strays.scratch_sizes);
                 // One node's are enough for the log.
                 if !strays.lost.is_empty() {
                     self.strays.lost = strays.lost;

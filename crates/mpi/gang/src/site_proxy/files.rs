@@ -115,7 +115,7 @@ pub async fn list(proxy: Arc<SiteProxy>, file_set: FileSet, mut contents: Conten
         return proxy.fail(why);
     }
     match folder::list(&proxy, file_set, &mut contents).await {
-        Ok(changes) => contents.changes.0 = changes,
+        Ok(changes) => contents.changes = changes,
         Err(error) => {
             let why = format!("{} cannot save the ranks' files: {error}", proxy.me());
             return proxy.note(Event::Lost(why));

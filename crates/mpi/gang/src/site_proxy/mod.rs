@@ -141,7 +141,7 @@ impl SiteProxies {
             GangCall::Fences
             | GangCall::Join(_)
             | GangCall::Blocks
-            | GangCall::Folder(_)
+            | GangCall::Folder
             | GangCall::Cut => within(INTER_SITE_STALL, self.wait_for(gang)).await?,
             GangCall::Tunnel(_) => self.get(gang).ok_or(io::ErrorKind::PermissionDenied)?,
         };
@@ -150,7 +150,7 @@ impl SiteProxies {
                 GangCall::Join(node) => rank_launchers::serve(&proxy, node, stream).await,
                 GangCall::Tunnel(request) => tunnel::deliver(&proxy, caller, request, stream).await,
                 GangCall::Blocks => proxy.base.serve_site(caller, stream).await,
-                GangCall::Folder(_) => folder::serve_site(&proxy, caller, stream).await,
+                GangCall::Folder => folder::serve_site(&proxy, caller, stream).await,
                 GangCall::Cut => cuts::serve(&proxy, caller, stream).await,
                 _ => fences::receive(&proxy, caller, stream).await,
             }

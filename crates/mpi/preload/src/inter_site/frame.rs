@@ -120,4 +120,4 @@ impl Frame {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(collectives, Free: Header);
+gridspan_schema::keep!(collectives, Sent: Header);

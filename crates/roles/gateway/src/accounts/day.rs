@@ -127,7 +127,7 @@ impl Day {
 mod tests {
     use super::*;
 
-    gridspan_schema::keep!(accounts, Versioned: Day, gridspan_protocol::usage::Attempt);
+    gridspan_schema::keep!(accounts, Free: Day, gridspan_protocol::usage::Attempt);
 
     fn used(quarter: u32, time: u64, bytes: u64) -> (User, Quarter, Amounts) {
         let amounts =

@@ -52,7 +52,7 @@ async fn find(context: &Context, job: &GatewayJob) -> Option<Finding> {
     let finding = if unmatched.is_empty() { Finding::HasAll } else { Finding::LacksSome };
     let mut answers = BTreeMap::new();
     loop {
-        let mut report = Report::of_differences(&unmatched, &found, *job.work.kernel.warm);
+        let mut report = Report::of_differences(&unmatched, &found, job.work.kernel.warm);
         if report.uses.is_empty() {
             return Some(finding);
         }

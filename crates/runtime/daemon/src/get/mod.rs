@@ -79,4 +79,4 @@ impl From<SourceFault> for Refusal {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(reading, Free: Response);
+gridspan_schema::keep!(reading, Sent: Response);

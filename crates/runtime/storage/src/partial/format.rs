@@ -294,4 +294,4 @@ pub fn encode_index(
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(partial_index, Versioned: Index);
+gridspan_schema::keep!(partial_index, Free: Index);

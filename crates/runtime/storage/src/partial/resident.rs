@@ -202,4 +202,4 @@ impl Encoded {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(partial_layout, Free: Layout);
+gridspan_schema::keep!(partial_layout, Sent: Layout);

@@ -1,4 +1,4 @@
-//! The live connections and who is on each, so that those of a revoked or outdated peer can be ended.
+//! The live connections and who is on each, so that those of a revoked peer can be ended.
 
 use std::{
     collections::HashMap,
@@ -9,7 +9,6 @@ use std::{
     task::{Context, Poll},
 };
 
-use gridspan_model::{Peer, version::ProtocolVersion};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
@@ -25,7 +24,6 @@ pub struct Connections(Arc<Mutex<HashMap<RawFd, Connection>>>);
 /// Who is at the other end.
 pub struct Connection {
     pub holder: Holder,
-    pub version: ProtocolVersion,
     /// A node's key, if none of its sponsors had retired when it connected.
     pub trusted_key: Option<PublicKey>,
 }
@@ -42,18 +40,13 @@ impl Connections {
         socket.listed_in = Some(self.clone());
     }
 
-    /// Who is on the connections that agreed on an older version than this.
-    pub fn older_than(&self, version: ProtocolVersion) -> Vec<Peer> {
-        self.0.lock().values().filter(|it| it.version < version).map(|it| it.holder.peer).collect()
-    }
-
     pub fn has_trusted(&self, key: &PublicKey) -> bool {
         self.0.lock().values().any(|it| it.trusted_key.as_ref() == Some(key))
     }
 
-    pub fn close_those(&self, why: &str, is_unwelcome: impl Fn(&Holder, ProtocolVersion) -> bool) {
-        self.0.lock().retain(|&socket, Connection { holder, version, .. }| {
-            if !is_unwelcome(holder, *version) {
+    pub fn close_those(&self, why: &str, is_unwelcome: impl Fn(&Holder) -> bool) {
+        self.0.lock().retain(|&socket, Connection { holder, .. }| {
+            if !is_unwelcome(holder) {
                 return true;
             }
             tracing::warn!(peer = %holder.peer, "ending a connection: {why}");

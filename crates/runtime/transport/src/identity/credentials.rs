@@ -1,7 +1,6 @@
 //! A member's key, certificate and membership. The last two change while it runs, in all clones.
 
 use std::{
-    collections::BTreeSet,
     fmt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -11,7 +10,6 @@ use std::{
 use gridspan_model::{
     Peer, Role,
     membership::{Member, SiteRecord, Version},
-    version::ProtocolVersion,
 };
 use parking_lot::{Mutex, RwLock};
 use rustls::{ClientConfig, ServerConfig};
@@ -52,8 +50,6 @@ struct Shared {
     /// Keeps an older membership from being written over a newer one.
     adopting: Mutex<()>,
     connections: Connections,
-    /// The consortium's, once this member has heard it.
-    version: Mutex<Option<ProtocolVersion>>,
 }
 
 struct Certified {
@@ -74,7 +70,6 @@ impl Credentials {
             membership: Default::default(),
             adopting: Mutex::default(),
             connections: Connections::default(),
-            version: Mutex::default(),
         };
         Ok(Self { peer, home: None, shared: Arc::new(shared) })
     }
@@ -288,7 +283,7 @@ impl Credentials {
         let earlier = std::mem::replace(&mut *self.shared.verifier.0.write(), trust);
         self.shared.membership.send_replace(Some(membership.clone()));
         let has_new_root = earlier.root != membership.trust().root;
-        let is_revoked = |holder: &Holder, _| {
+        let is_revoked = |holder: &Holder| {
             holder.objection(&membership).is_some()
                 || membership.is_barred_at(self.peer.site, holder)
                 || (has_new_root && !membership.trust().pins(holder))
@@ -321,45 +316,9 @@ impl Credentials {
         self.peer.role != Role::Gateway && self.membership().is_some_and(has_left)
     }
 
-    /// The consortium's version, if this member has heard it.
-    pub fn version(&self) -> Option<ProtocolVersion> {
-        *self.shared.version.lock()
-    }
-
-    /// From now on, daemons that do not speak the consortium's version are refused.
-    pub fn adopt_version(&self, version: ProtocolVersion) {
-        if self.shared.version.lock().replace(version) != Some(version) {
-            let is_too_old = |holder: &Holder, spoken| self.check_version(holder, spoken).is_err();
-            self.shared.connections.close_those("its release is too old", is_too_old);
-        }
-    }
-
-    /// The daemons that are connected to this one, and run an older release.
-    pub fn older_daemons(&self) -> BTreeSet<Peer> {
-        let all = self.shared.connections.older_than(ProtocolVersion::NEWEST);
-        all.into_iter().filter(|peer| peer.role != Role::User).collect()
-    }
-
-    /// A user's older client is welcome, since it holds nothing that others wait for.
-    fn check_version(&self, holder: &Holder, spoken: ProtocolVersion) -> Result<(), String> {
-        match self.version().filter(|&it| it > spoken && holder.peer.role != Role::User) {
-            Some(version) => Err(format!(
-                "the consortium is at version {version}, and {} speaks only {spoken}: upgrade it",
-                holder.peer
-            )),
-            None => Ok(()),
-        }
-    }
-
     /// Lists the socket only if the holder is welcome, so that a refusal can still be sent. The
     /// second check catches a revocation that came in between.
-    pub(crate) fn register(
-        &self,
-        socket: &mut Socket,
-        chain: Chain,
-        version: ProtocolVersion,
-    ) -> Result<Peer, String> {
-        self.check_version(&chain.holder, version)?;
+    pub(crate) fn register(&self, socket: &mut Socket, chain: Chain) -> Result<Peer, String> {
         self.check_chain(&chain)?;
         let holder = chain.holder.clone();
         let has_none_retired = |known: Arc<SignedMembership>| {
@@ -368,8 +327,8 @@ impl Credentials {
         let is_trusted =
             holder.peer.role == Role::Node && self.membership().is_some_and(has_none_retired);
         let trusted_key = is_trusted.then(|| chain.key().clone());
-        self.shared.connections.list(socket, Connection { holder, version, trusted_key });
-        self.check_version(&chain.holder, version).and_then(|()| self.check_holder(&chain.holder))
+        self.shared.connections.list(socket, Connection { holder, trusted_key });
+        self.check_holder(&chain.holder)
     }
 
     pub(crate) fn client(&self, protocol: Protocol) -> Arc<ClientConfig> {

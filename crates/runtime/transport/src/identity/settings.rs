@@ -52,8 +52,7 @@ impl Settings {
                 .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
-            server.alpn_protocols =
-                protocols.iter().flat_map(|protocol| protocol.names()).collect();
+            server.alpn_protocols = protocols.iter().map(|protocol| protocol.name()).collect();
             Ok::<_, rustls::Error>(Arc::new(server))
         };
         Ok(Self {
@@ -181,7 +180,7 @@ fn client(
 }
 
 fn speaking(mut client: ClientConfig, protocol: Protocol) -> Arc<ClientConfig> {
-    client.alpn_protocols = protocol.names().collect();
+    client.alpn_protocols = vec![protocol.name()];
     Arc::new(client)
 }
 

@@ -275,4 +275,4 @@ impl Overlay {
 }
 
 #[cfg(test)]
-gridspan_schema::keep!(overlay_hello, Free: Hello);
+gridspan_schema::keep!(overlay_hello, Sent: Hello);

@@ -22,14 +22,13 @@ async fn assert_refused(credentials: &Credentials, gateway: &mut Member) {
     assert!(gateway.inbox.streams.is_empty());
 }
 
-/// Speaks TLS by hand with the files in `home`, says a valid hello, and tells whether any answer
-/// came.
-async fn gets_an_answer(
+/// Speaks TLS by hand with the files in `home`.
+async fn shake_hands(
     home: &Path,
     shows_certificate: bool,
-    protocol: &str,
+    protocol: String,
     address: &str,
-) -> bool {
+) -> std::io::Result<tokio_rustls::client::TlsStream<TcpStream>> {
     let certificate = |name| CertificateDer::from_pem_file(home.join(name)).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(certificate("authority.pem")).unwrap();
@@ -41,11 +40,22 @@ async fn gets_an_answer(
     } else {
         builder.with_no_client_auth()
     };
-    config.alpn_protocols = vec![format!("{protocol}/{}", ProtocolVersion::NEWEST).into()];
+    config.alpn_protocols = vec![protocol.into()];
     let (name, stream) =
         ("any.gridspan.internal".try_into().unwrap(), TcpStream::connect(address).await);
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-    let mut tls = connector.connect(name, stream.unwrap()).await.unwrap();
+    connector.connect(name, stream.unwrap()).await
+}
+
+/// Says a valid hello, and tells whether any answer came.
+async fn gets_an_answer(
+    home: &Path,
+    shows_certificate: bool,
+    protocol: &str,
+    address: &str,
+) -> bool {
+    let protocol = format!("{protocol}/{}", ProtocolVersion::NEWEST);
+    let mut tls = shake_hands(home, shows_certificate, protocol, address).await.unwrap();
     let _ = gridspan_transport::wire::write(
         &mut tls,
         &Hello { incarnation: 1, session: 1, lane: false, address: "" },
@@ -133,5 +143,24 @@ async fn a_caller_needs_a_certificate_and_for_the_overlay_the_right_role() {
         world.credentials(who).save(folder.path()).unwrap();
         let answered = gets_an_answer(folder.path(), shows_certificate, protocol, &address).await;
         assert_eq!(answered, admitted, "{who} on {protocol}, certificate: {shows_certificate}");
+    }
+}
+
+/// Every release explains this alert as "no version of the protocol in common".
+#[tokio::test]
+async fn every_other_release_is_refused_in_the_handshake() {
+    let world = World::new("a", &[]).await;
+    let gateway = world.start("a/gateway/g0").await;
+    let address = gateway.fabric.local_address();
+    let folder = tempfile::tempdir().unwrap();
+    world.home("a/user/ada").save(folder.path()).unwrap();
+    for protocol in ["gridspan", "gridspan-overlay", "gridspan-join"] {
+        for version in ProtocolVersion::FIRST.0..=ProtocolVersion::NEWEST.0 + 1 {
+            let name = format!("{protocol}/{version}");
+            let refusal = shake_hands(folder.path(), true, name, &address).await.err();
+            let is_told_why =
+                refusal.is_some_and(|why| why.to_string().contains("NoApplicationProtocol"));
+            assert_eq!(is_told_why, version != ProtocolVersion::NEWEST.0, "{protocol}/{version}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Absurd figures from a peer.
 
-use gridspan_model::{Epoch, JobId, version::ProtocolVersion};
+use gridspan_model::{Epoch, JobId};
 use gridspan_protocol::message::{Directive, JobDirective, JobReport, Leadership, Report};
 use gridspan_site::gateway::{self, Gateway};
 
@@ -52,7 +52,6 @@ fn an_order_for_an_impossible_job_does_not_stop_a_gateway() {
         leaders: <_>::default(),
         reducers: <_>::default(),
         next_job: JobId(2),
-        version: ProtocolVersion::NEWEST,
         open: vec![JobId(1)],
         jobs: vec![order],
         gangs: Vec::new(),

@@ -7,7 +7,6 @@ use gridspan_model::{
     job::{Cell, NamedFile, Operator, Origin, Program},
     membership::{Member, Revocation, Version},
     status::{JobRecord, Outcome},
-    version::Since,
 };
 use gridspan_protocol::{
     recovery::{Inheritance, Resumption},
@@ -86,7 +85,7 @@ fn a_job_with_another_priority_does_not_attach() {
 fn a_late_copy_of_a_submission_does_not_bring_back_a_removed_job() {
     let mut cluster = Cluster::new();
     let [first, attaching, next] = [1, 2, 3].map(|it| {
-        let submission = Since(Some(SubmissionId(it)));
+        let submission = Some(SubmissionId(it));
         Request::Submit(Arc::new(JobSpec { submission, ..JobSpec::clone(&spec("night", |_| {})) }))
     });
     assert_eq!(job(cluster.call("ada", first.clone())), (1, None));
@@ -348,7 +347,7 @@ fn learnt_costs_follow_a_survey_to_any_program_but_tasks_only_to_their_own() {
     for are_tasks in [false, true] {
         let with = |change: fn(&mut Divisible)| {
             spec("night", |work| {
-                *work.survey.has_no_input = are_tasks;
+                work.survey.has_no_input = are_tasks;
                 change(work);
             })
         };

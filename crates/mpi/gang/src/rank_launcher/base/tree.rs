@@ -7,7 +7,6 @@ use std::{
 };
 
 use futures::FutureExt;
-use gridspan_model::version::Requires;
 use gridspan_protocol::call::{Call, Machine, ReaderKey};
 use gridspan_transport::{Stream, rpc, wire};
 
@@ -46,7 +45,7 @@ async fn join(node: Arc<Node>, mux: Mux, me: Reader) -> Parent {
     let mut channel = mux.open(&ChannelToProxy::Parent(me)).await.ok()?;
     let Reader { address, key } = wire::read::<Option<_>>(&mut channel).await.ok()??;
     let (caller, carry) = rpc::connect(async move {
-        node.services.call(Machine::Node(address), &Call::FolderBlocks(Requires, key)).await
+        node.services.call(Machine::Node(address), &Call::FolderBlocks(key)).await
     });
     tokio::spawn(carry);
     Some(caller)

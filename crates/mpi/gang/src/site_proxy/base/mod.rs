@@ -87,7 +87,7 @@ struct Running {
 /// What was read in an `earlier` incarnation stays pinned, and can be read again without the origin.
 pub fn start(proxy: &Arc<SiteProxy>, earlier: Option<&SiteProxy>) {
     let (launch, services, files) = (&proxy.launch, &proxy.services, proxy.base.files.clone());
-    let Some(folder) = launch.work.folder.0.clone() else { return };
+    let Some(folder) = launch.work.folder.clone() else { return };
     lock(&files).extend(earlier.into_iter().flat_map(|it| lock(&it.base.files).clone()));
     // Blocks that may not be relayed are not, whatever the job's other streams do.
     let sites = launch.parts.iter().map(|part| part.gateway.site).collect();

@@ -20,9 +20,7 @@ use std::{
 };
 
 use gridspan_folder::{Arming, Change, Clock, Freed, InodeId, Logged, Mirror, RestartFiles, Tree};
-use gridspan_model::{
-    NodeId, Peer, Priority, Route, folder::Modified, mpi::Rank, version::Requires,
-};
+use gridspan_model::{NodeId, Peer, Priority, Route, folder::Modified, mpi::Rank};
 use gridspan_protocol::{
     call::Call,
     gang::{GangCall, Launch, PartSet},
@@ -221,7 +219,7 @@ impl SiteProxy {
         call: FolderCall,
     ) -> io::Result<Stream> {
         let mut stream = self.services.fabric().open(to, priority, Route::Any)?;
-        wire::write(&mut stream, &Call::Gang(self.gang, GangCall::Folder(Requires))).await?;
+        wire::write(&mut stream, &Call::Gang(self.gang, GangCall::Folder)).await?;
         wire::write(&mut stream, &call).await.map(|()| stream)
     }
 }

@@ -141,7 +141,7 @@ pub async fn list(
     file_set: FileSet,
     contents: &mut Contents,
 ) -> io::Result<SavedChanges> {
-    let lost_sizes = std::mem::take(&mut *contents.scratch_sizes);
+    let lost_sizes = std::mem::take(&mut contents.scratch_sizes);
     let Some(folder) = &proxy.folder else { return Ok(SavedChanges::default()) };
     let mut tree = tree_of(proxy, folder, file_set).await;
     let mut scratch_sizes = &lost_sizes | &restart_sizes(contents);
@@ -165,13 +165,13 @@ pub async fn list(
     let is_doubtful = may_be_in(&scratch_sizes) || has_failed_on_a_copy;
     // Restart files come back, so a restart can finish an update that it is making from one of them.
     let is_lasting = may_be_in(&lost_sizes) || is_doubtful && tree.has_lost_an_original();
-    *contents.has_strays = start.tells_of_strays() || is_lasting;
+    contents.has_strays = start.tells_of_strays() || is_lasting;
     // In a copy, every file that has changed seems replaced. So a restart file that is as long
     // keeps the originals only if this checkpoint becomes the result.
     let is_checkpoint = matches!(file_set, FileSet::Checkpoint(_));
     let may_be_restart_file =
         is_checkpoint && is_copied && tree.has_replaced_one_of(&scratch_sizes);
-    *contents.has_strays |= may_be_restart_file && tree.has_replaced_one_of(&lost_sizes);
+    contents.has_strays |= may_be_restart_file && tree.has_replaced_one_of(&lost_sizes);
     let has_strays = contents.tells_of_strays() || is_doubtful || may_be_restart_file;
     let part = |packed, is_last| Submission::Packed { file_set, packed, is_last, has_strays };
     for page in own.chunks(PAGE) {
