@@ -253,6 +253,8 @@ pub struct JobStatus {
     /// No replica has what it saved.
     #[serde(default)]
     pub is_result_lost: bool,
+    /// In the last answer to its owner's wait, if she must compare them and they are few.
+    pub reads: Option<crate::reads::Reads>,
 }
 
 /// The scheduler's view of the replicas, the sites, the links and the jobs.

@@ -127,6 +127,7 @@ impl Scheduler {
                     sharings: 0,
                     forerunners: Vec::new(),
                     is_result_lost: false,
+                    reads: None,
                     job_record: Default::default(),
                 });
                 self.submitted.notify_one();

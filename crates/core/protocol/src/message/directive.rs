@@ -20,6 +20,7 @@ pub struct Directive {
     /// Every job before this one that is not in `open` has ended.
     pub next_job: JobId,
     pub open: Vec<JobId>,
+    /// A small job is left out while its part is as the gateway has confirmed it.
     pub jobs: Vec<JobDirective>,
     pub gangs: Vec<gang::GangDirective>,
     /// The replicas on which a file must be saved.
@@ -44,7 +45,7 @@ pub struct Leadership {
 }
 
 /// A site's part in one job.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct JobDirective {
     pub job: JobId,
     /// The job has ended without a result: stop its kernels, and upload what is finished.
@@ -117,7 +118,7 @@ impl Default for Entitlement {
 }
 
 /// The unsaved chunks that have been preempted, by how often.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Preempted {
     pub once: ChunkSet,
     /// These are not preempted again.

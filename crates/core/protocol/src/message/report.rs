@@ -31,6 +31,8 @@ pub struct Report {
     pub gangs: gang::Report,
     /// The gateway's budget for jobs' files and chunks, if it has one.
     pub disk_bytes: Option<u64>,
+    /// Between two whole reports: `jobs` has only those whose news should not wait for the next.
+    pub is_partial: bool,
 }
 
 /// A site's progress in one job.

@@ -17,7 +17,7 @@ pub struct OutputDigest {
 }
 
 /// Where the comparisons stand, for one site.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Comparisons {
     /// The chunks that have one output, and need a second.
     pub open: ChunkSet,

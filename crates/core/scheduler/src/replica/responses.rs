@@ -66,6 +66,7 @@ impl LeaderView<'_> {
             sharings: entry.sharings,
             carried,
             is_result_lost: result.is_some_and(|blob| self.scrubber.is_lost(&blob)),
+            reads: None,
         }))
     }
 
