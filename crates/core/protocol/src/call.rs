@@ -172,7 +172,12 @@ pub enum Call {
     /// Asks a gateway for the chunks in a file that its site holds. Answered in bulk with a
     /// `Result<(Divided, Vec<Digest>), ApiError>`.
     DivideHeld { whole: Read, split: Split, hashes_chunks: bool },
-    /// Hands the site's leader a chunk's output to keep. Its bytes follow, and are answered with a
+    /// Asks the leader which gateway is to be handed an output to keep. Answered with a `Peer`.
+    PlaceOutput(Blob),
+    /// That gateway asks the leader what to do with it. Answered with an
+    /// `Option<Result<KeepingOrder, SourceFault>>`.
+    KeepingOrder { job: JobId, chunk: Chunk },
+    /// Hands a gateway of the site a chunk's output to keep. Its bytes follow, and are answered with a
     /// `Result<Receipt, SourceFault>`.
     Keep { job: JobId, chunk: Chunk, output: Blob },
     /// The same for another site that holds a stage. Answered with a `Result<(), SourceFault>`.
@@ -192,6 +197,9 @@ pub enum Call {
     /// Asks the keeper of the caller's own host to bring tiles there. Answered within seconds with a
     /// `bool`: whether all have come.
     HoldTiles(TileList),
+    /// A gateway is about to read a block of a cropped file for its site. The leader answers with an
+    /// [`OnTouch`](gridspan_model::export::OnTouch), is told what was found, and says whether it may be used.
+    ReadBlock { job: JobId, file: FileId, block: gridspan_model::blocks::Block },
     /// Asks what was done while a job ran.
     Activity(crate::activity::Subject, crate::activity::Query),
 }
@@ -236,6 +244,18 @@ pub struct Hold {
     pub is_again: bool,
 }
 
+/// What a gateway needs to know to keep one chunk's output.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepingOrder {
+    pub user: gridspan_model::User,
+    pub keeping: Keeping,
+    /// How it may travel to the other sites that hold a stage.
+    pub route: Route,
+    /// The chunk's number and the path, for its receipt.
+    pub number: u64,
+    pub path: String,
+}
+
 /// A host that is fetching a job's files.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HostPlace {
@@ -252,6 +272,8 @@ pub struct Carriage {
     /// Those that may have it. Empty for any, even one that joins while the job runs.
     pub sites: BTreeSet<Site>,
     pub route: Route,
+    /// For a cropped file, at the site where it begins.
+    pub array: Option<crate::tiles::ArraySource>,
 }
 
 /// How a fetched chunk reached a gateway: from a cache or over the links, and how compressed.
@@ -353,8 +375,10 @@ impl Call {
             (Self::TileSources { .. }, Node, Gateway) | (Self::HoldTiles(_), Node, Node) => {
                 is_same_site
             }
+            (Self::ReadBlock { .. }, Gateway, Gateway) => is_same_site,
             (Self::KeepLog { .. }, Node, Gateway) => is_same_site,
-            (Self::Keep { .. }, Node, Gateway) => is_same_site,
+            (Self::Keep { .. } | Self::PlaceOutput(_), Node, Gateway) => is_same_site,
+            (Self::KeepingOrder { .. }, Gateway, Gateway) => is_same_site,
             (Self::KeepCopy { .. }, Gateway, Gateway) => true,
             (Self::DivideHeld { .. }, Gateway | Replica, Gateway) => true,
             (Self::ChunkLogs { .. }, Gateway, Gateway) => true,

@@ -208,6 +208,8 @@ pub enum HostQuery {
     Hash(SiteFile),
     /// Answered in bulk with the `Digest` of each chunk.
     HashChunks(Segment),
+    /// The same of each of these blocks, as a node of the file's own BLAKE3 tree.
+    HashBlocks(SiteFile, gridspan_model::blocks::Blocks),
     /// The same of each tile.
     HashTiles(SiteFile, Tiling),
     /// The same, from a thread of the lowest priority.

@@ -77,7 +77,9 @@ impl BlobName {
             (Self::File { from: None, .. }, Gateway, Gateway) => true,
             (Self::File { from: None, .. }, Gateway | Node, Gateway | Node) => is_same_site,
             (Self::File { .. }, Gateway, Gateway) => is_same_site,
-            (Self::Tiles(_), Node, Gateway | Node) => is_same_site,
+            (Self::Tiles(_), Node, Gateway | Node) | (Self::Tiles(_), Gateway, Gateway) => {
+                is_same_site
+            }
             (Self::Chunk(_), Node, Gateway) => is_same_site,
             (Self::Saved(_), Gateway | Replica | Store, Replica | Store) => true,
             _ => false,

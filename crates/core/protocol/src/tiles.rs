@@ -1,8 +1,13 @@
-//! How a site's hosts ask for the tiles of a job's cropped files.
+//! How a site's hosts and gateways ask for the tiles of a job's cropped files.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
-use gridspan_model::{FileId, JobId, Peer, blocks::Block};
+use gridspan_model::{
+    FileId, JobId, Peer, Site,
+    blocks::Block,
+    export::Access,
+    job::{Origin, Tiling},
+};
 use serde::{Deserialize, Serialize};
 
 /// Some tiles of one cropped file, in the order in which they are needed.
@@ -23,4 +28,14 @@ pub struct TileSources {
     pub ancestors: Vec<Vec<SocketAddr>>,
     /// The gateway of each of the site's rails. They are above every tree.
     pub gateways: Vec<Peer>,
+}
+
+/// What a gateway needs to know to read a cropped file and cut its tiles.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArraySource {
+    pub tiling: Tiling,
+    pub origin: Origin,
+    /// The site where it begins.
+    pub site: Site,
+    pub access: Arc<Access>,
 }

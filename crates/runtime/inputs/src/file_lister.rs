@@ -8,6 +8,7 @@ use gridspan_io::tasks::{blocking, in_background};
 use gridspan_model::{
     Digest,
     base::{Query, Refusal, Reply},
+    blocks::Blocks,
     export::{ListedFolder, Rules},
     job::{Segment, SiteFile, Split, Tiling},
 };
@@ -97,6 +98,9 @@ impl FileLister {
             }
             HostQuery::HashChunks(segment) => {
                 heartbeat::answer_in_bulk(stream, self.hash_chunks(segment)).await
+            }
+            HostQuery::HashBlocks(file, blocks) => {
+                heartbeat::answer_in_bulk(stream, self.hash_blocks(file, blocks)).await
             }
             HostQuery::HashTiles(file, tiling) => {
                 heartbeat::answer_in_bulk(stream, self.hash_tiles(file, tiling)).await
@@ -205,6 +209,15 @@ impl FileLister {
     pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {
         let file_source = self.file_source.clone();
         blocking(move || file_source.hash(&file)).await.map_err(api_error)
+    }
+
+    pub async fn hash_blocks(
+        &self,
+        file: SiteFile,
+        blocks: Blocks,
+    ) -> Result<Vec<Digest>, ApiError> {
+        let file_source = self.file_source.clone();
+        blocking(move || file_source.hash_blocks(&file, blocks)).await.map_err(api_error)
     }
 
     pub async fn hash_chunks(&self, segment: Segment) -> Result<Vec<Digest>, ApiError> {

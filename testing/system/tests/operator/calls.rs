@@ -91,9 +91,12 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
             "g>g",
         ),
         (Call::Get(Get::new(BlobName::Chunk(HoldId(1)), 0..1)), "n>g"),
-        (Call::Get(Get::new(BlobName::Tiles(tiles.clone()), 0..1)), "n>g n>n"),
+        (Call::Get(Get::new(BlobName::Tiles(tiles.clone()), 0..1)), "g>g n>g n>n"),
+        (Call::ReadBlock { job, file: FileId(0), block: 0 }, "g>g"),
         (Call::HoldTiles(tiles), "n>n"),
         (Call::TileSources { job, host: HostId(1) }, "n>g"),
+        (Call::PlaceOutput(blob), "n>g"),
+        (Call::KeepingOrder { job, chunk: 0 }, "g>g"),
         (Call::Carry { job, file: FileId(0) }, "g>g"),
         (
             Call::Upload {

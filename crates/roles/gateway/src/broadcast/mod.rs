@@ -84,6 +84,7 @@ async fn join(
         blocks: blob.blocks(),
         sites: allowed_sites(&job.work, file_id),
         route: job.manifest.access.route(route),
+        array: None,
     };
     let download = Download::new(job.id, file_id, blob);
     let _closer = download.closed.clone().drop_guard();

@@ -1,6 +1,7 @@
 //! Finds a user's input files, and the chunks in them. An error is a message that names the file.
 
 mod admission;
+pub mod block_hashes;
 mod bytes;
 mod hashing;
 mod label;
@@ -19,6 +20,7 @@ use std::{
 
 use gridspan_model::{
     Digest, Site,
+    blocks::Blocks,
     export::Rules,
     job::{GatherKeys, Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
     volume::MARKER,
@@ -269,6 +271,14 @@ impl FileSource {
         self.read_steadily(file, |opened| {
             hashing::digest(opened, file.bytes)
                 .map_err(|it| format!("{}: {it}", file.path.display()))
+        })
+    }
+
+    /// The hash of each of the file's blocks.
+    pub fn hash_blocks(&self, file: &SiteFile, blocks: Blocks) -> Result<Vec<Digest>, String> {
+        self.read_steadily(file, |opened| {
+            block_hashes::of_file(opened, blocks)
+                .map_err(|error| format!("{}: {error}", file.path.display()))
         })
     }
 
