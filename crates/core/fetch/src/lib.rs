@@ -10,6 +10,7 @@
 mod fetcher;
 mod pipe;
 pub mod providers;
+pub mod trees;
 
 pub use self::{
     fetcher::{Effect, Fetcher, TICK},

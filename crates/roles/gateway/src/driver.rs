@@ -149,6 +149,10 @@ impl Driver {
                     self.carry_out(Effect::Tell(id.node, ToNode::Saved(number)));
                 }
             }
+            Notification::Keepers(job, asker) => {
+                let keepers = self.gateway.keepers(job).map(|hello| (hello.host, hello.address));
+                drop(asker.send(keepers.collect()));
+            }
             Notification::Occupancy(asker) => drop(asker.send(self.gateway.occupancy())),
             Notification::Said(id, message) if self.is_current(id) => {
                 self.handle(Event::NodeSaid(id.node, message));

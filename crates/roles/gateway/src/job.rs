@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     Context,
-    broadcast::{Allotments, SharedFile},
+    broadcast::{Allotments, LatestTrees, SharedFile},
     cache::SurveyCache,
     manifest::ManifestReader,
 };
@@ -41,6 +41,7 @@ pub struct GatewayJob {
     pub cache: SurveyCache,
     /// For each of its crops, once a chunk has needed them.
     pub boxes: OnceCell<Vec<Boxes>>,
+    pub trees: LatestTrees,
     /// The digests of the files that this site exports, once it has read them.
     pub digests: watch::Sender<HashMap<FileId, (Digest, Terms)>>,
     /// A chunk has its place from when its fetch begins, so a fetch that is stopped leaves nothing.
@@ -109,6 +110,7 @@ impl GatewayJob {
             manifest,
             cache,
             boxes: OnceCell::new(),
+            trees: LatestTrees::default(),
             left_out: watch::Sender::default(),
             left_out_hashed: Mutex::default(),
             closing_check: watch::Sender::default(),

@@ -1,8 +1,8 @@
 //! What the gateway's tasks tell its driver.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
-use gridspan_model::{ChunkSet, JobId, NodeId};
+use gridspan_model::{ChunkSet, HostId, JobId, NodeId};
 use gridspan_protocol::{
     cache::Warming,
     gang::{GangId, GangStatus},
@@ -25,6 +25,8 @@ pub enum Notification {
     Gang(GangId, GangStatus),
     Confirmed(JobId, ChunkSet),
     Occupancy(oneshot::Sender<Occupancy>),
+    /// Asks for the hosts that work on the job, each with the address of its keeper.
+    Keepers(JobId, oneshot::Sender<Vec<(HostId, SocketAddr)>>),
 }
 
 /// The identity of one session. It differs from that of the same node's earlier session, whose end

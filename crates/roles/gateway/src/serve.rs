@@ -34,6 +34,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             Call::Cache(request) if caller.role == Role::Node => {
                 context.cache.here.serve(request, &mut stream).await?
             }
+            Call::TileSources { job, host } => {
+                let sources = broadcast::tile_sources(&context, job, host).await;
+                within(INTRA_SITE_STALL, wire::write(&mut stream, &sources)).await?
+            }
             Call::KeepLog { job, chunk, log } => {
                 chunk_logs::keep(&context, (job, chunk), log).await;
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &())).await?
@@ -191,6 +195,7 @@ async fn give(
         BlobName::File { job, file, from } => {
             broadcast::give(context, caller, (job, file, from), &get, stream).await
         }
+        BlobName::Tiles(list) => broadcast::give_tiles(context, list, stream).await,
         BlobName::Cached(digest) => context.cache.here.send(digest, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }

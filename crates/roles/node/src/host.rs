@@ -22,7 +22,7 @@ use gridspan_software::{
     shared_folder::{self, is_in_memory},
 };
 use gridspan_storage::hidden::memory_folder_name;
-use rustix::fs::{StatVfsMountFlags, statvfs};
+use rustix::fs::{StatVfs, StatVfsMountFlags, statvfs};
 use tempfile::NamedTempFile;
 
 /// A copy in memory may take this part of the memory that its job's chunks leave spare, and of what
@@ -129,6 +129,27 @@ impl HostJob {
         fs::rename(draft, self.on_disk.path.join("ready"))
     }
 
+    /// The job's folder in memory, unless there is none or it has been removed.
+    pub fn folder_in_memory(&self) -> Option<&Path> {
+        self.in_memory.as_ref().filter(|folder| folder.is_in_place()).map(|folder| &*folder.path)
+    }
+
+    /// The job's folder on the disk, which is made again if it has been removed.
+    pub fn folder_on_disk(&self) -> io::Result<&Path> {
+        fs::create_dir_all(&self.on_disk.path).map(|()| &*self.on_disk.path)
+    }
+
+    /// Both folders, the one in memory first.
+    pub fn folders(&self) -> impl Iterator<Item = &Path> {
+        self.folder_in_memory().into_iter().chain([&*self.on_disk.path])
+    }
+
+    /// What the job's copy, or its tiles, may take in memory on a node with so much to spare.
+    pub fn room_in_memory(&self, memory_bytes: u64) -> u64 {
+        let system = self.folder_in_memory().and_then(|folder| statvfs(folder).ok());
+        system.map_or(0, |system| room_of(&system, memory_bytes))
+    }
+
     pub fn ready_copy(&self) -> Option<PathBuf> {
         fs::read_link(self.on_disk.path.join("ready")).ok()
     }
@@ -171,10 +192,13 @@ fn make_private(folder: &Path) -> bool {
 
 fn fits(memory: &Path, work: &Divisible, memory_bytes: u64) -> bool {
     let Ok(system) = statvfs(memory) else { return false };
-    let room = memory_bytes.min(system.f_bavail.saturating_mul(system.f_frsize));
     let can_run = !system.f_flag.contains(StatVfsMountFlags::NOEXEC)
         || matches!(work.kernel.program, Program::Installed(_));
-    can_run && work.file_bytes() <= room / PARTS_OF_MEMORY
+    can_run && work.file_bytes() <= room_of(&system, memory_bytes)
+}
+
+fn room_of(system: &StatVfs, memory_bytes: u64) -> u64 {
+    memory_bytes.min(system.f_bavail.saturating_mul(system.f_frsize)) / PARTS_OF_MEMORY
 }
 
 fn remove_if_unused(folder: &Path) {

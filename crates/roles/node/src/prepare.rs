@@ -22,15 +22,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Context, job::NodeJob, tiles};
+use super::{Context, job::NodeJob};
 
 /// Small files do not wait for a large one, and many files do not take many connections.
 const CONCURRENT_FILES: usize = 4;
 
 /// The leader, and the hosts that have said what they hold.
-pub struct HostProviders<'a> {
-    pub context: &'a Context,
-    pub download: &'a Download,
+struct HostProviders<'a> {
+    context: &'a Context,
+    download: &'a Download,
 }
 
 pub async fn prepare(
@@ -57,9 +57,6 @@ fn describe(error: io::Error) -> String {
 
 async fn fill(context: &Arc<Context>, job: &NodeJob, from: &Upstreams) -> io::Result<()> {
     let (copy, began) = (job.files.resume_copy(context, job.id).await?, Instant::now());
-    for tiles in tiles::downloads(context, job).await? {
-        trade_with_peers(context, from, tiles);
-    }
     let files = stream::iter(copy.files.clone().into_iter().map(Ok));
     let fetch = |download| fetch(context, from, download);
     tokio::select! {

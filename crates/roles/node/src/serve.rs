@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use gridspan_daemon::{calls, get, health, vitals};
 use gridspan_inputs::reading::{self, OpenRange};
-use gridspan_io::transfer::{self, INTER_SITE_STALL, within};
+use gridspan_io::transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, within};
 use gridspan_model::{FileId, JobId, Peer};
 use gridspan_protocol::{
     call::Call,
@@ -12,10 +12,10 @@ use gridspan_protocol::{
     health::Examination,
 };
 use gridspan_store::download::Download;
-use gridspan_transport::Stream;
+use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncWriteExt;
 
-use super::{Context, parts, prepare};
+use super::{Context, parts, prepare, tiles};
 
 /// Runs on the control thread, so that a node can say that its disk hangs.
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
@@ -39,6 +39,11 @@ async fn work(
         match call {
             Call::Cache(request) => context.cache.serve(request, &mut stream).await?,
             Call::Get(get) => give(&context, get, &mut stream).await?,
+            Call::HoldTiles(list) => {
+                let supply = tiles::supply_of(&context, &list).await?;
+                let has_all = supply.hold(&context, &list.tiles).await?;
+                within(INTRA_SITE_STALL, wire::write(&mut stream, &has_all)).await?
+            }
             _ => break,
         }
         call = calls::accept(&mut stream, caller, context.fabric.peer()).await?;
@@ -85,7 +90,7 @@ async fn work(
     }
 }
 
-async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()> {
+async fn give(context: &Arc<Context>, get: Get, stream: &mut Stream) -> io::Result<()> {
     if let Some(request) = get.as_read() {
         return reading::serve_here(&context.home, &request, get.is_packed, stream).await;
     }
@@ -94,15 +99,14 @@ async fn give(context: &Context, get: Get, stream: &mut Stream) -> io::Result<()
             let blob = find_file(context, job, file).map(|download| download.blob.clone());
             get::send_blob(stream, &get, blob.as_deref()).await
         }
+        BlobName::Tiles(list) => {
+            tiles::supply_of(context, &list).await?.send(context, &list.tiles, stream).await
+        }
         BlobName::Cached(digest) => context.cache.send(digest, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }
 }
 
 fn find_file(context: &Context, job: JobId, file: FileId) -> Option<Arc<Download>> {
-    let job = context.job(job)?;
-    match job.work.crop_of(&job.work.files.get(file.0)?.name) {
-        Some(_) => job.tiles.of_file(file),
-        None => job.files.own_copy()?.files.iter().find(|copy| copy.file == file).cloned(),
-    }
+    context.job(job)?.files.own_copy()?.files.iter().find(|copy| copy.file == file).cloned()
 }

@@ -33,6 +33,7 @@ pub struct GatewayMetrics {
     pub imported_bytes: IntCounter,
     pub cached_bytes: IntCounter,
     pub refetched_bytes: IntCounter,
+    pub tile_bytes_sent: IntCounter,
     nodes: IntGauge,
     fetches: IntCounterVec,
     uploads: IntCounterVec,
@@ -80,6 +81,10 @@ impl GatewayMetrics {
             imported_bytes: bytes(
                 "imported_bytes_total",
                 "Of chunks and jobs' files from other sites",
+            )?,
+            tile_bytes_sent: bytes(
+                "tile_bytes_sent_to_hosts_total",
+                "Of cropped files, to this site's hosts",
             )?,
             cached_bytes: bytes(
                 "cache_hit_bytes_total",

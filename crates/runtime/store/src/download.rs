@@ -172,6 +172,29 @@ impl Download {
         .await
     }
 
+    /// Answers a request for these blocks, one after another, and passes each on as it arrives.
+    pub async fn fetch_and_send_each(
+        &self,
+        wanted: &[Block],
+        stream: &mut Stream,
+    ) -> io::Result<()> {
+        let blocks = self.blob.blocks();
+        if wanted.iter().any(|&block| block >= blocks.count()) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        self.want(wanted.iter().copied());
+        let ranges = wanted.iter().map(|&block| blocks.range(block));
+        get::accept(stream, ranges.map(|range| range.end - range.start).sum(), None).await?;
+        self.until_closed(async {
+            for &block in wanted {
+                let bytes = tokio::time::timeout(PATIENCE, self.read_first(block)).await?;
+                get::send_step(stream, &bytes).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Stores a block that has come from a provider, or else by some other way.
     pub async fn keep(&self, from: Option<Provider>, block: Block, bytes: Bytes) -> io::Result<()> {
         self.blob.write(block, bytes).await?;

@@ -15,6 +15,7 @@ mod rot;
 mod rules;
 mod sick;
 mod stores;
+mod tiles;
 
 use std::{fs, path::PathBuf};
 

@@ -60,6 +60,11 @@ impl Hosts {
         self.ready_count > 0
     }
 
+    /// One node of each host that has the files or is fetching them.
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.keepers.iter().copied()
+    }
+
     fn keeper(&self, host: HostId) -> Option<NodeId> {
         self.hosts.get(&host)?.keeper()
     }

@@ -115,6 +115,11 @@ impl Gateway {
         self.compression = parts_sent;
     }
 
+    /// The node of each host that keeps the job's files there.
+    pub fn keepers(&self, job: JobId) -> impl Iterator<Item = &gridspan_protocol::message::Hello> {
+        self.leader.iter().flat_map(move |leader| leader.keepers(job))
+    }
+
     /// How long the job's chunks are expected still to take. Zero once all are saved, and for a job
     /// that this gateway does not lead.
     pub fn time_left(&self, job: JobId) -> Duration {

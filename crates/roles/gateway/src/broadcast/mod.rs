@@ -7,6 +7,7 @@ mod providers;
 mod room;
 mod serve;
 mod source;
+mod tile_sources;
 mod tiles;
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
@@ -26,7 +27,8 @@ pub use self::{
     cached::{digest_here, run},
     carrier::Carried,
     room::Allotments,
-    serve::{give, serve_carrier, serve_holdings},
+    serve::{give, give_tiles, serve_carrier, serve_holdings},
+    tile_sources::{LatestTrees, tile_sources},
     tiles::fetch_tiles,
 };
 use self::{providers::LeaderProviders, tiles::Array};

@@ -12,7 +12,7 @@ use gridspan_model::{
     blocks::Block,
     job::{Divisible, Origin},
 };
-use gridspan_protocol::{call::HostPlace, get::Get};
+use gridspan_protocol::{call::HostPlace, get::Get, tiles::TileList};
 use gridspan_store::download::Directions;
 use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncReadExt;
@@ -82,6 +82,24 @@ pub async fn give(
         }
     }
     copy.download.fetch_and_send(get, stream).await
+}
+
+/// Answers a host's request for tiles.
+pub async fn give_tiles(
+    context: &Arc<Context>,
+    TileList { job, file, tiles }: TileList,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    let me = context.fabric.peer();
+    let copy = match context.leader_of(me.site).filter(|&leader| leader != me) {
+        Some(leader) => carrier::find(context, leader, job, file).await?,
+        None => demand_file(context, job, file).await?,
+    };
+    admit(&copy, me)?;
+    copy.download.fetch_and_send_each(&tiles, stream).await?;
+    let sent_bytes = tiles.len() as u64 * copy.carriage.blocks.block_bytes();
+    context.metrics.tile_bytes_sent.inc_by(sent_bytes);
+    Ok(())
 }
 
 /// Answers [`Call::Carry`](gridspan_protocol::call::Call::Carry).

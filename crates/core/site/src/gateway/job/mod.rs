@@ -338,6 +338,10 @@ impl SiteJob {
         own.any(|range| !self.saved.covers(&range))
     }
 
+    pub fn keepers(&self) -> impl Iterator<Item = NodeId> {
+        self.hosts.keepers()
+    }
+
     /// The scheduler's forecast, or zero once every chunk is saved.
     pub fn time_left(&self) -> Duration {
         if self.saved.covers(&(0..self.tree.chunks())) { Duration::ZERO } else { self.finish_in }

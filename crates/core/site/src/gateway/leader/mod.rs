@@ -117,6 +117,11 @@ impl Leader {
         self.epoch
     }
 
+    pub fn keepers(&self, job: JobId) -> impl Iterator<Item = &Hello> {
+        let keepers = self.jobs.get(&job).into_iter().flat_map(SiteJob::keepers);
+        keepers.filter_map(|node| Some(&self.node_table.get(node)?.hello))
+    }
+
     pub fn time_left(&self, job: JobId) -> Option<Duration> {
         self.jobs.get(&job).map(SiteJob::time_left)
     }

@@ -1,56 +1,49 @@
-//! The tiles of a job's cropped files on this node, and the boxes that are cut from them.
+//! The tiles of a job's cropped files on this host, and the boxes that a node cuts from them.
+
+mod sources;
+mod store;
+mod supply;
 
 use std::{
     fs, io,
     path::PathBuf,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
-use futures::future::try_join_all;
-use gridspan_blob::Medium;
 use gridspan_executor::Task;
-use gridspan_fetch::Holder;
-use gridspan_io::{tasks::blocking, transfer::INTRA_SITE_STALL};
+use gridspan_io::tasks::blocking;
 use gridspan_model::{
-    Chunk, FileId,
+    Chunk,
     blocks::Block,
     job::{Boxes, Crop, Origin},
 };
-use gridspan_protocol::message::ChunkFault;
+use gridspan_protocol::{message::ChunkFault, tiles::TileList};
 use gridspan_software::shared_folder::is_in_memory;
-use gridspan_store::download::{Download, Stop};
-use tokio::{
-    runtime::Handle,
-    sync::OnceCell,
-    time::{sleep, timeout},
-};
+use tokio::sync::OnceCell;
+use tokio_util::sync::CancellationToken;
 
-use super::{
-    Context, compute::own_fault, host::SharedFolder, job::NodeJob, prepare::HostProviders,
+use self::{
+    sources::Sources,
+    store::{Room, TileStore},
+    supply::Supply,
 };
+use super::{Context, compute::own_fault, host::SharedFolder, job::NodeJob};
 
-/// The pause before a disk that has refused a tile is tried again.
-const RETRY: Duration = Duration::from_secs(1);
+/// One job's tiles may take this part of the node's budget for the disk.
+const PARTS_OF_DISK: u64 = 2;
 
 /// A node's state for one job's crops.
 #[derive(Default)]
 pub struct Tiles {
     /// For each crop.
-    downloads: OnceCell<Vec<Arc<Download>>>,
+    supplies: OnceCell<Vec<Arc<Supply>>>,
     /// For each crop, once the host has the job's other files.
     boxes: OnceCell<Vec<Boxes>>,
     folder: Mutex<Option<SharedFolder>>,
-    /// Why the disk last refused a tile.
-    trouble: Arc<Mutex<Option<String>>>,
+    closed: CancellationToken,
 }
 
 impl Tiles {
-    /// The copy of a cropped file, which other hosts may ask for tiles.
-    pub fn of_file(&self, file: FileId) -> Option<Arc<Download>> {
-        self.downloads.get()?.iter().find(|download| download.file == file).cloned()
-    }
-
     /// Where the chunks' boxes are, if the job has had any cut.
     pub fn folder(&self) -> Option<PathBuf> {
         self.folder.lock().unwrap().as_ref().map(|folder| folder.path.clone())
@@ -71,48 +64,38 @@ impl Tiles {
 
 impl Drop for Tiles {
     fn drop(&mut self) {
-        self.downloads.get().into_iter().flatten().for_each(|download| download.closed.cancel());
+        self.closed.cancel();
     }
 }
 
-/// One for each crop. They fetch whatever is wanted for as long as the job is open.
-pub async fn downloads<'a>(
-    context: &Arc<Context>,
-    job: &'a NodeJob,
-) -> io::Result<&'a [Arc<Download>]> {
-    let start = async |crop: &Crop| {
-        let file = job.work.file_named(&crop.name).ok_or(io::ErrorKind::NotFound)?;
-        let blob = context.store.create(crop.tiling.blocks(), Medium::Disk).await?;
-        let download = Download::new(job.id, file, blob);
-        download.assume_whole(Holder::Leader);
-        io::Result::Ok(download)
-    };
-    let start_all = || async {
-        let all = try_join_all(Vec::from_iter(job.work.crops.iter().map(start))).await?;
-        for download in &all {
-            let fetching =
-                keep_fetching(context.clone(), download.clone(), job.tiles.trouble.clone());
-            tokio::spawn(download.closed.clone().run_until_cancelled_owned(fetching));
-        }
-        Ok(all)
-    };
-    job.tiles.downloads.get_or_try_init(start_all).await.map(Vec::as_slice)
+/// The supply of the tiles that another node asks for, if this one has their job.
+pub async fn supply_of(context: &Context, list: &TileList) -> io::Result<Arc<Supply>> {
+    let job = context.job(list.job).ok_or(io::ErrorKind::NotFound)?;
+    let found = supplies(context, &job).await?.iter().find(|supply| supply.file == list.file);
+    found.cloned().ok_or(io::ErrorKind::NotFound.into())
 }
 
-async fn keep_fetching(
-    context: Arc<Context>,
-    download: Arc<Download>,
-    trouble: Arc<Mutex<Option<String>>>,
-) {
-    loop {
-        let why =
-            match download.run(&HostProviders { context: &context, download: &download }).await {
-                Stop::Disk(error) => error.to_string(),
-                Stop::Fatal(why) => why,
+/// One for each crop.
+async fn supplies<'a>(context: &Context, job: &'a NodeJob) -> io::Result<&'a [Arc<Supply>]> {
+    let open_all = || async {
+        let sources = Arc::new(Sources::new(job.id));
+        let crop_count = job.work.crops.len() as u64;
+        let open = |crop: &Crop| {
+            let file = job.work.file_named(&crop.name).ok_or(io::ErrorKind::NotFound)?;
+            let on_host = context.host.join(job.id)?;
+            let spare_bytes = context.hello.resources.spare_memory_bytes(&job.work.needs);
+            let room = Room {
+                memory_bytes: on_host.room_in_memory(spare_bytes) / crop_count,
+                disk_bytes: context.store.disk.total_bytes() / PARTS_OF_DISK / crop_count,
             };
-        *trouble.lock().unwrap() = Some(format!("cannot keep a cropped file's tiles: {why}"));
-        sleep(RETRY).await;
-    }
+            let store = TileStore::new(on_host, &job.work, (file, crop), room);
+            let tile_count = crop.tiling.blocks().count();
+            let closed = job.tiles.closed.clone();
+            io::Result::Ok(Supply::new((job.id, file), tile_count, store, sources.clone(), closed))
+        };
+        job.work.crops.iter().map(open).collect::<io::Result<_>>()
+    };
+    job.tiles.supplies.get_or_try_init(open_all).await.map(Vec::as_slice)
 }
 
 /// What the chunk's kernel is given. It waits for the chunk's tiles.
@@ -127,28 +110,19 @@ pub async fn task(
     }
     let boxes = job.tiles.boxes.get_or_try_init(|| read_boxes(job)).await?;
     let folder = job.tiles.folder_in_place().map_or_else(|| new_folder(context, job), Ok)?;
-    let downloads = downloads(context, job).await.map_err(own_fault)?;
-    for (place, download) in downloads.iter().enumerate() {
+    let supplies = supplies(context, job).await.map_err(own_fault)?;
+    for (place, supply) in supplies.iter().enumerate() {
         let region = boxes[place].of(task.number).to_vec();
-        let tiles = job.work.crops[place].tiling.blocks_of(&region);
-        let lacking = Vec::from_iter(tiles.filter(|&tile| !download.blob.has(tile)));
-        download.want(lacking.iter().copied());
-        for tile in lacking {
-            while timeout(INTRA_SITE_STALL, download.blob.arrival(tile)).await.is_err() {
-                if download.starved_for() >= INTRA_SITE_STALL {
-                    let trouble = job.tiles.trouble.lock().unwrap().take();
-                    return Err(trouble.map_or(ChunkFault::Input, own_fault));
-                }
-            }
-        }
-        let (job, download, folder) = (job.clone(), download.clone(), folder.clone());
+        supply.obtain(context, job.work.crops[place].tiling.blocks_of(&region).collect()).await?;
+        let (context, job) = (context.clone(), job.clone());
+        let (supply, folder) = (supply.clone(), folder.clone());
         let cut = move || {
-            let read = |tile| Handle::current().block_on(download.blob.read(tile as Block));
+            let read = |tile| supply.read(&context, tile as Block);
             task.add_box(&job.work.crops[place], &region, &folder, read).map(|()| task)
         };
         task = blocking(cut).await.map_err(|error| match error.kind() {
-            // A tile has rotted, or the folder has just gone. The next attempt replaces either.
-            io::ErrorKind::InvalidData | io::ErrorKind::NotFound => ChunkFault::Input,
+            // A lost tile has not come again, or the folder has just gone. The next attempt replaces either.
+            io::ErrorKind::NotFound => ChunkFault::Input,
             _ => own_fault(error),
         })?;
     }

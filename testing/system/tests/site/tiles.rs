@@ -1,0 +1,73 @@
+//! A cropped model's tiles, on their way from the gateways to a site's hosts.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
+
+use gridspan_lab::testing::wait_until;
+use walkdir::WalkDir;
+
+use crate::{ONE_BUSY_SITE, World, noise};
+
+const HOSTS: usize = 6;
+const NODES: usize = 2 * HOSTS;
+const TILES: usize = 64;
+const TILE_BYTES: usize = 64 << 10;
+const MODEL_BYTES: usize = TILES * TILE_BYTES;
+
+/// Starts a job whose chunks each read the model up to one of these tiles. Returns the right result, once
+/// every node has a kernel that waits for the word `go`.
+fn start(last_tiles: &[usize]) -> (World, Vec<u8>) {
+    let topology = ONE_BUSY_SITE.replace("nodes = 4", &format!("nodes = {NODES}"));
+    let world = World::with(&topology, |options| options.hosts = HOSTS as u32);
+    fs::write(world.exported("model"), noise(MODEL_BYTES)).unwrap();
+    let ends = Vec::from_iter(last_tiles.iter().map(|tile| (tile * TILE_BYTES).to_string()));
+    let boxes = String::from_iter(ends.iter().map(|end| format!("0:{end}\n")));
+    fs::write(world.exported("boxes"), boxes).unwrap();
+    let crop = format!("-b m=model --crop m=u8:{MODEL_BYTES}:boxes");
+    let kernel = "touch $OUTSIDE/$GRIDSPAN_CHUNK; \
+                  until [ -e $OUTSIDE/go ]; do sleep .05; done; cksum <{m}";
+    world.submit("job", &format!("--tasks {} {crop} --reduce concat", ends.len()), kernel);
+    wait_until("every node runs a kernel", || {
+        fs::read_dir(world.lab.shared()).unwrap().count() >= NODES
+    });
+    let reference = format!("for end in {}; do head -c $end model | cksum; done", ends.join(" "));
+    let expected = world.lab.run("north", &reference).into_bytes();
+    (world, expected)
+}
+
+/// Those of all hosts.
+fn tile_files(world: &World) -> Vec<PathBuf> {
+    let entries = WalkDir::new(world.lab.folder().host_memory()).into_iter().flatten();
+    let tiles = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("tile-"));
+    tiles.map(|entry| entry.into_path()).collect()
+}
+
+#[test]
+fn hosts_get_tiles_from_each_other_and_hold_them_once_in_memory_until_the_job_ends() {
+    let (world, expected) = start(&[TILES; NODES]);
+    assert_eq!(tile_files(&world).len(), HOSTS * TILES);
+    fs::write(world.outside("go"), "").unwrap();
+    assert_eq!(world.result("job"), expected);
+    // A host whose parent stalls for seconds asks a gateway too, so the bound is not one model.
+    let sent = world.lab.metric("north", "gridspan_tile_bytes_sent_to_hosts_total");
+    assert!((MODEL_BYTES..=HOSTS / 2 * MODEL_BYTES).contains(&sent), "{sent} bytes");
+    wait_until("the job has left no tile", || tile_files(&world).is_empty());
+}
+
+#[test]
+fn damaged_tiles_and_frozen_or_dead_hosts_cost_a_cropped_job_only_time() {
+    let (world, expected) = start(&Vec::from_iter(1..=TILES));
+    let tiles = tile_files(&world);
+    assert!(tiles.len() >= HOSTS);
+    for tile in tiles {
+        File::options().write(true).open(tile).unwrap().write_all_at(b"rotten", 9).unwrap();
+    }
+    for (host, signal) in [("host0", "STOP"), ("host1", "STOP"), ("host2", "KILL")] {
+        world.signal_nodes(host, signal);
+    }
+    fs::write(world.outside("go"), "").unwrap();
+    assert_eq!(world.result("job"), expected);
+}
