@@ -11,7 +11,7 @@ FIRST_SEED ?= 0
 CHAOS := target/release/gridspan-faults --side-by-side $(TEST_THREADS)
 PLANTED := --features gridspan/planted,gridspan-openmpi/planted,gridspan-system-tests/planted
 
-.PHONY: build docs demo flow migrations check test known-bugs apps chaos chaos-ranks audit fuzz ratios schemas install release
+.PHONY: build docs demo flow migrations check test known-bugs earlier-releases apps chaos chaos-ranks audit fuzz ratios schemas install release
 # The targets share one package manager and one build folder.
 .NOTPARALLEL:
 
@@ -49,14 +49,19 @@ check:
 	@scripts/install-packages build test
 	TEST_THREADS=$(TEST_THREADS) scripts/test --quick
 
-test: build
-	@scripts/install-packages demo test docs release
+test:
+	@scripts/install-packages build demo test docs release
 	TEST_THREADS=$(TEST_THREADS) scripts/test
 
 # The scripts that are expected to fail, one for each open bug. They need root.
 known-bugs: build release
 	@scripts/install-packages demo test
 	testing/known-bugs/run
+
+# Builds each earlier release, and shows that its client is refused and its replica leaves today's disk alone.
+earlier-releases: build
+	@scripts/install-packages demo test
+	cargo test $(CARGO_FLAGS) --test operator -- --ignored earlier_releases
 
 # Debian's OpenFOAM, Quantum ESPRESSO, GROMACS and HDF5 on six sites, against one machine.
 apps: build

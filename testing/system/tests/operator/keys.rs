@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use gridspan_lab::testing::wait_until;
 use gridspan_transport::{Authority, Credentials, PublicKey, dial};
 
-use crate::{clocks::DAY_S, earlier_releases::with_release, setup::Hosts, world::*};
+use crate::{clocks::DAY_S, setup::Hosts, world::*};
 
 const BOB: &str = "b/user/bob";
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -267,20 +267,10 @@ fn a_gateway_keeps_to_the_new_root_under_systemd_and_after_a_restore() {
 
 #[test]
 fn a_new_root_waits_for_the_users_of_0_3_or_names_those_whom_it_abandons() {
-    let old = with_release("0.3.0");
-    let mut hosts = Hosts(World::empty(), Vec::new());
-    let file = String::from_iter(SITES.map(|site| hosts.describe(site)));
+    let hosts = Hosts::recorded("0.3.0", "users");
     let (world, first) = (&hosts.0, hosts.host("a"));
-    fs::write(world.path("consortium.toml"), file).unwrap();
     let init = format!("gridspan init --folder {first} consortium.toml");
-    world.run("", &format!("{old} {init}; mv {first}/secrets ."));
-    world.run("", &format!("{old} {}", hosts.command("a", first)));
     let idle = "a/user/idle";
-    for user in [USER, idle] {
-        let invite = hosts.order("a", &format!("invite {user}"));
-        world.run(user, &format!("{old} {invite} | gridspan join -"));
-    }
-    world.run("", &format!("{old} gridspan down --folder {first}"));
     world.run("", &format!("gridspan up --folder {first}"));
     world.fails("", &format!("{init} --root new-root --new-root"), USER);
 

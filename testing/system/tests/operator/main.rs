@@ -17,6 +17,7 @@ mod names;
 mod planted;
 mod policy;
 mod queue;
+mod recordings;
 mod services;
 mod setup;
 mod sovereignty;

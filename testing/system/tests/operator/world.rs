@@ -10,7 +10,7 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixListener},
     },
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, Output},
     thread,
 };
@@ -21,7 +21,10 @@ use gridspan_transport::Credentials;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::BINARY;
+use crate::{
+    BINARY,
+    recordings::{self, Namespaces},
+};
 
 /// Its operator also has the root key.
 pub const AUTHORITY: &str = "a/gateway/g0";
@@ -36,6 +39,8 @@ const KERNEL: &str = "sh -c 'echo $GRIDSPAN_SITE $GRIDSPAN_CHUNK >>$0.runs; \
                       test ! -e $0 || sleep 0.3; test -s $1 && cat' $PWD/open/held {model}";
 
 pub struct World {
+    /// Only a recording has its own. They end before its folder is removed.
+    namespaces: Option<Namespaces>,
     root: TempDir,
     /// Tests that run at once each have their own loopback addresses, and so need no free ports.
     network: String,
@@ -52,7 +57,20 @@ impl World {
         // Tunnels between ranks take their addresses from 127.64.0.0/10.
         let network =
             reserve(|| format!("127.{}.{}", rand::random_range(128..255), rand::random::<u8>()));
-        Self { root, network, hosts: Vec::new(), running: BTreeMap::new(), runs_ranks: false }
+        Self {
+            namespaces: None,
+            root,
+            network,
+            hosts: Vec::new(),
+            running: BTreeMap::new(),
+            runs_ranks: false,
+        }
+    }
+
+    /// From now on its commands run in these, and its hosts have addresses in that network.
+    pub fn move_into(&mut self, namespaces: Namespaces, network: &str) {
+        self.namespaces = Some(namespaces);
+        self.network = network.into();
     }
 
     /// Three sites are listed, and only the first gateway runs.
@@ -194,11 +212,14 @@ impl World {
     /// A command line with that member's home, in the world's folder.
     pub fn shell(&self, who: &str, script: &str) -> Command {
         let programs = PathBuf::from(BINARY).with_file_name("");
-        let mut command = Command::new("bash");
+        let (mut command, folder) = match &self.namespaces {
+            Some(namespaces) => (namespaces.command("bash"), Path::new(recordings::FOLDER)),
+            None => (Command::new("bash"), self.root.path()),
+        };
         command.args(["-ec", script]).current_dir(self.root.path());
         command.env("PATH", format!("{}:/usr/sbin:{}", programs.display(), env!("PATH")));
-        command.env("GRIDSPAN_HOME", self.home(who));
-        command.envs((who == AUTHORITY).then(|| ("GRIDSPAN_ROOT", self.path("offline"))));
+        command.env("GRIDSPAN_HOME", folder.join(who.replace('/', "-")));
+        command.envs((who == AUTHORITY).then(|| ("GRIDSPAN_ROOT", folder.join("offline"))));
         command
     }
 
