@@ -194,6 +194,7 @@ impl Folders {
         private::require_unshown(&home.config, home.credentials.peer().role, &own)
     }
 
+    /// Also brings the data folder up to date.
     fn load(&self, role: Role) -> anyhow::Result<Home> {
         let home = Home::load(&self.home)?;
         let (peer, folder) = (home.credentials.peer(), self.home.display());
@@ -207,6 +208,7 @@ impl Folders {
         }
         let validity = home.credentials.check_holder(&home.credentials.holder());
         validity.map_err(|why| anyhow::anyhow!("{why}: get an invitation, and `join --again`"))?;
+        gridspan_migrate::run(role, &self.data)?;
         Ok(home)
     }
 }

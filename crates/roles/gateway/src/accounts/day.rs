@@ -20,7 +20,7 @@ pub struct Day {
     /// A gateway that loses the file begins another column, since its partners have the first.
     own: u64,
     columns: Columns,
-    /// Has entries only in a file of release 0.5, whose nodes stated no totals.
+    /// Unused. It holds its place in the files of earlier releases.
     heard: BTreeMap<NodeId, u64>,
     #[serde(default)]
     by_node: BTreeMap<(Quarter, User), BTreeMap<NodeId, Amounts>>,
@@ -80,17 +80,6 @@ impl Day {
             *cell = cell.zip(sum, u64::max);
         }
         self.by_node.retain(|&(quarter, _), _| quarter >= end);
-    }
-
-    /// The time that release 0.5 has booked counts as one node's, so that later work adds to it.
-    pub fn upgraded(mut self) -> Self {
-        if !std::mem::take(&mut self.heard).is_empty() {
-            for (user, quarter, amounts) in Vec::from_iter(self.columns.values().flat_map(cells)) {
-                let time = Amounts { wide_area_bytes: 0, ..amounts };
-                self.enter((quarter, user), &[(NodeId(0), time)].into());
-            }
-        }
-        self
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -153,9 +142,10 @@ mod tests {
     fn gateways_that_have_each_heard_other_nodes_add_up_to_all() {
         let (user, quarter, total) = used(0, 10, 0);
         let [mut first, mut second] = [1, 2].map(|node| {
-            let mut of_0_5 = Day { heard: [(NodeId(7), 1)].into(), ..Day::default() };
-            of_0_5.add(used(0, 3, 100));
-            let mut day = of_0_5.upgraded();
+            // As the migration leaves a day of release 0.5.
+            let mut day = Day::default();
+            day.add(used(0, 3, 100));
+            day.enter((quarter, user), &[(NodeId(0), used(0, 3, 0).2)].into());
             day.enter((quarter, user), &[(NodeId(node), total)].into());
             day
         });

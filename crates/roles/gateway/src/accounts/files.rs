@@ -116,5 +116,5 @@ impl Files {
 }
 
 fn read_day(path: &Path) -> Option<Day> {
-    records::read(&fs::read(path).ok()?).next().map(Day::upgraded)
+    records::read(&fs::read(path).ok()?).next()
 }
