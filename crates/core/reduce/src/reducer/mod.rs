@@ -34,6 +34,7 @@ use partial_set::PartialSet;
 /// would otherwise fill the links, ahead of the log's messages.
 const MOST_EMPTY_HOLDINGS: usize = 64;
 
+/// One replica's part in reducing: it collects jobs' partials, and makes their results.
 pub struct Reducer {
     me: Peer,
     reducers: Reducers,
