@@ -28,6 +28,7 @@ nav:
           - docs/guide/large-models.md
           - docs/guide/large-results.md
           - docs/guide/watching.md
+          - docs/guide/where-the-time-went.md
           - docs/guide/programming.md
           - docs/guide/mpi.md
           - docs/guide/mpi-folder.md

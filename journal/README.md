@@ -212,6 +212,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A layout and names for newcomers](a-layout-and-names.md)
 - [A site from the same pages](a-site-from-the-same-pages.md)
 - [A picture of a job](a-picture-of-a-job.md)
+- [A table for every job](a-table-for-every-job.md)
 - [The scheduler's constants, and what sweeping them found](the-constants.md)
 - [Running what the user's shell would](the-users-environment.md)
 - [A sandbox that starts empty](a-sandbox-that-starts-empty.md)

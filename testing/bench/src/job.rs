@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use gridspan_model::Site;
 use gridspan_paced::{CHUNKS_VARIABLE, SITE_PLACEHOLDER};
+use gridspan_report::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -101,6 +102,18 @@ impl Client<'_> {
 
     pub(crate) fn report(&self, output: &Path) -> Result<()> {
         self.call(&["report", self.id, "--output", &output.to_string_lossy()]).map(drop)
+    }
+
+    /// Where the job's time has gone so far. A run counts without it, so a failure is only printed.
+    pub fn table(&self) -> Option<Table> {
+        #[derive(Deserialize)]
+        struct Answer {
+            r#where: Table,
+        }
+        let json = self.call(&["report", self.id, "--table", "--json"]);
+        let answer = json.and_then(|json| Ok(serde_json::from_str::<Answer>(&json)?));
+        let answer = answer.inspect_err(|error| eprintln!("there is no table: {error:#}"));
+        Some(answer.ok()?.r#where)
     }
 
     pub fn status(&self) -> Result<JobStatus> {

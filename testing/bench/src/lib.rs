@@ -19,5 +19,5 @@ pub use data::generate;
 pub use job::{Client, JobStatus};
 pub use night::{Night, Part, load};
 pub use reference::{Tolerance, Verdict, check, digest};
-pub use report::Report;
-pub use run::{Contender, Settings, run};
+pub use report::{Report, Unfinished};
+pub use run::{Contender, Settings, TABLE_TIMEOUT, run};

@@ -1,11 +1,12 @@
 //! A run's figures. Times are in seconds after the job was submitted.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, fmt, path::PathBuf};
 
 use anyhow::Result;
 use gridspan_lab::Lab;
 use gridspan_model::{Rate, Role, Site, workload::SiteSpec};
 use gridspan_paced::Record;
+use gridspan_report::Table;
 use serde::Serialize;
 
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
 pub struct Report {
     pub(crate) makespan_s: f64,
     pub(crate) floor_s: f64,
+    /// The greatest time that no schedule can beat, as far as is known. That is the floor.
+    limit_s: f64,
     pub(crate) ratio: f64,
     pub(crate) correct: bool,
     #[serde(skip)]
@@ -56,6 +59,32 @@ pub struct Report {
     pub(crate) node_peak_memory_bytes: u64,
     pub(crate) events: Vec<Firing>,
     pub(crate) runs: Vec<RunReport>,
+    /// Gridspan's own account, as `gridspan report` gives it.
+    #[serde(rename = "where")]
+    pub(crate) table: Option<Table>,
+}
+
+/// The figures of a run that has timed out or failed. They travel as the context of its error.
+#[derive(Debug, Serialize)]
+pub struct Unfinished {
+    /// Always false.
+    finished: bool,
+    floor_s: f64,
+    limit_s: f64,
+    #[serde(rename = "where")]
+    pub table: Option<Table>,
+}
+
+impl Unfinished {
+    pub fn new(floor_s: f64, table: Option<Table>) -> Self {
+        Self { finished: false, floor_s, limit_s: floor_s, table }
+    }
+}
+
+impl fmt::Display for Unfinished {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the job has no result")
+    }
 }
 
 /// One of the workload's runs.
@@ -64,6 +93,8 @@ pub(crate) struct RunReport {
     pub(crate) makespan_s: f64,
     pub(crate) wide_area_bytes: u64,
     pub(crate) correct: bool,
+    #[serde(rename = "where")]
+    table: Option<Table>,
 }
 
 /// `chunks` and `finished_s` are Gridspan's own account. The rest comes from the kernels' records.
@@ -114,10 +145,11 @@ impl Report {
         let links = link_reports(lab, &seen);
         let wide_area_bytes = links.iter().map(|link| link.bytes).sum();
         let node_usage = usage(&seen, |role| role == Role::Node);
-        let floor_s = if night.run > 0 { settings.warm_floor_s } else { settings.floor_s };
+        let floor_s = settings.floor_of(night);
         Ok(Self {
             makespan_s,
             floor_s,
+            limit_s: floor_s,
             ratio: makespan_s / floor_s,
             correct: verdict.is_correct(),
             verdict,
@@ -151,7 +183,13 @@ impl Report {
                 .max()
                 .unwrap_or(0),
             events: seen.firings,
-            runs: vec![RunReport { makespan_s, wide_area_bytes, correct: verdict.is_correct() }],
+            runs: vec![RunReport {
+                makespan_s,
+                wide_area_bytes,
+                correct: verdict.is_correct(),
+                table: seen.table.clone(),
+            }],
+            table: seen.table,
         })
     }
 

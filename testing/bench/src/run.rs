@@ -14,6 +14,7 @@ use gridspan_model::{
     workload::{Action, Victim, Workload},
 };
 use gridspan_paced::{SITE_PLACEHOLDER, now_s};
+use gridspan_report::Table;
 use nix::sys::{statfs, statvfs::statvfs};
 use procfs::{Current, Meminfo};
 use rayon::prelude::*;
@@ -21,7 +22,7 @@ use serde::Serialize;
 use tempfile::TempDir;
 
 use crate::{
-    Client, JobStatus, Night, Part, Report, Tolerance, check, digest,
+    Client, JobStatus, Night, Part, Report, Tolerance, Unfinished, check, digest,
     events::{EventRunner, Firing},
     generate, job,
     progress::{NIGHT, Progress, records_file},
@@ -34,6 +35,9 @@ const REPORT_FILE: &str = "report.html";
 /// For what follows the job: fetching its result, or asking why there is none.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 const DIAGNOSTICS_TIMEOUT: Duration = Duration::from_secs(20);
+/// Longer than a gateway waits for the daemons that it asks. Submitting gets at least as long, since
+/// a job that was never accepted has no table.
+pub const TABLE_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The system that a benchmark times.
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -66,6 +70,12 @@ pub struct Settings {
     pub logs: Option<PathBuf>,
 }
 
+impl Settings {
+    pub(crate) fn floor_of(&self, night: &Night) -> f64 {
+        if night.run > 0 { self.warm_floor_s } else { self.floor_s }
+    }
+}
+
 /// What was seen between submitting the job and its being saved.
 pub(crate) struct Observation {
     pub(crate) started_s: f64,
@@ -76,6 +86,7 @@ pub(crate) struct Observation {
     pub(crate) bytes: [Vec<LinkBytes>; 2],
     pub(crate) lateness: [Lateness; 2],
     pub(crate) processes: [Vec<ProcessReport>; 2],
+    pub(crate) table: Option<Table>,
 }
 
 pub fn run(night: &Night, settings: &Settings, options: Options) -> Result<Report> {
@@ -155,11 +166,17 @@ fn run_job(
     }
     let observation = observe(lab, &night.workload, || {
         let records = records_file(lab, NIGHT, SITE_PLACEHOLDER).display().to_string();
-        client(&at_home, timeout).submit(night, &folder, Some(records))?;
+        client(&at_home, timeout.max(TABLE_TIMEOUT)).submit(night, &folder, Some(records))?;
         client(&at_survivor, timeout).wait()
     });
-    let observation = observation
-        .inspect_err(|_| eprint!("{}", client(&at_survivor, DIAGNOSTICS_TIMEOUT).diagnostics()))?;
+    let table = client(&at_survivor, TABLE_TIMEOUT).table();
+    let observation = match observation {
+        Ok(observation) => Observation { table, ..observation },
+        Err(error) => {
+            eprint!("{}", client(&at_survivor, DIAGNOSTICS_TIMEOUT).diagnostics());
+            return Err(error.context(Unfinished::new(settings.floor_of(night), table)));
+        }
+    };
     let (client, result) =
         (client(&at_survivor, FETCH_TIMEOUT), lab.dir(survivor).join(RESULT_FILE));
     client.fetch(&result)?;
@@ -184,7 +201,16 @@ pub(crate) fn observe(
     let (bytes, processes) = ([bytes, lab.bytes()?], [processes, lab.processes()?]);
     let lateness = [lateness, lab.lateness()?];
     progress.catch_up()?;
-    Ok(Observation { started_s, makespan, firings, progress, bytes, lateness, processes })
+    Ok(Observation {
+        started_s,
+        makespan,
+        firings,
+        progress,
+        bytes,
+        lateness,
+        processes,
+        table: None,
+    })
 }
 
 /// Where to wait for the job: at the submitter's site, unless an event takes that away.

@@ -8,6 +8,7 @@ const MB: f64 = 1e6;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> Result {
+        self.table.iter().try_for_each(|table| table.fmt(f))?;
         self.write_sites(f)?;
         self.write_links(f)?;
         self.write_servers(f)?;

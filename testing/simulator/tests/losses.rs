@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use gridspan_model::workload::{Event, Workload};
-use gridspan_scheduler::losses;
+use gridspan_report::losses;
 use gridspan_simulator::{Night, Trace};
 
 fn workload() -> Workload {
@@ -43,7 +43,8 @@ fn a_report_names_the_planted_cause_and_its_cost() {
         (vec![kill.into()], "the nodes that oslo lacked"),
     ] {
         let night = night(&events);
-        let (found, cost_s) = (losses::of(&night.job_record), night.makespan_s - calm_s);
+        let (found, cost_s) =
+            (losses::of(&night.job_record, &Default::default()), night.makespan_s - calm_s);
         println!("{planted} cost {cost_s:.1} s on top of {calm_s:.1} s: {found:.1?}");
         let (cause, seconds) = found[0];
         if cause.to_string() != planted || !(0.5..2.0).contains(&(seconds / cost_s)) {

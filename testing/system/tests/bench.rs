@@ -38,6 +38,19 @@ fn bench(workload: &str, options: &[&str]) -> (Option<i32>, Value) {
     (output.status.code(), serde_json::from_str(text.lines().last().unwrap_or("null")).unwrap())
 }
 
+/// The sum of one figure over a list.
+fn total_of(list: &Value, figure: &str) -> f64 {
+    list.as_array().unwrap().iter().filter_map(|entry| entry.pointer(figure)?.as_f64()).sum()
+}
+
+#[test]
+fn a_run_that_times_out_still_says_where_its_time_went() {
+    let endless = NIGHT.replace("= 4000,", "= 4000000,");
+    let (code, report) = bench(&endless, &["--timeout", "2"]);
+    assert_eq!((code, &report["finished"]), (Some(1), &Value::Bool(false)));
+    assert_eq!(report["where"]["chunks"], 120, "{report}");
+}
+
 #[test]
 fn a_night_with_events_gives_the_bits_of_a_quiet_one() {
     let (code, quiet) = bench(NIGHT, &[]);
@@ -45,6 +58,10 @@ fn a_night_with_events_gives_the_bits_of_a_quiet_one() {
     let chunks = quiet["sites"].as_object().unwrap().values().map(|site| site["chunks"].as_u64());
     assert!(chunks.clone().all(|chunks| chunks > Some(0)) && chunks.flatten().sum::<u64>() >= 120);
     assert!(quiet["ratio"].as_f64() > Some(1.0));
+    assert_eq!(quiet["limit_s"], quiet["floor_s"]);
+    assert!(total_of(&quiet["where"]["sites"], "/kernels/attempts") >= 120.0);
+    // The model is a megabyte.
+    assert!(total_of(&quiet["where"]["roles"], "/received_bytes/files") >= 1e6);
 
     let events = r#"event = [
       { at_s = 0.5, do = "slow", site = "east", fraction = 0.5, factor = 3 },

@@ -7,11 +7,13 @@ use std::{
     sync::Mutex,
     sync::atomic::{AtomicBool, AtomicUsize},
     thread,
+    time::Duration,
 };
 
 use futures::{StreamExt, stream};
 use gridspan_model::{Role, Site, job::Blob, status::Outcome};
 use gridspan_protocol::{
+    activity::Activity,
     carried::Carried,
     client_api::ApiRequest,
     request::{ClusterStatus, JobStatus, Request, Response},
@@ -142,6 +144,13 @@ impl Client {
     /// The job's status, with its history and its kernels' messages.
     pub async fn job_record(&self, id: &str) -> Result<JobStatus, Error> {
         self.identities.require_same(job_in(self.read(Request::JobRecord(id.into())).await?, id)?)
+    }
+
+    /// What daemons and kernels did in the job's first so many seconds. Every daemon is asked.
+    pub async fn activity(&self, id: &str, elapsed_s: f64) -> Result<Activity, Error> {
+        let elapsed = Duration::try_from_secs_f64(elapsed_s).unwrap_or_default();
+        let request = ApiRequest::Activity { job: id.into(), elapsed };
+        self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await
     }
 
     /// Returns how the job ended, which may have been before it could be cancelled.

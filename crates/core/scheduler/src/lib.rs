@@ -5,7 +5,6 @@
 //! daemons and the simulator drive the same code.
 
 pub mod gang;
-pub mod losses;
 pub mod replica;
 pub mod scheduler;
 mod stopwatch;

@@ -16,7 +16,7 @@ use std::{
 use gridspan_blob::Blob;
 use gridspan_daemon::get::Answer;
 use gridspan_inputs::reading::out_of_reach;
-use gridspan_model::{Chunk, JobId, Peer, Priority, Route};
+use gridspan_model::{Chunk, JobId, Peer, Priority, Route, counters::Counter};
 use gridspan_protocol::{
     cache::Put,
     call::{Arrival, Call, Hold, HoldId, Location, Machine},
@@ -193,7 +193,10 @@ async fn receive_chunk(
     let put = placement.zip(terms).and_then(|(placement, terms)| Put::of(&read, terms, placement));
     let buffered = buffer::receive(context, &read, &mut answer).await?;
     // Where it was counted as imported, since the leader may have stopped waiting for it.
-    context.metrics.refetched_bytes.inc_by(if is_again { read.bytes() } else { 0 });
+    if is_again {
+        context.metrics.refetched_bytes.inc_by(read.bytes());
+        gridspan_recorder::count(Counter::FetchedAgain, read.bytes());
+    }
     let compression_ratio = 1.0 - answer.saved_bytes() as f64 / read.bytes().max(1) as f64;
     let arrival = Arrival { is_cached: put.is_some(), compression_ratio };
     if let Some(put) = put {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use gridspan_blob::Blob;
-use gridspan_model::{Peer, Route};
+use gridspan_model::{Peer, Route, counters::Counter};
 use gridspan_protocol::call::{Hold, HoldId};
 use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
@@ -26,9 +26,18 @@ pub struct Holds(Mutex<HashMap<HoldId, Held>>);
 #[derive(Default)]
 struct Held {
     chunk: Option<Arc<Blob>>,
+    is_asked_for: bool,
     attempt: u32,
     /// Ends the call that has the chunk in its care, when a later one takes over.
     superseded: CancellationToken,
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        if let Some(chunk) = self.chunk.as_ref().filter(|_| !self.is_asked_for) {
+            gridspan_recorder::count(Counter::FetchedInVain, chunk.blocks().bytes());
+        }
+    }
 }
 
 /// A chunk stays for as long as this does.
@@ -48,7 +57,10 @@ impl Holds {
     }
 
     pub fn get(&self, id: HoldId) -> Option<Arc<Blob>> {
-        self.with(id, |held| held.chunk.clone()).flatten()
+        self.with(id, |held| {
+            held.is_asked_for = true;
+            held.chunk.clone()
+        })?
     }
 
     fn with<T>(&self, id: HoldId, act: impl FnOnce(&mut Held) -> T) -> Option<T> {

@@ -1,6 +1,7 @@
 //! The gateway: a site's connection to the wide area, and perhaps its leader.
 
 mod accounts;
+mod activity;
 mod base;
 mod broadcast;
 mod buffer;

@@ -17,8 +17,9 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
-    Context, accounts::queries, base, broadcast, cache, chunk_logs, client_api, export_rules,
-    exports, held, holds, hosts, overview, programs, relay, session, site, steps, upload,
+    Context, accounts::queries, activity, base, broadcast, cache, chunk_logs, client_api,
+    export_rules, exports, held, holds, hosts, overview, programs, relay, session, site, steps,
+    upload,
 };
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
@@ -85,6 +86,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Attempts(jobs) => {
             calls::reply_in_bulk(stream, queries::attempts_here(&context, jobs)).await
         }
+        Call::Activity(subject, query) => activity::answer(&context, subject, query, stream).await,
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
         Call::ClientApi => client_api::serve(&context, caller, None, &mut stream).await,
         Call::Inspect(what) => {

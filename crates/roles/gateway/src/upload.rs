@@ -101,7 +101,7 @@ async fn carry(
         let route =
             ways::route_for(&context.fabric.network(), context.fabric.peer().site, to.site, bytes);
         let mut replica = context.fabric.open(to, priority_of_partial(bytes), route)?;
-        wire::write(&mut replica, &Call::Store { job, partial }).await?;
+        calls::send(&mut replica, &Call::Store { job, partial }).await?;
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
     };
     let mut replica = within(INTER_SITE_STALL, begin).await.map_err(TransferError::Sink)?;

@@ -112,6 +112,7 @@ impl Driver {
         let work = self.context.work.clone();
         let _spawns_there = work.enter();
         if let Event::Prepared { job, outcome: Ok(()) } = event {
+            self.context.file_arrivals.note(job);
             let task = self.job(job).then(prepare::watch);
             let task = task.map(move |why| Event::Prepared { job, outcome: Err(why) });
             self.tasks.start((job, Task::Prepare), task);

@@ -1,5 +1,6 @@
 //! The node: it runs kernels, combines their outputs, and passes jobs' files on to its neighbours.
 
+mod activity;
 mod allocation;
 mod chunk_log;
 mod classes;
@@ -126,6 +127,7 @@ pub struct Context {
     host: Host,
     vitals: Arc<Vitals>,
     meter: Arc<meter::Meter>,
+    file_arrivals: activity::FileArrivals,
     /// Runs all that may wait for a disk. Sessions and the worker are on the control thread.
     work: Handle,
     cache: Cache,
@@ -206,6 +208,7 @@ async fn run(
         vitals: Vitals::new(&scratch, &home.config, Role::Node),
         work: Handle::current(),
         meter: meter::Meter::new(health::host_name()),
+        file_arrivals: activity::FileArrivals::default(),
         interconnect: Interconnect::find(&home.config.node.interconnect)?,
         connections: Connections::new(&fabric),
         store: scratch::open_store(&home.config, &scratch, 0)?,

@@ -12,7 +12,7 @@ use gridspan_executor::{Stopwatch, Task};
 use gridspan_model::{Capacity, JobId, PARTS_OF_A_GPU, Peer, User};
 use gridspan_protocol::{
     message::FromNode,
-    usage::{Amounts, Attempt, Quarter, REPORTING_INTERVAL, Statement},
+    usage::{Amounts, Attempt, Quarter, REPORTING_INTERVAL, RunningAttempts, Statement},
 };
 use tokio::{sync::mpsc, time::sleep};
 
@@ -52,6 +52,8 @@ struct Running {
     held: Capacity,
     stopwatch: Stopwatch,
     booked: Duration,
+    /// For an attempt at a chunk: its job, and the chunk's number.
+    chunk: Option<(JobId, u64)>,
 }
 
 /// Cores and GPUs that a user holds for as long as the stopwatch runs. The rest is booked when this
@@ -76,7 +78,13 @@ impl Meter {
         let mut readings = self.readings.lock().unwrap();
         readings.runs += 1;
         let number = readings.runs;
-        let running = Running { user, held, stopwatch: stopwatch.clone(), booked: Duration::ZERO };
+        let running = Running {
+            user,
+            held,
+            stopwatch: stopwatch.clone(),
+            booked: Duration::ZERO,
+            chunk: None,
+        };
         readings.running.insert(number, running);
         Run { meter: self.clone(), number, stopwatch, attempt: None, output_bytes: 0 }
     }
@@ -121,6 +129,12 @@ impl Meter {
                 totals.pop_first();
             }
             open.number += 1;
+            let begun = running.values().filter(|run| !run.booked.is_zero());
+            let chunks =
+                begun.filter_map(|run| run.chunk.map(|(job, chunk)| (job, chunk, run.booked)));
+            open.running = RunningAttempts { host: self.host.clone(), chunks: chunks.collect() };
+            // A gateway goes by the latest statement alone.
+            unsaved.back_mut().into_iter().for_each(|last| last.running = Default::default());
             let next = Statement { number: open.number, ..Statement::default() };
             unsaved.push_back(std::mem::replace(open, next));
             unsaved.drain(..unsaved.len().saturating_sub(MOST_STATEMENTS));
@@ -154,7 +168,10 @@ impl Run {
     /// Times the task's kernel.
     pub fn follow(&mut self, task: &mut Task) {
         task.stopwatch = self.stopwatch.clone();
-        self.attempt.iter_mut().for_each(|(_, attempt)| attempt.chunk = task.number);
+        let Some((job, attempt)) = &mut self.attempt else { return };
+        attempt.chunk = task.number;
+        let mut readings = self.meter.readings.lock().unwrap();
+        readings.running.entry(self.number).and_modify(|run| run.chunk = Some((*job, task.number)));
     }
 
     pub fn succeed(&mut self, largest: Option<f64>) {

@@ -24,6 +24,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             let sick = context.vitals.examine().await;
             vitals::answer(&mut stream, Examination { sick, ..<_>::default() }).await
         }
+        Call::Activity(_, query) => {
+            calls::reply_in_bulk(stream, async { crate::activity::load(&context, &query) }).await
+        }
         call => context.work.spawn(work(context.clone(), caller, call, stream)).await?,
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use futures::FutureExt;
 use gridspan_catalog::Ticket;
-use gridspan_daemon::{calls, health, vitals};
+use gridspan_daemon::{activity, calls, health, vitals};
 use gridspan_io::transfer::{INTER_SITE_STALL, within};
 use gridspan_model::{Peer, Role};
 use gridspan_protocol::{
@@ -15,7 +15,7 @@ use gridspan_protocol::{
     get::{BlobName, Get},
     request::{Request, Response},
 };
-use gridspan_transport::{Stream, wire};
+use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::mpsc,
@@ -73,6 +73,10 @@ pub async fn answer_call(
             messages::receive_large(context, caller, bytes, stream).await?
         }
         Call::Examine => return vitals::answer(stream, <_>::default()).await,
+        Call::Activity(_, query) => {
+            let load = activity::load(context.fabric.peer(), &query);
+            heartbeat::answer_in_bulk(stream, async { load }).await?
+        }
         Call::Health => {
             let (mut health, copies) = tokio::join!(
                 health::of(&context.fabric, context.data.top()),

@@ -8,23 +8,23 @@ use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_protocol::call::Call;
 use gridspan_transport::{Fabric, Stream, heartbeat, wire};
 use serde::Serialize;
-use tokio::{
-    io::{AsyncRead, AsyncWriteExt},
-    sync::mpsc,
-};
+use tokio::{io::AsyncWriteExt, sync::mpsc};
 
 /// Reads the call that opens a stream, and refuses one that the caller may not make.
-pub async fn accept(
-    stream: &mut (impl AsyncRead + Unpin),
-    caller: Peer,
-    callee: Peer,
-) -> io::Result<Call> {
+pub async fn accept(stream: &mut Stream, caller: Peer, callee: Peer) -> io::Result<Call> {
     let call: Call = within(INTER_SITE_STALL, wire::read(stream)).await?;
     if !call.is_allowed(caller, callee) {
         tracing::warn!(%caller, "refused a call that the caller's role does not allow");
         return Err(io::ErrorKind::PermissionDenied.into());
     }
+    stream.count_as(call.purpose());
     Ok(call)
+}
+
+/// Sends the call that opens a stream.
+pub async fn send(stream: &mut Stream, call: &Call) -> io::Result<()> {
+    stream.count_as(call.purpose());
+    wire::write(stream, call).await
 }
 
 /// Calls on a gateway or a replica, through the fabric.
@@ -35,7 +35,7 @@ pub async fn call_member(
     call: &Call,
 ) -> io::Result<Stream> {
     let mut stream = fabric.open(callee, priority, Route::Any)?;
-    within(INTER_SITE_STALL, wire::write(&mut stream, call)).await?;
+    within(INTER_SITE_STALL, send(&mut stream, call)).await?;
     Ok(stream)
 }
 
@@ -82,7 +82,7 @@ pub async fn dial_intra_site(fabric: &Fabric, address: &str, role: Role) -> io::
 
 /// Makes a call on a connection inside the site.
 pub async fn make(mut stream: Stream, call: &Call) -> io::Result<Stream> {
-    within(INTRA_SITE_STALL, wire::write(&mut stream, call)).await?;
+    within(INTRA_SITE_STALL, send(&mut stream, call)).await?;
     Ok(stream)
 }
 

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_model::{Peer, Role, config::Config};
 use gridspan_protocol::health::{DialFailure, DialFailureKind, Disk, GatewayHealth, Health};
+pub use gridspan_recorder::interface_bytes;
 use gridspan_transport::{Credentials, Fabric};
 
 pub async fn of(fabric: &Fabric, data: &Path) -> Health {
@@ -69,18 +70,6 @@ pub fn free_bytes(folder: &Path) -> Option<u64> {
 
 pub fn host_name() -> String {
     fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().into()
-}
-
-/// The bytes that the host's busiest interface has received and sent. A sum would count a bond
-/// and its members twice.
-pub fn interface_bytes() -> [u64; 2] {
-    let table = fs::read_to_string("/proc/net/dev").unwrap_or_default();
-    let interfaces = table.lines().filter_map(|line| line.split_once(':'));
-    let counters = interfaces.filter(|(name, _)| name.trim() != "lo").filter_map(|(_, columns)| {
-        let column = |index| columns.split_whitespace().nth(index)?.parse::<u64>().ok();
-        Some([column(0)?, column(8)?])
-    });
-    counters.fold([0; 2], |most, it| [most[0].max(it[0]), most[1].max(it[1])])
 }
 
 pub fn disk(folder: &Path) -> Option<Disk> {

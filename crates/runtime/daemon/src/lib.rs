@@ -1,5 +1,6 @@
 //! What all daemons have in common: their process, folders, calls, health and metrics.
 
+pub mod activity;
 pub mod backoff;
 pub mod calls;
 pub mod claims;

@@ -76,6 +76,7 @@ pub fn until_stopped(
 ) -> anyhow::Result<()> {
     let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(async {
+        tokio::spawn(crate::activity::record());
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
             outcome = daemon => return outcome,

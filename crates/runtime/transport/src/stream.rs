@@ -6,10 +6,11 @@ use std::{
     io::{self, IoSlice},
     net::IpAddr,
     pin::Pin,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use bytes::{Bytes, BytesMut};
+use gridspan_model::counters::{Counter, Purpose};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use crate::{StreamPriority, frame::MAX_PAYLOAD_BYTES};
@@ -43,21 +44,38 @@ pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync {
 ///
 /// `shutdown` ends one direction, and what was written before it still arrives after a drop. A drop
 /// without it, or a dead peer, is an error at the other end and never a clean end of the stream.
-pub struct Stream(Pin<Box<dyn Duplex>>);
+pub struct Stream {
+    inner: Pin<Box<dyn Duplex>>,
+    purpose: Purpose,
+}
 
 impl Stream {
     pub(crate) fn new(inner: impl Duplex + 'static) -> Self {
-        Self(Box::pin(inner))
+        Self { inner: Box::pin(inner), purpose: Purpose::Control }
+    }
+
+    /// Says what its bytes are counted as from now on.
+    pub fn count_as(&mut self, purpose: Purpose) {
+        self.purpose = purpose;
+    }
+
+    fn count_sent(&self, bytes: usize) -> usize {
+        gridspan_recorder::count(Counter::Sent(self.purpose), bytes as u64);
+        bytes
+    }
+
+    fn count_received(&self, bytes: usize) {
+        gridspan_recorder::count(Counter::Received(self.purpose), bytes as u64);
     }
 
     /// A handle with which to raise its priority. A connection inside a site has none.
     pub fn priority(&self) -> Option<StreamPriority> {
-        self.0.priority()
+        self.inner.priority()
     }
 
     /// Where the other end is. A stream across the overlay has no address.
     pub fn remote_address(&self) -> Option<IpAddr> {
-        self.0.remote_address()
+        self.inner.remote_address()
     }
 
     /// Waits until the stream can take a block, and says how large. A writer that makes its bytes
@@ -68,20 +86,22 @@ impl Stream {
 
     /// As [`Self::room`], for a writer that makes several blocks at once.
     pub async fn room_for_several(&mut self) -> io::Result<usize> {
-        poll_fn(|context| self.0.poll_room(context)).await
+        poll_fn(|context| self.inner.poll_room(context)).await
     }
 
     /// The next `count` bytes without a copy, if they have arrived as most of one block.
     pub fn take_whole(&mut self, count: usize) -> Option<Bytes> {
-        self.0.as_mut().take_whole(count)
+        self.inner.as_mut().take_whole(count).inspect(|bytes| self.count_received(bytes.len()))
     }
 
     /// Writes a block for which there was [`Self::room`], without copying it.
     pub async fn put(&mut self, block: BytesMut) -> io::Result<()> {
-        match self.0.queue(block) {
-            Some(block) => self.write_all(&block).await,
-            None => Ok(()),
+        let bytes = block.len();
+        if let Some(block) = self.inner.queue(block) {
+            return self.write_all(&block).await;
         }
+        self.count_sent(bytes);
+        Ok(())
     }
 }
 
@@ -97,7 +117,10 @@ impl AsyncRead for Stream {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        self.0.as_mut().poll_read(context, buffer)
+        let filled = buffer.filled().len();
+        ready!(self.inner.as_mut().poll_read(context, buffer))?;
+        self.count_received(buffer.filled().len() - filled);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -107,7 +130,7 @@ impl AsyncWrite for Stream {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.0.as_mut().poll_write(context, bytes)
+        self.inner.as_mut().poll_write(context, bytes).map_ok(|bytes| self.count_sent(bytes))
     }
 
     fn poll_write_vectored(
@@ -115,7 +138,10 @@ impl AsyncWrite for Stream {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.0.as_mut().poll_write_vectored(context, parts)
+        self.inner
+            .as_mut()
+            .poll_write_vectored(context, parts)
+            .map_ok(|bytes| self.count_sent(bytes))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -123,10 +149,10 @@ impl AsyncWrite for Stream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.0.as_mut().poll_flush(context)
+        self.inner.as_mut().poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.0.as_mut().poll_shutdown(context)
+        self.inner.as_mut().poll_shutdown(context)
     }
 }

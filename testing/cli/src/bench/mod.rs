@@ -6,9 +6,9 @@ mod steps;
 
 use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use clap::Args;
-use gridspan_bench::{Contender, Settings};
+use gridspan_bench::{Contender, Settings, Unfinished};
 use gridspan_floor::{floor, warm_floor};
 use gridspan_model::{Site, workload::Workload};
 use gridspan_protocol::cache::charge;
@@ -82,7 +82,15 @@ impl Command {
                 .map_or(default_timeout(floor_s), |it| Duration::from_secs(it.into())),
             logs: self.logs,
         };
-        let report = gridspan_bench::run(&night, &settings, options)?;
+        let report = gridspan_bench::run(&night, &settings, options);
+        if let Some(unfinished) = report.as_ref().err().and_then(Error::downcast_ref::<Unfinished>)
+        {
+            unfinished.table.iter().for_each(|table| print!("{table}"));
+            if self.json {
+                println!("{}", serde_json::to_string(unfinished)?);
+            }
+        }
+        let report = report?;
         println!("{report}");
         if self.json {
             println!("{}", serde_json::to_string(&report)?);

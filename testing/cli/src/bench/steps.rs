@@ -5,16 +5,16 @@ use std::{
     num::NonZeroUsize,
     path::PathBuf,
     process,
-    time::{Instant, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use gridspan_bench::{
-    Client, Night, Part, Tolerance,
+    Client, Night, Part, TABLE_TIMEOUT, Tolerance, Unfinished,
     load::{self, Queue},
 };
-use gridspan_floor::{floor, floor_without_relays};
+use gridspan_floor::{floor, floor_without_relays, warm_floor};
 use gridspan_model::{Site, workload::Workload};
 use serde_json::json;
 
@@ -41,7 +41,7 @@ pub enum Step {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Submits the job to the cluster of $GRIDSPAN_HOME, times it and fetches its result
+    /// Submits the job to the cluster of $GRIDSPAN_HOME, times it, says where the time went, and fetches its result
     Job {
         #[command(flatten)]
         night: NightOptions,
@@ -56,6 +56,9 @@ pub enum Step {
         /// A file on each node, to which kernels add a line: chunk, start, end, cost
         #[arg(long, value_name = "FILE")]
         records: Option<String>,
+        /// Give up after this many seconds [default: 2 minutes and 10 floors]
+        #[arg(long, value_name = "SECONDS")]
+        timeout: Option<u32>,
     },
     /// Stages the survey on the cluster of $GRIDSPAN_HOME
     Stage {
@@ -125,9 +128,10 @@ impl Step {
                 or_exit_2(known.with_context(|| format!("--site: the workload has no `{site}`")));
                 gridspan_bench::generate(&night, site, part, &dir)?;
             }
-            Self::Job { night, dir, output, id, records } => {
+            Self::Job { night, dir, output, id, records, timeout } => {
                 let id = id.unwrap_or(format!("bench-{}", UNIX_EPOCH.elapsed()?.as_millis()));
-                time_job(&night.load(), &id, std::path::absolute(dir)?, records, output)?;
+                let timeout = timeout.map(|seconds| Duration::from_secs(seconds.into()));
+                time_job(&night.load(), &id, std::path::absolute(dir)?, records, output, timeout)?;
             }
             Self::Stage { night, dir } => {
                 let (night, binary) = (night.load(), crate::product()?);
@@ -178,21 +182,32 @@ fn time_job(
     dir: PathBuf,
     records: Option<String>,
     output: PathBuf,
+    timeout: Option<Duration>,
 ) -> Result<()> {
-    let (binary, floor_s) = (crate::product()?, floor(&night.workload)?.seconds);
-    let (gridspan, start) = (|| process::Command::new(&binary), Instant::now());
-    let client = Client { gridspan: &gridspan, id, deadline: start + default_timeout(floor_s) };
-    client.submit(night, &dir.to_string_lossy(), records)?;
+    let binary = crate::product()?;
+    let floor_s = if night.run > 0 { warm_floor } else { floor }(&night.workload)?.seconds;
+    let gridspan = || process::Command::new(&binary);
+    let client = |time| Client { gridspan: &gridspan, id, deadline: Instant::now() + time };
+    let start = Instant::now();
+    let timed = client(timeout.unwrap_or(default_timeout(floor_s)));
+    timed.submit(night, &dir.to_string_lossy(), records)?;
     eprintln!("{id} was submitted after {:.2} s", start.elapsed().as_secs_f64());
-    client.wait()?;
+    let saved = timed.wait();
     let makespan_s = start.elapsed().as_secs_f64();
-    eprintln!("{id} was saved after {makespan_s:.2} s");
+    let table = client(TABLE_TIMEOUT).table();
+    table.iter().for_each(|table| eprint!("{table}"));
+    if saved.is_err() {
+        println!("{}", json!(Unfinished::new(floor_s, table)));
+        return saved;
+    }
+    eprintln!("{id} was saved after {makespan_s:.2} s; the floor is {floor_s:.2} s");
+    let client = client(default_timeout(floor_s));
     client.fetch(&output)?;
     let (status, ratio) = (client.status()?, makespan_s / floor_s);
     let (digest, sites) = (status.result_digest, status.sites);
     let report = json!({
         "id": id, "makespan_s": makespan_s, "floor_s": floor_s, "ratio": ratio, "paced": true,
-        "result_digest": digest, "sites": sites,
+        "result_digest": digest, "sites": sites, "limit_s": floor_s, "where": table,
     });
     println!("{report}");
     Ok(())

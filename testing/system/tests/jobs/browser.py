@@ -96,6 +96,7 @@ with browser:
     assert is_whole(), canvas()
     shows_the_sites()
     says("#accounts", "the last chunks")
+    says("main", "the first chunk starts")
     says("#bottleneck", "The bottleneck was")
     says("#events", "</script><img src=x>")
     assert count("img") == 0, "a kernel's words became markup"

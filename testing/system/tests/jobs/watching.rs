@@ -52,6 +52,23 @@ fn a_browser_shows_a_running_job_and_then_its_report() {
     server.kill().and_then(|()| server.wait()).unwrap();
     assert!(watched.status.success(), "{}", String::from_utf8_lossy(&watched.stderr));
     workstation.fails("gridspan report watched --shape 3x3", 2, &["product is 2400"]);
+
+    workstation.run(&format!("gridspan run --id quick {EIGHT} -o out -- cat"));
+    let comparison = workstation.json("gridspan report watched --against quick --json");
+    assert_eq!(comparison["ids"], serde_json::json!(["watched", "quick"]));
+    assert_eq!(comparison["chunks"], serde_json::json!([8, 8]));
+    workstation.fails("gridspan report watched --against absent", 2, &["absent"]);
+}
+
+#[test]
+fn a_table_counts_the_kernels_that_still_run() {
+    let workstation = Workstation::new();
+    workstation.run("gridspan submit --id endless --tasks 1 --reduce concat -- sleep 9999");
+    wait_until("the table has the attempt", || {
+        let report = workstation.json("gridspan report endless --table --json");
+        let mut sites = report["where"]["sites"].as_array().unwrap().iter();
+        sites.any(|site| site["kernels"]["attempts"].as_u64() > Some(0))
+    });
 }
 
 #[test]

@@ -8,6 +8,7 @@ pub mod mpirun;
 mod part;
 mod plan;
 mod progress;
+mod report;
 mod run;
 mod stage;
 mod text;
@@ -119,16 +120,11 @@ pub enum Command {
         after_help = "From another machine, forward the port:\n  ssh -L 7480:localhost:7480 login"
     )]
     Dashboard(dashboard::DashboardArguments),
-    /// Write a job's history, with where the time went, as one HTML file
-    Report {
-        #[command(flatten)]
-        job: JobArguments,
-        /// Where to write it [default: ID.html]
-        #[arg(short, long, value_name = "PATH")]
-        output: Option<PathBuf>,
-        #[command(flatten)]
-        picture: dashboard::Choice,
-    },
+    /// Show where a job's time went: as one HTML file, as a table, or against another job
+    #[command(
+        after_help = "Examples:\n  gridspan report monday                      # writes monday.html\n  gridspan report monday --table\n  gridspan report tuesday --against monday"
+    )]
+    Report(report::Arguments),
     /// Let colleagues read a job, which they name as YOU@SITE/ID, and list who may
     #[command(
         after_help = "Example:\n  gridspan share monday bob@perth     # he can then: gridspan fetch ada@oslo/monday -o image.bin"
@@ -240,9 +236,7 @@ impl Command {
             Self::Plan(arguments) => plan::run(arguments).await,
             Self::Stage(survey) => stage::run(survey).await,
             Self::Dashboard(arguments) => dashboard::serve(arguments).await,
-            Self::Report { job, output, picture } => {
-                dashboard::report(&job.id, output, &picture, &job.common).await
-            }
+            Self::Report(arguments) => arguments.run().await,
             Self::Status { id: Some(id), common } => status(&id, &common).await,
             Self::Status { id: None, common } => overview(&common).await,
             Self::Wait(job) => run::wait(&job.id, &job.common).await,

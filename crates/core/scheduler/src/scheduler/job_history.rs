@@ -155,11 +155,22 @@ fn most_samples(links: usize) -> usize {
 }
 
 fn sample(view: View, progress: &Progress, readings: &BTreeMap<Site, Reading>) -> Sample {
+    // A site counts its idle slots at another moment than its busy ones, so the two need not add up.
+    let is_alone = view.catalog.count_open_jobs() <= 1;
     let sites = progress.sites.iter().map(
         |&SiteProgress { site, chunks, planned, busy_slots, slots, .. }| {
             let Reading { memory, idle_slots, has_files } =
                 readings.get(&site).copied().unwrap_or_default();
-            SiteSample { site, chunks, planned, busy_slots, memory, slots, idle_slots, has_files }
+            SiteSample {
+                site,
+                chunks,
+                planned,
+                busy_slots,
+                memory,
+                slots,
+                idle_slots: if is_alone { slots.saturating_sub(busy_slots) } else { idle_slots },
+                has_files,
+            }
         },
     );
     let links = view.network.links.iter().map(|link| LinkSample {

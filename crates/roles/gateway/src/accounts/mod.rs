@@ -6,6 +6,7 @@ mod day;
 mod files;
 mod metrics;
 pub mod queries;
+mod unended;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,7 +27,7 @@ use gridspan_transport::heartbeat;
 use tokio::time::sleep;
 
 pub use self::metrics::UsageMetrics;
-use self::{day::Day, files::Files};
+use self::{day::Day, files::Files, unended::Unended};
 use super::{Context, site};
 
 /// A gateway that dies loses its count of this long's bytes. Nodes send their statements again.
@@ -58,6 +59,7 @@ struct Books {
     unsaved: Unsaved,
     /// Each node's last statement that is on disk, until the node has been told.
     saved: BTreeMap<NodeId, u64>,
+    unended: Unended,
 }
 
 #[derive(Default)]
@@ -84,8 +86,9 @@ impl Accounts {
 
     /// Returns the number of an earlier statement of the node's, if one has been saved since its last.
     pub fn enter(&self, node: NodeId, statement: Statement) -> Option<u64> {
-        let Statement { number, used, attempts, .. } = statement;
+        let Statement { number, used, attempts, running } = statement;
         let mut books = self.books.lock().unwrap();
+        books.unended.note_running(node, running);
         for (user, quarter, total) in day::cells(&used) {
             books.amend(quarter.day()).enter((quarter, user), &[(node, total)].into());
         }
@@ -100,6 +103,7 @@ impl Accounts {
         let mut books = self.books.lock().unwrap();
         books.saved.remove(&node);
         books.unsaved.statements.remove(&node);
+        books.unended.note_left(node);
     }
 
     /// Books bytes that this gateway has moved between sites for the user.

@@ -7,10 +7,12 @@ use gridspan_daemon::calls;
 use gridspan_io::tasks::blocking;
 use gridspan_model::{JobId, Peer, Priority, Role, Site};
 use gridspan_protocol::{
+    activity,
     call::Call,
     request::{Operation, Request, Response},
     usage::{Attempt, Attempts, Quarter, Query, REPORTING_INTERVAL, SiteTotals, Usage},
 };
+use gridspan_report::kernels::{SiteAttempts, summarise};
 use gridspan_transport::heartbeat;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
@@ -132,6 +134,20 @@ pub async fn attempts_here(context: &Context, numbers: Vec<JobId>) -> Vec<Attemp
         let _ = accounts.save();
         let files = accounts.files.lock().unwrap();
         numbers.into_iter().flat_map(|job| files.attempts(job)).collect()
+    })
+    .await
+}
+
+pub async fn kernels_here(context: &Context, query: activity::Query) -> activity::Kernels {
+    // So that a chunk that was running at the period's end is heard of as it was then.
+    sleep(2 * REPORTING_INTERVAL).await;
+    let accounts = context.accounts.clone();
+    blocking(move || {
+        // An attempt that ends meanwhile is then in both lists, and not in neither.
+        let unended = accounts.books.lock().unwrap().unended.of(query.job);
+        let _ = accounts.save();
+        let ended = accounts.files.lock().unwrap().attempts(query.job);
+        summarise(&SiteAttempts { ended, ..unended }, &query.period)
     })
     .await
 }

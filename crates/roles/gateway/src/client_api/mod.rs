@@ -75,7 +75,10 @@ pub async fn serve(
         ApiRequest::Attempts { job } => {
             heartbeat::answer_in_bulk(stream, one_chunk::attempts(context, user, job)).await
         }
-        ApiRequest::Activity { .. } => Err(io::ErrorKind::Unsupported.into()),
+        ApiRequest::Activity { job, elapsed } => {
+            heartbeat::answer_in_bulk(stream, one_chunk::activity(context, user, job, elapsed))
+                .await
+        }
         ApiRequest::Chunk { job, chunk } => {
             one_chunk::send(one_chunk::input(context, user, job, chunk), stream).await
         }

@@ -1,6 +1,6 @@
 //! Shows a user one chunk of their job: what it printed, and all that its kernel is given.
 
-use std::{collections::BTreeMap, io, ops::Range, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use gridspan_daemon::get::Answer;
 use gridspan_io::transfer::STEP_BYTES;
@@ -10,6 +10,7 @@ use gridspan_model::{
     job::{Blob, ChunkLocation, Divisible, Origin},
 };
 use gridspan_protocol::{
+    activity::{Activity, Query},
     call::{ChunkLogs, Read},
     client_api::ApiError,
     request::{Request, Response},
@@ -49,6 +50,22 @@ pub async fn attempts(context: &Context, user: Peer, name: String) -> Result<Att
         Response::Job(status) => {
             let numbers = status.forerunners.iter().copied().chain([status.job]).collect();
             Ok(queries::attempts(context, numbers).await)
+        }
+        other => Err(super::no_result(other, &name)),
+    }
+}
+
+pub async fn activity(
+    context: &Context,
+    user: Peer,
+    name: String,
+    elapsed: Duration,
+) -> Result<Activity, ApiError> {
+    match relay::ask(context, user, Request::Status(name.clone())).await {
+        Response::Job(status) => {
+            let start = status.spec.submitted_at;
+            let query = Query { job: status.job, period: start..start.saturating_add(elapsed) };
+            Ok(crate::activity::everywhere(context, query).await)
         }
         other => Err(super::no_result(other, &name)),
     }

@@ -140,7 +140,7 @@ async fn send_copy(
         let mut stream = context.fabric.open(gateway, Priority::Normal, route)?;
         let call =
             Call::KeepCopy { user: job.owner.user(), keeping: keeping.clone().into(), output };
-        wire::write(&mut stream, &call).await?;
+        gridspan_daemon::calls::send(&mut stream, &call).await?;
         for block in buffered.blocks().all() {
             within(PATIENCE, stream.write_all(&buffered.read(block).await?)).await?;
         }

@@ -121,7 +121,7 @@ async fn answer_in_session(
     let mut contexts = watch::Receiver::clone(&contexts);
     let me = contexts.borrow().fabric.peer();
     let call = calls::accept(&mut stream, caller, me).await?;
-    let is_of_session = !matches!(call, Call::Health | Call::Examine);
+    let is_of_session = !matches!(call, Call::Health | Call::Examine | Call::Activity(..));
     let context = contexts.borrow_and_update().clone();
     tokio::select! {
         outcome = serve::answer_call(&context, caller, call, &mut stream) => outcome,

@@ -63,7 +63,7 @@ impl Answer {
         keeper: Option<Keeper>,
     ) -> io::Result<Result<Self, Refusal>> {
         let (name, stall) = (get.name.clone(), stall_of(&stream));
-        within(stall, wire::write(&mut stream, &Call::Get(get))).await?;
+        within(stall, crate::calls::send(&mut stream, &Call::Get(get))).await?;
         let response: Response = within(stall, wire::read(&mut stream)).await?;
         Ok(response.map(|head| {
             let mut answer = Self {

@@ -6,7 +6,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridspan_model::{Peer, Time};
+use gridspan_model::{
+    Peer, Time,
+    counters::{Counter, Purpose},
+};
+use gridspan_recorder::count;
 
 use super::{Arrival, Batch, Router, Session};
 use crate::{
@@ -61,6 +65,7 @@ impl Router {
         match header {
             Header::Heartbeat => {}
             Header::Padding => {
+                count(Counter::Received(Purpose::Probes), frame.payload.len() as u64);
                 let traffic = self.link_measurement.traffic.entry(from).or_default();
                 traffic.padding_received_bytes += frame.payload.len() as u64;
             }
@@ -78,6 +83,8 @@ impl Router {
                 match path.get(place + 1) {
                     None => self.deliver(now, path[0], body, frame.payload),
                     Some(&next) => {
+                        count(Counter::Received(Purpose::Relayed), frame.payload.len() as u64);
+                        count(Counter::Sent(Purpose::Relayed), frame.payload.len() as u64);
                         if channel == Channel::Bulk {
                             self.reports.note_source(now, path[0]);
                         }
@@ -115,6 +122,9 @@ impl Router {
         body: Body,
         payload: Bytes,
     ) {
+        if matches!(body, Body::Message | Body::Vital(_)) {
+            count(Counter::Sent(Purpose::Control), payload.len() as u64);
+        }
         let Some(&next) = path.get(1) else {
             return self.deliver(now, self.incarnation, body, payload);
         };
@@ -147,6 +157,7 @@ impl Router {
                 neighbour.send_queue.push_bulk(segment.options.priority, frame);
             }
             (_, Body::Segment(_)) => {
+                count(Counter::Dropped, frame.payload.len() as u64);
                 self.generation += 1;
                 neighbour.generation = self.generation;
             }
@@ -158,7 +169,10 @@ impl Router {
         let Some(peer) = self.topology.living(source).map(|member| member.peer) else { return };
         match body {
             Body::Vital(number) if !self.vital_numbers.is_new(peer, source, number) => {}
-            Body::Message | Body::Vital(_) => self.arrivals.push(Arrival::Message(peer, payload)),
+            Body::Message | Body::Vital(_) => {
+                count(Counter::Received(Purpose::Control), payload.len() as u64);
+                self.arrivals.push(Arrival::Message(peer, payload))
+            }
             Body::Feedback(feedback) => self.streams.receive_feedback(now, peer, feedback),
             Body::Segment(segment) => {
                 let opened = self.streams.receive(now, peer, segment, payload);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::{Bytes, BytesMut};
+use gridspan_model::counters::Counter;
 
 use crate::frame::{Incarnation, Path};
 
@@ -122,6 +123,7 @@ impl Sending {
         if let Some(index) = self.lost.pop_first() {
             let segment = &mut self.in_flight[(index - self.acknowledged) as usize];
             segment.path = path;
+            gridspan_recorder::count(Counter::Resent, segment.payload.len() as u64);
             return Piece { index, last: segment.last, payload: segment.payload.clone() };
         }
         let payload = self.cut(self.allowed_bytes(window_bytes).min(most_bytes) as usize);

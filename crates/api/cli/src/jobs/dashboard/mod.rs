@@ -1,10 +1,10 @@
-//! `gridspan dashboard` and `gridspan report`: one page, live or frozen.
+//! `gridspan dashboard`, whose page `gridspan report` also writes as a file.
 //!
 //! Both run as the user, with the user's certificate, so they show nobody else's jobs.
 
-mod picture;
+pub mod picture;
 
-use std::{io::Write, net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, sync::Arc};
 
 use axum::{
     Json, Router,
@@ -13,9 +13,10 @@ use axum::{
     response::Html,
     routing::get,
 };
-use gridspan_client::{Client, Error, OutputFile};
+use gridspan_client::{Client, Error, JobStatus};
 use gridspan_model::job::Work;
-use gridspan_scheduler::losses::{self, Cause};
+use gridspan_protocol::activity::Activity;
+use gridspan_report::losses::{self, Cause};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -70,7 +71,7 @@ async fn state(
         let cluster = client.cluster().await?;
         let running = cluster.jobs.iter().find(|job| job.outcome.is_none());
         let job = match choice.job.or(running.or(cluster.jobs.last()).map(|job| job.name.clone())) {
-            Some(id) => job_record(&client, &id).await?,
+            Some(id) => describe(&client.job_record(&id).await?, &Activity::default()),
             None => Value::Null,
         };
         Ok(Json(json!({ "cluster": json::cluster(&cluster), "job": job })))
@@ -86,51 +87,22 @@ async fn live_picture(
     Json(picture::of(&client, &job.unwrap_or_default(), &choice).await.unwrap_or_else(excuse))
 }
 
-async fn caches(client: &Client) -> Value {
+pub async fn caches(client: &Client) -> Value {
     let Some(credentials) = client.credentials() else { return Value::Null };
     cache::ask(credentials, None).await.map_or_else(excuse, |sites| cache::to_json(&sites))
 }
 
 /// One panel's trouble is shown in that panel, and spares the rest of the page.
-fn excuse(error: impl ToString) -> Value {
+pub fn excuse(error: impl ToString) -> Value {
     json!({ "error": error.to_string() })
 }
 
-pub async fn report(
-    id: &str,
-    output: Option<PathBuf>,
-    choice: &Choice,
-    common: &CommonOptions,
-) -> Result<(), Error> {
-    let client = common.client()?;
-    let job = job_record(&client, id).await?;
-    let (picture, caches) = tokio::join!(picture::of(&client, id, choice), caches(&client));
-    let picture = match picture {
-        Err(error @ Error::Invalid(_)) if *choice != Choice::default() => return Err(error),
-        picture => picture.unwrap_or_else(excuse),
-    };
-    let path = output.unwrap_or_else(|| format!("{}.html", id.replace('/', "-")).into());
-    client.check_output_path(&client.status(id).await?, &path).await?;
-    let mut file = OutputFile::create(&path)?;
-    file.write_all(page(&json!({ "job": job, "picture": picture, "caches": caches })).as_bytes())
-        .map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
-    let is_special = file.is_special();
-    file.keep()?;
-    // The path must not follow the page into standard output.
-    let text = || if is_special { String::new() } else { format!("{}\n", path.display()) };
-    common.report(
-        json!({ "id": id, "path": path, "bottleneck": job["bottleneck"], "losses": job["losses"] }),
-        text,
-    );
-    Ok(())
-}
-
-async fn job_record(client: &Client, id: &str) -> Result<Value, Error> {
-    let status = client.job_record(id).await?;
-    let mut job = json::job(&status);
+/// What the page knows of a job. Without its `activity`, a slot that has a chunk counts as computing.
+pub fn describe(status: &JobStatus, activity: &Activity) -> Value {
+    let mut job = json::job(status);
     job["samples"] = json!(status.job_record.samples);
     job["notes"] = json!(status.job_record.notes);
-    let losses = losses::of(&status.job_record);
+    let losses = losses::of(&status.job_record, &activity.kernels);
     let entry =
         |(cause, seconds): &(Cause, f64)| json!({ "cause": cause.to_string(), "seconds": seconds });
     job["losses"] = losses.iter().map(entry).collect();
@@ -156,11 +128,11 @@ async fn job_record(client: &Client, id: &str) -> Result<Value, Error> {
         chunks.iter().map(move |&chunk| json!({ "site": site, "chunk": number(chunk) }))
     });
     job["lagging"] = lagging.collect();
-    Ok(job)
+    job
 }
 
 /// With no `frozen` state, the page asks its server for one every second.
-fn page(frozen: &Value) -> String {
+pub fn page(frozen: &Value) -> String {
     format!(
         include_str!("page.html"),
         policy = POLICY,

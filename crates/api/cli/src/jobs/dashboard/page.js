@@ -145,6 +145,12 @@ function showJob(job) {
     [what, bar(seconds / job.elapsed_s, "var(--busy)"), time(seconds), `${((100 * seconds) / job.elapsed_s).toFixed(1)}%`])));
 }
 
+// Only a report has these, since every daemon is asked for them.
+function showTables(tables) {
+  const section = ({ title, header, rows }) => html("section", { class: "wide" }, html("h2", {}, title), table(header, rows));
+  document.querySelector("main").append(...tables.map(section));
+}
+
 function render() {
   const ids = state.cluster?.jobs.map((job) => job.id) ?? [];
   const picker = element("jobs");
@@ -189,6 +195,7 @@ if (FROZEN) {
   render();
   showPicture(FROZEN.job);
   showCaches(FROZEN.caches);
+  showTables(FROZEN.tables);
   show("caches-title", "Caches, when this report was written");
 } else {
   [refresh, refreshPicture, refreshCaches].forEach((begin) => begin());
