@@ -170,12 +170,13 @@ fn tiles_are_made_while_a_combine_runs_and_a_duplicate_waits_to_be_removed() {
         ..Extent::default()
     };
     set.store(pair(0), in_tile(0));
-    set.store(pair(1), in_tile(0));
+    // A tile waits while it lies beside chunks that are still to come.
+    set.store(pair(1), in_tile(1));
     let effects = set.advance(context);
     assert!(matches!(effects[..], [Effect::Combine { .. }, Effect::Tiles { .. }]), "{effects:?}");
     set.made(now, 0, Ok(()));
     set.store(PartialId::leaf(0), in_tile(0));
-    set.store(pair(2), in_tile(1));
+    set.store(pair(2), in_tile(2));
     let effects = set.advance(Context { now: now + gridspan_catalog::tuning::ABSENCE, ..context });
     let is_made =
         matches!(effects[..], [Effect::Tiles { order: TileOrder::Make { tile: 1, .. }, .. }]);

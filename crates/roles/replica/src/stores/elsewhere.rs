@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, Mutex, Weak},
+    time::Instant,
 };
 
 use gridspan_io::transfer::within;
@@ -13,10 +14,8 @@ use tokio::{io::AsyncReadExt, runtime::Handle};
 use super::{
     Context,
     link::{self, Link, MOST_READ_BYTES, Request, SILENCE},
+    read_ahead::{ReadAhead, Reader},
 };
-
-/// One for each thread that may be reading a different stretch of a partial.
-const MOST_WINDOWS: usize = 8;
 
 /// A shorter read is of an index or a last block, which nothing follows.
 const READ_AHEAD_FROM_BYTES: usize = 64 << 10;
@@ -25,6 +24,7 @@ const READ_AHEAD_FROM_BYTES: usize = 64 << 10;
 struct OtherHosts {
     context: Weak<Context>,
     runtime: Handle,
+    ahead: Arc<Mutex<ReadAhead>>,
 }
 
 struct RemotePartial {
@@ -33,12 +33,16 @@ struct RemotePartial {
     job: JobId,
     id: PartialId,
     bytes: u64,
-    /// What has been read ahead, each with its offset. The latest used is last.
-    windows: Mutex<Vec<(u64, Vec<u8>)>>,
+    ahead: Arc<Mutex<ReadAhead>>,
+    reader: Reader,
 }
 
 pub fn other_hosts(context: &Weak<Context>) -> Arc<dyn Elsewhere> {
-    Arc::new(OtherHosts { context: context.clone(), runtime: Handle::current() })
+    Arc::new(OtherHosts {
+        context: context.clone(),
+        runtime: Handle::current(),
+        ahead: <_>::default(),
+    })
 }
 
 impl Elsewhere for OtherHosts {
@@ -54,7 +58,9 @@ impl Elsewhere for OtherHosts {
             None => link::locate(&context, job, id).ok_or(io::ErrorKind::NotFound)?,
         };
         let runtime = self.runtime.clone();
-        let mut file = RemotePartial { link, runtime, job, id, bytes: 0, windows: <_>::default() };
+        let ahead = self.ahead.clone();
+        let reader = ahead.lock().unwrap().open();
+        let mut file = RemotePartial { link, runtime, job, id, bytes: 0, ahead, reader };
         file.bytes = file.fetch(0, 0)?.0;
         Ok(Box::new(file))
     }
@@ -74,17 +80,23 @@ impl RemotePartial {
     }
 
     fn window_at(&self, offset: u64, wanted: usize) -> io::Result<(u64, Vec<u8>)> {
-        let has_it = |(start, body): &mut (u64, Vec<u8>)| {
-            (*start..*start + body.len() as u64).contains(&offset)
-        };
-        if let Some(window) = self.windows.lock().unwrap().extract_if(.., has_it).next() {
+        let mut ahead = self.ahead.lock().unwrap();
+        if let Some(window) = ahead.take(self.reader, offset) {
             return Ok(window);
         }
-        let count = if wanted < READ_AHEAD_FROM_BYTES { wanted as u64 } else { MOST_READ_BYTES };
+        let reads_ahead = wanted >= READ_AHEAD_FROM_BYTES && ahead.has_room(Instant::now());
+        drop(ahead);
+        let count = if reads_ahead { MOST_READ_BYTES } else { wanted as u64 };
         match self.fetch(offset, count)? {
             (_, body) if body.is_empty() => Err(io::ErrorKind::UnexpectedEof.into()),
             (_, body) => Ok((offset, body)),
         }
+    }
+}
+
+impl Drop for RemotePartial {
+    fn drop(&mut self) {
+        self.ahead.lock().unwrap().close(self.reader);
     }
 }
 
@@ -100,10 +112,7 @@ impl RemoteFile for RemotePartial {
             let taken = io::Write::write(&mut buffer, rest)?;
             offset += taken as u64;
             if taken < rest.len() {
-                let mut windows = self.windows.lock().unwrap();
-                let excess = (windows.len() + 1).saturating_sub(MOST_WINDOWS);
-                windows.drain(..excess);
-                windows.push((start, body));
+                self.ahead.lock().unwrap().put(Instant::now(), self.reader, start, body);
             }
         }
         Ok(())

@@ -7,6 +7,7 @@
 mod elsewhere;
 mod host;
 mod link;
+mod read_ahead;
 pub(super) mod roster;
 mod session;
 pub(super) mod spread;

@@ -35,6 +35,10 @@ const YIELDS_UNTIL: f64 = 0.75;
 /// About how fast a host reads and adds slices.
 const ADDING_MBIT: f64 = 12_000.0;
 
+/// A tile is made again only once the chunks that are missing have become fewer by this factor. So
+/// however its partials arrive, it is made a few times, and the end finds little left to do.
+const FEWER_MISSING: u64 = 4;
+
 /// The slices and tiles of one job that a replica has, and what it is doing about the others.
 pub struct Tiles {
     me: Peer,
@@ -47,6 +51,9 @@ pub struct Tiles {
     sources: Vec<Site>,
     /// The part of the chunks that the replicas had at the last review.
     part_in: f64,
+    /// How many chunks were missing then, and when each tile was last begun.
+    missing: u64,
+    missing_when_made: BTreeMap<Tile, u64>,
     to_make: VecDeque<(Tile, TileName, Vec<Ingredient>)>,
     /// A host makes one at a time, so that the first can be copied while the rest wait.
     making: BTreeMap<Tile, (TileName, Vec<Ingredient>)>,
@@ -89,6 +96,8 @@ impl Tiles {
             transfers: Transfers::new(layout.tile_bytes()),
             sources,
             part_in: 0.0,
+            missing: tree.chunks(),
+            missing_when_made: BTreeMap::new(),
             to_make: VecDeque::new(),
             making: BTreeMap::new(),
             goal: None,
@@ -158,8 +167,7 @@ impl Tiles {
         self.to_make.clear();
     }
 
-    /// Works out anew what to make from the `own` partials. Making costs no link anything, so it also
-    /// makes the tiles that may yet change, when it has nothing else to do.
+    /// Works out anew what to make from the `own` partials.
     pub fn review_alone(
         &mut self,
         now: Time,
@@ -172,8 +180,11 @@ impl Tiles {
             return whole(&recipe, skipped);
         }
         let mut stale = self.stale_tiles(&recipe);
-        stale.retain(|&tile| recipe.is_complete || !recipe.tiles[tile].parts.is_empty());
-        stale.sort_by_key(|&tile| recipe.tiles[tile].may_change);
+        stale.retain(|tile| {
+            let earlier = self.missing_when_made.get(tile);
+            !recipe.tiles[*tile].may_change
+                && earlier.is_none_or(|&earlier| self.missing * FEWER_MISSING <= earlier)
+        });
         stale.into_iter().for_each(|tile| self.make(&recipe, tile));
         if recipe.is_complete { Standing::Saving } else { Standing::Collecting }
     }
@@ -221,6 +232,8 @@ impl Tiles {
     ) -> Recipe {
         let recipe = Recipe::new(self.tree, &self.layout, lists, skipped);
         self.part_in = recipe.chunks.count() as f64 / self.tree.chunks() as f64;
+        self.missing =
+            self.tree.chunks().saturating_sub(recipe.chunks.clone().with(skipped).count());
         self.goal = recipe.is_complete.then(|| recipe.names());
         // Other jobs could starve a fetch that is left in the background.
         let goes_on = |source, priority| {
@@ -353,6 +366,7 @@ impl Tiles {
             self.held.names[tile] = None;
             let is_new = self.making.insert(tile, (name, ingredients.clone())).is_none();
             assert!(is_new && !self.transfers.is_copying(tile), "tile {tile} has two writers");
+            self.missing_when_made.insert(tile, self.missing);
             orders.push(TileOrder::Make { tile, ingredients });
         }
     }
@@ -365,4 +379,57 @@ fn whole(recipe: &Recipe, skipped: &ChunkSet) -> Standing {
 
 fn slice_of(part: &Part, tile: Tile) -> Slice {
     Slice { partial: part.partial.version(), tile }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_catalog::examples::peer;
+    use gridspan_model::{
+        Role,
+        job::{Cell, Operator, Sections},
+        tiles::{BLOCK_BYTES, PartialDigest},
+    };
+
+    use super::*;
+
+    const CHUNKS: u64 = 256;
+    const TILES: u64 = 32;
+
+    /// Stores the chunks' partials one by one, and returns how often the busiest tile was made.
+    fn most_makings(order: impl Fn(u64) -> u64, first_tile: impl Fn(u64) -> u64) -> usize {
+        let sections = Sections::one(Operator::Sum, Cell::F32, TILES * BLOCK_BYTES / 4);
+        let me = peer("a", Role::Replica, "r");
+        let mut tiles = Tiles::new(me, Tree::new(CHUNKS), ResultTiles::new(sections), vec![], 1000);
+        let mut own = Vec::new();
+        let mut makings = [0; TILES as usize];
+        for chunk in (0..CHUNKS).map(order) {
+            let touched = first_tile(chunk)..TILES.min(first_tile(chunk) + 4);
+            own.push(HeldPartial {
+                id: PartialId::leaf(chunk),
+                digest: PartialDigest(chunk + 1),
+                tiles: touched.map(|tile| tile as Tile).collect(),
+                inputs: InputDigest::default(),
+                is_copy: false,
+            });
+            let mut orders = Vec::new();
+            tiles.review_alone(Time::default(), &own, &ChunkSet::default(), &mut orders);
+            tiles.advance(&Network::default(), usize::MAX, Priority::Normal, &mut orders);
+            for order in orders {
+                let TileOrder::Make { tile, .. } = order else { panic!("{order:?}") };
+                makings[tile] += 1;
+                tiles.made(tile, true);
+            }
+        }
+        assert!(tiles.is_ready_to_seal());
+        makings.into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn a_tile_is_made_once_if_chunks_come_in_order_and_a_few_times_however_they_come() {
+        let sliding = |chunk| chunk * TILES / CHUNKS;
+        let scattered = |chunk| chunk * 7 % TILES;
+        assert_eq!(most_makings(|turn| turn, sliding), 1);
+        assert!(most_makings(|turn| turn, scattered) <= 6);
+        assert!(most_makings(|turn| turn * 101 % CHUNKS, sliding) <= 6);
+    }
 }
