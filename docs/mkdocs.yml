@@ -23,6 +23,7 @@ nav:
   - Guides:
       - Using:
           - docs/guide/running-jobs.md
+          - docs/guide/task-arrays.md
           - docs/guide/seismic-files.md
           - docs/guide/chains.md
           - docs/guide/large-models.md

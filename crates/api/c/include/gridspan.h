@@ -48,7 +48,14 @@ int gridspan_wait(const char *id, uint64_t *result_bytes);
 /* Copies a saved result, and checks it against its digest. GRIDSPAN_INVALID if it does not fit. */
 int gridspan_fetch(const char *id, void *result, size_t capacity);
 
-/* The same for one result of a job with --result; the other calls give all of them, end to end.
+/* For a job with --collect, or with --array and no --reduce: writes its files in `folder`, and copies
+ * what its kernels have printed. If `printed` is NULL, that goes to standard output. `printed_bytes`
+ * may be NULL. gridspan_run and gridspan_fetch do the same in the current folder, and gridspan_run
+ * takes a folder as --output. The length that gridspan_wait gives is that of all the files too. */
+int gridspan_fetch_files(const char *id, const char *folder, void *printed, size_t capacity,
+                         uint64_t *printed_bytes);
+
+/* As gridspan_fetch, for one result of a job with --result; the other calls give all, end to end.
  * `result_bytes` may be NULL, and is filled in even if the result does not fit. */
 int gridspan_fetch_named(const char *id, const char *name, void *result, size_t capacity,
                          uint64_t *result_bytes);

@@ -6,9 +6,15 @@ use std::{
     ptr, slice, thread,
 };
 
-use gridspan_client::{Client, Error, JobOptions, JobStatus, ResumeOptions, ValidJob, find_result};
+use gridspan_client::{
+    Client, Destination, Error, JobOptions, JobStatus, ResumeOptions, ValidJob, find_result,
+};
 
-use crate::{code, failed, null, sigpipe};
+use crate::{
+    code,
+    collected::{destination, fetch_files},
+    failed, null, sigpipe,
+};
 
 /// As much as a program's main thread usually has. Its own thread-local values come out of this too.
 const STACK_BYTES: usize = 8 << 20;
@@ -24,13 +30,23 @@ pub unsafe extern "C" fn gridspan_run(
 ) -> c_int {
     with_client(async |client| {
         // SAFETY: the header asks this of the caller.
-        let (job, result_bytes) = unsafe { (job(options)?, result_bytes.as_mut()) };
-        if job.output_path.is_some() {
+        let (job, mut result_bytes) = unsafe { (job(options)?, result_bytes.as_mut()) };
+        let destination = Destination::of_new(&job);
+        let is_folder = destination.as_ref().is_some_and(|place| place.printed().is_none());
+        if job.output_path.is_some() && !is_folder {
             let why = "--output: gridspan_run puts the result in your buffer, and writes no file";
             return Err(Error::Invalid(why.into()));
         }
+        destination.as_ref().map(|place| place.open().map(drop)).transpose()?;
         submit(&client, &job).await?;
-        let status = wait(&client, &job.id, result_bytes).await?;
+        let status = wait(&client, &job.id, result_bytes.as_deref_mut()).await?;
+        if let Some(destination) = destination {
+            // SAFETY: as above.
+            return unsafe {
+                fetch_files(&client, &status, &destination, (result, capacity), result_bytes)
+            }
+            .await;
+        }
         if status.job_record.progress.is_kept {
             return Client::result_of(&status).map(drop);
         }
@@ -85,8 +101,37 @@ pub unsafe extern "C" fn gridspan_fetch(
         // SAFETY: the header asks this of the caller.
         let id = unsafe { text(id) }?;
         let status = status_for_bytes(&client, &id).await?;
+        match destination(&status, ".") {
+            Some(place) => {
+                // SAFETY: as above.
+                unsafe { fetch_files(&client, &status, &place, (result, capacity), None) }.await
+            }
+            // SAFETY: as above.
+            None => unsafe { collect(&client, &status, result, capacity) }.await,
+        }
+    })
+}
+
+/// # Safety
+/// The pointers are as `gridspan.h` says.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_fetch_files(
+    id: *const c_char,
+    folder: *const c_char,
+    printed: *mut u8,
+    capacity: usize,
+    printed_bytes: *mut u64,
+) -> c_int {
+    with_client(async |client| {
+        // SAFETY: the header asks this of the caller.
+        let (id, folder, printed_bytes) = unsafe {
+            (text(id)?, text(folder).map_err(|_| null("folder"))?, printed_bytes.as_mut())
+        };
+        let status = client.status(&id).await?;
+        let why = || Error::Invalid(format!("job {id} collects no files: use gridspan_fetch"));
+        let place = destination(&status, &folder).ok_or_else(why)?;
         // SAFETY: as above.
-        unsafe { collect(&client, &status, result, capacity) }.await
+        unsafe { fetch_files(&client, &status, &place, (printed, capacity), printed_bytes) }.await
     })
 }
 
@@ -146,7 +191,10 @@ pub unsafe extern "C" fn gridspan_fetch_partial(
     with_client(async |client| {
         // SAFETY: the header asks this of the caller.
         let (id, result_bytes) = unsafe { (text(id)?, result_bytes.as_mut()) };
-        status_for_bytes(&client, &id).await?;
+        if destination(&status_for_bytes(&client, &id).await?, ".").is_some() {
+            let why = "is files: `gridspan fetch --partial` brings those that are saved";
+            return Err(Error::Invalid(format!("the result of job {id} {why}")));
+        }
         let mut bytes = Vec::new();
         let outcome = client.fetch_partial(&id, &mut bytes).await.map(drop);
         outcome.clone().or_else(Error::unless_incomplete)?;
@@ -207,7 +255,7 @@ async fn wait(client: &Client, id: &str, bytes: Option<&mut u64>) -> Result<JobS
     Ok(status)
 }
 
-fn warn(id: &str, warning: Option<String>) {
+pub fn warn(id: &str, warning: Option<String>) {
     if let Some(text) = warning {
         // `eprintln!` would abort the program if its standard error cannot be written.
         let _ = writeln!(io::stderr(), "gridspan: job {id}: {text}");
@@ -289,7 +337,11 @@ unsafe fn text(text: *const c_char) -> Result<String, Error> {
 
 /// # Safety
 /// `start` is null, or holds `capacity` writable bytes that nothing else uses during `'a`.
-unsafe fn buffer<'a>(start: *mut u8, capacity: usize, needed: u64) -> Result<&'a mut [u8], Error> {
+pub unsafe fn buffer<'a>(
+    start: *mut u8,
+    capacity: usize,
+    needed: u64,
+) -> Result<&'a mut [u8], Error> {
     match needed {
         0 => Ok(&mut []),
         _ if start.is_null() => Err(null("result")),

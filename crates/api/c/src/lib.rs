@@ -1,5 +1,6 @@
 //! The functions of `include/gridspan.h`, which says what each asks of its caller.
 
+mod collected;
 mod jobs;
 mod kernel;
 mod sigpipe;

@@ -162,6 +162,10 @@ impl Client {
         if status.is_result_lost && id.starts_with(STAGE_PREFIX) {
             return Err(Error::Invalid(loss_of(&id)));
         }
+        if status.spec.work.divisible().is_some_and(|work| work.kernel.collecting.is_some()) {
+            let why = "its result is files, which no job reads where they lie: fetch them, and name those";
+            return Err(Error::Invalid(format!("job:{id}: {why}")));
+        }
         let submission = status.spec.submission;
         let mut earlier =
             Earlier { job: id, result: result.map(Into::into), submission, made: None };

@@ -16,6 +16,7 @@
 
 mod chain;
 mod client;
+mod collected;
 mod describe;
 mod environment;
 mod error;
@@ -49,10 +50,11 @@ mod upload;
 mod versions;
 
 pub use client::Client;
+pub use collected::{CollectedFiles, Delivered, Destination};
 pub use error::Error;
 pub use gridspan_model::{
     ChunkSet,
-    job::{Blob, NamedResult, Output},
+    job::{Blob, Divisible, NamedResult, Output},
     status::{Outcome, Progress},
 };
 pub use gridspan_protocol::{

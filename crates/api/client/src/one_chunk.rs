@@ -201,6 +201,7 @@ impl Client {
         });
         let prepared =
             runner.prepare(&task).await.map_err(|why| Error::Invalid(why.to_string()))?;
+        runner.furnish(folder).map_err(|why| Error::Invalid(why.to_string()))?;
         // Dropping it would remove the folders that were unpacked.
         std::mem::forget(contents);
         let script = script(&prepared.command, folder, scratch.path());

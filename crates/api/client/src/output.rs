@@ -68,6 +68,17 @@ impl OutputFile {
         &self.draft
     }
 
+    /// Absolute, and with its links followed.
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Gives up the draft's name, also one that was to outlast this process.
+    pub(crate) fn into_unnamed(mut self) -> io::Result<File> {
+        self.draft.disable_cleanup(false);
+        self.reader()
+    }
+
     /// Opens the draft itself, whatever has its name by now.
     pub(crate) fn reader(&self) -> io::Result<File> {
         File::open(format!("/proc/self/fd/{}", self.draft.as_raw_fd()))

@@ -39,7 +39,7 @@ struct Joined<'a> {
 type Drafts = Vec<(Range<u64>, fs::File)>;
 
 /// A folder that is removed again unless something has been kept in it.
-struct NewFolder(PathBuf);
+pub(crate) struct NewFolder(pub PathBuf);
 
 impl<W> Splitter<W> {
     /// With a sink for each named result, or with one for a job that has none.
@@ -155,6 +155,11 @@ impl ResultFiles {
         self.folder.iter().try_for_each(|folder| {
             create_synced_folder(folder).map_err(|error| Error::in_file(folder, error))
         })
+    }
+
+    /// For a single result that is only to be read: opens it, and removes its draft's name.
+    pub(crate) fn into_unnamed(self) -> io::Result<fs::File> {
+        self.files.into_sinks().next().expect("a result has a file").into_unnamed()
     }
 
     /// As [`keep`](Self::keep). Returns these very files for reading, whatever takes their names next.

@@ -152,9 +152,9 @@ class Future(concurrent.futures.Future[Any]):
     def _collect(self) -> None:
         try:
             if isinstance(self._job, _native.LocalJob | _native.Step):
-                output = self._job.run(self._layout.output)
+                output = self._job.run(self._layout)
             else:
-                output = self._job.result(self.id, self._layout.output)
+                output = self._job.result(self.id, self._layout)
             result = self._layout.whole(output)
             self._output_stamp = _stamp(self._layout.output)
         except Exception as error:

@@ -7,6 +7,7 @@ import tempfile
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack
 from contextvars import ContextVar
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
 
@@ -35,6 +36,8 @@ _UNSTEADY = (
 )
 _MOST_NAMED = 20
 _OfTraces = Literal["concat:su", "concat:segy", "sum:su", "sum:segy", "min:su", "min:segy", "max:su", "max:segy"]
+_Outputs = tuple[list[str], dict[str | None, tuple[DTypeLike, tuple[int, ...]]]]
+_PLAIN_BYTES: _Outputs = ([], {None: ("u1", ())})
 
 # Set while a lease submits a job that is not to be saved.
 unsaved_on: ContextVar[_native.Lease | None] = ContextVar("unsaved_on", default=None)
@@ -55,6 +58,8 @@ def submit(
     input: PathName | Future | Iterable[PathName | Future] = (),
     split: str | None = None,
     tasks: int | None = None,
+    array: str | Iterable[int] | None = None,
+    collect: PathName | Iterable[PathName] = (),
     chunks: Iterable[int] | None = None,
     results: Mapping[str, Result | tuple[Any, ...] | DTypeLike] | None = None,
     dtype: DTypeLike | None = None,
@@ -112,6 +117,10 @@ def submit(
     In place of `dtype`, `shape` and `reduce`, `results` names several arrays, each with a `Result`.
     The function then returns a dictionary of them, and so does the future; `output` is a folder.
     In place of `input` and `split`, `tasks` runs so many empty chunks. `chunks` runs only those.
+    So does `array`, such as `"0-999"` or `range(1000)`, whose tasks see Slurm's variables.
+
+    The files that match `collect` come from the chunks' working folders to yours, or to `output`. With `array` or
+    `collect`, `dtype` may be left out: the function then returns bytes or `None`, and the future those bytes joined.
 
     An input or a broadcast value may be another job's future. This job then waits for that one, and reads its
     result where it lies. With `intermediate`, the outputs stay at the sites for such jobs, and the result is `None`.
@@ -139,13 +148,18 @@ def submit(
     zone = {"TZ": os.environ["TZ"]} if "TZ" in os.environ else {}
     with argument("env", "give a dictionary of names and values"):
         env = {**zone, **(env or {})}
-    output_options, arrays_out = _outputs(results, reduce, layout)
+    globs = _words("collect", collect)
+    leaves_files = (array is not None or bool(globs)) and dtype is None and not results and reduce in ("sum", "concat")
+    if leaves_files:
+        reduce = "concat"
+    output_options, arrays_out = _PLAIN_BYTES if leaves_files else _outputs(results, reduce, layout)
     if not _takes_bytes(reduce):
         wanted: list[Any] = list(results.values()) if results else [layout.dtype]
         cells = [value[0] if isinstance(value, tuple) else value for value in wanted]
         layout = layout.of_reduction(cells)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
-    optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list(chunks))
+    optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list("chunks", chunks))
+    optional.update(array=_array_list(array))
     optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
     optional.update(regroup=",".join(_words("regroup", regroup)) or None)
     if software is None and (local or python != sys.executable or is_lab(home)):
@@ -164,6 +178,7 @@ def submit(
     options = [
         *(f"--{name}={value}" for name, value in optional.items() if value is not None),
         *(f"--input={path}" for path in inputs),
+        *(f"--collect={glob}" for glob in globs),
         *(f"--sites={site}" for site in _words("sites", sites)),
         *(f"--require={tag}" for tag in _words("require", require)),
         *output_options,
@@ -184,6 +199,7 @@ def submit(
         files, arrays, whole = _broadcast_files(values, cropped, folder)
         has_lone_index = windows and LONE_INDEX in of_the_user()
         task = Task(function, arrays_out, windows, whole, cropped, _takes_bytes(reduce), initializer, has_lone_index)
+        task = replace(task, leaves_files=leaves_files)
         code, changed = _code_files(task, _words("modules", modules), env, folder, bool(id or incremental), local)
         temporary = {**arrays, **code}
         files.update(temporary)
@@ -306,8 +322,14 @@ def _words(name: str, value: PathName | Iterable[PathName]) -> list[str]:
         return [os.fsdecode(word) for word in several]
 
 
-def _chunk_list(chunks: Iterable[int] | None) -> str | None:
-    with argument("chunks", "give the numbers of some chunks, such as a list or a range"):
+def _array_list(array: str | Iterable[int] | None) -> str | None:
+    if isinstance(array, range) and array and array.step > 0:
+        return f"{array[0]}-{array[-1]}:{array.step}"
+    return array if isinstance(array, str) else _chunk_list("array", array)
+
+
+def _chunk_list(name: str, chunks: Iterable[int] | None) -> str | None:
+    with argument(name, "give the numbers of some chunks, such as a list or a range"):
         if chunks is None:
             return None
         numbers = list(chunks)
@@ -373,9 +395,7 @@ def _takes_bytes(reduce: str) -> bool:
     return reduce == "concat" or str(reduce).endswith((":su", ":segy"))
 
 
-def _outputs(
-    results: Mapping[str, Any] | None, reduce: str, layout: Layout
-) -> tuple[list[str], dict[str | None, tuple[DTypeLike, tuple[int, ...]]]]:
+def _outputs(results: Mapping[str, Any] | None, reduce: str, layout: Layout) -> _Outputs:
     """The options that describe the job's results, and the same for its kernels."""
     if not results:
         if layout.dtype is None:

@@ -172,6 +172,8 @@ class Task:
     initializer: Callable[[], object] | None = None
     has_lone_index: bool = False
     """Whether the user's code has a box such as `numpy.s_[2]`, which is the same value as a first cell."""
+    leaves_files: bool = False
+    """Whether the job is an array or collects files, so that the function need return nothing."""
     argv: tuple[str, ...] | None = None
     """The program's `sys.argv`, if the user's code can read it."""
     script_names: tuple[str, ...] = ()
@@ -204,7 +206,7 @@ class Task:
             boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
             output = self.function(replace(chunk, arrays={**arrays, **boxes}))
             _absent.check()
-            if output is None and os.environ.get("GRIDSPAN_RANK", "0") != "0":
+            if output is None and (self.leaves_files or os.environ.get("GRIDSPAN_RANK", "0") != "0"):
                 continue
             if output is None:
                 raise TypeError("the function returned None: it must return the chunk's output")

@@ -5,6 +5,7 @@ import mmap
 import operator
 import os
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any, Literal, NamedTuple
 
@@ -44,6 +45,8 @@ class Layout:
     output: str | None
     is_swapped: bool = False
     """Whether the saved cells have another byte order than `dtype`."""
+    folder: str = os.curdir
+    """Where collected files go, unless `output` says. The program may change its own before they come."""
 
     @staticmethod
     def of(dtype: DTypeLike | None, shape: Shape | None, output: PathName | None = None) -> "Layout":
@@ -58,6 +61,8 @@ class Layout:
             path = None if output is None else os.path.abspath(output)
             if path and (is_wrong(path) or not os.access(os.path.dirname(path), os.W_OK)):
                 raise OSError(f"{path} cannot be written")
+        with suppress(FileNotFoundError):
+            return Layout(cell, sizes, path, folder=os.getcwd())
         return Layout(cell, sizes, path)
 
     def of_reduction(self, cells: Iterable[DTypeLike]) -> "Layout":
@@ -94,10 +99,12 @@ class Layout:
             raise IncompleteResult(shortfall[0], result, shortfall[1])
         return result
 
-    def arrays(self, output: "_native.Output") -> NDArray[Any] | dict[str, NDArray[Any]]:
+    def arrays(self, output: "_native.Output") -> NDArray[Any] | dict[str, NDArray[Any]] | bytes:
         files, shortfall = output
         named = {}
         for data, cell, about in [(self._bytes(descriptor), cell, about) for descriptor, cell, about in files]:
+            if cell == "bytes":
+                return bytes(data) if self.dtype is None else self._array(data, None, shortfall is not None)
             saved = _saved_dtype(cell)
             if about is None:
                 return self._array(data, saved, shortfall is not None)

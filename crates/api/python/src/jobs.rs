@@ -7,7 +7,8 @@ use std::{
 };
 
 use gridspan_client::{
-    Error, JobOptions, JobStatus, Outcome, Progress, ResumeOptions, ValidJob, local, output_kind,
+    Delivered, Destination, Divisible, Error, JobOptions, JobStatus, Outcome, Progress,
+    ResumeOptions, ValidJob, local, output_kind,
 };
 use pyo3::{exceptions::PyRuntimeWarning, prelude::*};
 use tempfile::TempDir;
@@ -15,7 +16,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     calls::{block_on, raise},
-    sink::{ResultFile, Sink, cell_of},
+    sink::{Place, ResultFile, Sink, cell_of},
 };
 
 /// What a result lacks: in words, and the chunks' numbers.
@@ -40,6 +41,8 @@ impl Description {
     pub fn check(self, py: Python) -> PyResult<ValidJob> {
         let mut job = ValidJob { temporary_files: self.temporary, ..job(self.options)? };
         job.chain.is_swapped = self.is_swapped;
+        // What is in the way of its files is refused before the job runs.
+        Destination::of_new(&job).map(|place| place.open().map(drop)).transpose().map_err(raise)?;
         for (id, handle) in &self.futures {
             let reader = &mut job;
             block_on(py, async move || handle.get().client.pin(id, reader).await)?;
@@ -94,7 +97,7 @@ impl Client {
         })
     }
 
-    fn result(&self, py: Python, id: &str, output: Option<PathBuf>) -> PyResult<Output> {
+    fn result(&self, py: Python, id: &str, place: Place) -> PyResult<Output> {
         use gridspan_client::Client;
         let status = block_on(py, async || {
             self.unless_gone(self.client.watch(id, |it| self.observe(it))).await
@@ -106,21 +109,22 @@ impl Client {
         let saved = Client::output_of(&status).map_err(raise)?;
         warn(py, id, status.job_record.progress.warning())?;
         let (sink, lack) = block_on(py, async || {
-            if let Some(path) = &output {
+            if let Some(path) = &place.output {
                 self.client.check_result_path(&status, path).await?;
             }
-            let mut sink = Sink::create(output.as_deref(), output_kind(&status))?;
+            let mut sink = Sink::create(&place, work_of(&status))?;
             self.unless_gone(sink.collect(&self.client, id, saved)).await?;
             Ok((sink, shortfall(Client::result_of(&status))?))
         })?;
-        Ok((hand_over(py, id, sink, &status.job_record.progress)?, lack))
+        hand_over(py, id, (sink, lack), &status.job_record.progress)
     }
 
     fn partial(&self, py: Python, id: &str) -> PyResult<Output> {
         block_on(py, async || {
-            let mut sink = Sink::create(None, output_kind(&self.client.status(id).await?))?;
+            let status = self.client.status(id).await?;
+            let mut sink = Sink::create(&Place::OF_PREVIEW, work_of(&status))?;
             let lack = shortfall(self.client.fetch_partial(id, &mut sink).await)?;
-            Ok((sink.finish()?, lack))
+            Ok((sink.finish(id)?.0, lack))
         })
     }
 
@@ -222,11 +226,11 @@ impl LocalJob {
     }
 
     /// Runs the job, once.
-    fn run(&self, py: Python, output: Option<PathBuf>) -> PyResult<Output> {
+    fn run(&self, py: Python, place: Place) -> PyResult<Output> {
         let job = self.work.lock().expect("no holder panics").as_ref().map(|it| it.0.clone());
         let job = job.ok_or_else(|| raise(Error::Invalid("the job has run already".into())))?;
         let outcome = block_on(py, async || {
-            let mut sink = Sink::create(output.as_deref(), job.output())?;
+            let mut sink = Sink::create(&place, Some(job.work()))?;
             tokio::select! {
                 outcome = job.run(None, &mut sink) => outcome?,
                 () = self.cancelled.notified() => return Err(Error::Failed("cancelled".into())),
@@ -240,7 +244,7 @@ impl LocalJob {
         let (sink, lack) = outcome?;
         let progress = Progress { first_nan, ..Progress::default() };
         warn(py, &self.id, progress.warning())?;
-        Ok((hand_over(py, &self.id, sink, &progress)?, lack))
+        hand_over(py, &self.id, (sink, lack), &progress)
     }
 
     /// Makes `run` kill its kernels and fail.
@@ -258,11 +262,18 @@ pub fn pass_on(py: Python, warnings: Vec<String>) -> PyResult<()> {
 pub fn hand_over(
     py: Python,
     id: &str,
-    sink: Sink,
+    (sink, lack): (Sink, Shortfall),
     progress: &Progress,
-) -> PyResult<Vec<ResultFile>> {
+) -> PyResult<Output> {
     warn(py, id, py.detach(|| sink.overflow_warning(progress)))?;
-    py.detach(|| sink.finish()).map_err(raise)
+    let (files, delivered) = py.detach(|| sink.finish(id)).map_err(raise)?;
+    let Some(Delivered { warnings, shortfall, .. }) = delivered else { return Ok((files, lack)) };
+    warnings.into_iter().try_for_each(|warning| warn(py, id, Some(warning)))?;
+    Ok((files, lack.or(shortfall.map(|why| (why.to_string(), Vec::new())))))
+}
+
+fn work_of(status: &JobStatus) -> Option<&Divisible> {
+    status.spec.work.divisible().map(Arc::as_ref)
 }
 
 /// Python shows each text only once, so it names the job.

@@ -1,9 +1,6 @@
 //! Leases, and their unsaved steps.
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, Mutex},
-};
+use std::sync::{Arc, Mutex};
 
 use gridspan_client::Error;
 use pyo3::prelude::*;
@@ -12,7 +9,7 @@ use tokio::sync::Notify;
 use crate::{
     calls::{block_on, raise},
     jobs::{Client, Description, Output, Snapshot, hand_over, job, pass_on, shortfall, warn},
-    sink::Sink,
+    sink::{Place, Sink},
 };
 
 /// Slots that stay the user's while `hold` runs.
@@ -85,13 +82,13 @@ impl Step {
     }
 
     /// Runs the step, once.
-    fn run(&self, py: Python, output: Option<PathBuf>) -> PyResult<Output> {
+    fn run(&self, py: Python, place: Place) -> PyResult<Output> {
         let step = self.step.lock().expect("no holder panics").clone();
         let step = step.ok_or_else(|| raise(Error::Invalid("the step has run already".into())))?;
         let Lease { client: handle, lease } = self.lease.get();
         let client = &handle.get().client;
         let run = async || {
-            let mut sink = Sink::create(output.as_deref(), step.output())?;
+            let mut sink = Sink::create(&place, Some(step.work()))?;
             let lack = tokio::select! {
                 outcome = client.run_step(lease, &step, &mut sink) => shortfall(outcome)?,
                 () = self.cancelled.notified() => {
@@ -105,8 +102,7 @@ impl Step {
         *self.ended.lock().expect("no holder panics") = self.latest();
         self.step.lock().expect("no holder panics").take();
         warn(py, &self.id, step.progress().warning())?;
-        let (sink, lack) = outcome?;
-        Ok((hand_over(py, &self.id, sink, &step.progress())?, lack))
+        hand_over(py, &self.id, outcome?, &step.progress())
     }
 
     /// Makes `run` stop the step and fail.

@@ -4,14 +4,29 @@ use std::{
     fs::File,
     io::{self, Write},
     os::fd::{IntoRawFd, RawFd},
-    path::Path,
+    path::PathBuf,
 };
 
-use gridspan_client::{Blob, Client, Error, Output, Progress, ResultFiles, Splitter};
+use gridspan_client::{
+    Blob, Client, CollectedFiles, Delivered, Destination, Divisible, Error, Output, Progress,
+    ResultFiles, Splitter,
+};
+use pyo3::FromPyObject;
 
 /// A result's file, which the caller must close; the type of its cells, if it has cells; and for a
 /// named result its name and shape.
 pub type ResultFile = (RawFd, Option<String>, Option<(String, Vec<u64>)>);
+
+/// In place of a type of cells: what a job that reduces nothing has printed or returned.
+const PLAIN_BYTES: &str = "bytes";
+
+/// Where the user wants a job's results.
+#[derive(FromPyObject)]
+pub struct Place {
+    pub output: Option<PathBuf>,
+    /// The current folder when the future was made. A preview has none, and writes no file.
+    folder: Option<PathBuf>,
+}
 
 /// The files that receive a job's results.
 pub struct Sink {
@@ -24,29 +39,48 @@ enum Files {
     Named(ResultFiles),
     /// Files with no name, each of which lasts as long as its array.
     Temporary(Splitter<File>),
+    /// The archive of a job that collects files.
+    Collected(CollectedFiles),
+}
+
+impl Place {
+    pub const OF_PREVIEW: Self = Self { output: None, folder: None };
 }
 
 impl Sink {
-    pub fn create(path: Option<&Path>, output: &Output) -> Result<Self, Error> {
-        let temporary =
-            || tempfile::tempfile().map_err(|it| Error::Invalid(no_room(it).to_string()));
-        let files = match path {
-            None => Files::Temporary(Splitter::new(output, |_| temporary())?),
-            Some(path) => match ResultFiles::create(path, output)? {
-                files if files.is_special() => {
-                    let why = format!("output={}: name an ordinary file", path.display());
-                    return Err(Error::Invalid(why));
-                }
-                files => Files::Named(files),
-            },
+    /// An MPI job has no `work`.
+    pub fn create(place: &Place, work: Option<&Divisible>) -> Result<Self, Error> {
+        let path = place.output.as_deref();
+        let output = work.map_or(&Output::Concat, |work| &work.output);
+        let collected = work.filter(|work| work.kernel.collecting.is_some()).map(|work| {
+            let why = "the job's result is files: `gridspan fetch ID --partial` brings those that are saved";
+            let folder = place.folder.as_ref().ok_or_else(|| Error::Invalid(why.into()))?;
+            Destination::of(work, folder, path).expect("it collects files").open()
+        });
+        let files = match (collected, path) {
+            (Some(files), _) => Files::Collected(files?),
+            (None, Some(path)) => Files::Named(ResultFiles::create(path, output)?),
+            (None, None) => Files::Temporary(Splitter::new(output, |_| temporary())?),
         };
+        let is_special = match &files {
+            Files::Named(files) => files.is_special(),
+            Files::Collected(files) => files.is_special(),
+            Files::Temporary(_) => false,
+        };
+        if let Some(path) = path.filter(|_| is_special) {
+            return Err(Error::Invalid(format!(
+                "output={}: name an ordinary file",
+                path.display()
+            )));
+        }
         Ok(Self { files, output: output.clone() })
     }
 
     pub async fn collect(&mut self, client: &Client, id: &str, result: Blob) -> Result<(), Error> {
         match &mut self.files {
             Files::Named(files) => client.collect_files(id, result, files).await,
-            _ => client.collect(id, result, self).await,
+            Files::Collected(files) => client.collect_files(id, result, &mut files.archive).await,
+            Files::Temporary(_) => client.collect(id, result, self).await,
         }
     }
 
@@ -55,11 +89,14 @@ impl Sink {
         match &self.files {
             Files::Named(files) => files.overflow_warning(&self.output, progress),
             Files::Temporary(files) => files.overflow_warning(&self.output, progress, |file| file),
+            Files::Collected(_) => None,
         }
     }
 
-    pub fn finish(self) -> Result<Vec<ResultFile>, Error> {
+    /// Also returns what has become of the job's collected files.
+    pub fn finish(self, id: &str) -> Result<(Vec<ResultFile>, Option<Delivered>), Error> {
         let files = match self.files {
+            Files::Collected(files) => return deliver(files, id),
             Files::Temporary(files) => files.into_sinks().collect(),
             Files::Named(files) => files.keep_and_open()?,
         };
@@ -69,14 +106,27 @@ impl Sink {
             let cell = cell_of(&self.output, result.map(|result| &*result.name));
             (file.into_raw_fd(), cell, result.map(|it| (it.name.clone(), it.shape.clone())))
         };
-        Ok(files.into_iter().map(describe).collect())
+        Ok((files.into_iter().map(describe).collect(), None))
     }
+}
+
+fn deliver(files: CollectedFiles, id: &str) -> Result<(Vec<ResultFile>, Option<Delivered>), Error> {
+    let cell = (!files.destination().is_reduced()).then(|| PLAIN_BYTES.into());
+    let named = files.printed_reader().map_err(|error| Error::Failed(error.to_string()))?;
+    let mut unnamed = temporary()?;
+    let delivered = files.deliver(id, &mut unnamed)?;
+    Ok((vec![(named.unwrap_or(unnamed).into_raw_fd(), cell, None)], Some(delivered)))
+}
+
+fn temporary() -> Result<File, Error> {
+    tempfile::tempfile().map_err(|error| Error::Invalid(no_room(error).to_string()))
 }
 
 impl Write for Sink {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match &mut self.files {
             Files::Named(files) => files.write(bytes),
+            Files::Collected(files) => files.write(bytes),
             Files::Temporary(files) => files.write(bytes).map_err(no_room),
         }
     }

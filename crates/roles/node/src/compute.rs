@@ -8,7 +8,7 @@ use std::{
 };
 
 use gridspan_executor::{
-    Error, Printed, Runner, Setup, Task, is_disk_full,
+    Error, Harvest, Printed, Runner, Setup, Task, is_disk_full,
     sandbox::{Policy, Sightings},
     with_stderr,
 };
@@ -94,6 +94,7 @@ async fn run(
     };
     let ran = runner.accept(&task, (&job.work.output, output.file()), ran).await;
     let (output, bytes) = measure(job, output).await?;
+    let harvest = runner.take_harvest(&task);
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
     require_intact_boxes(context, job, task).await?;
     let judging = Instant::now();
@@ -113,6 +114,10 @@ async fn run(
         true => drop(input),
         false => job.inputs.recycle(input),
     }
+    let (output, bytes) = match harvest {
+        Some(harvest) => pack(job, chunk, harvest, output).await?,
+        None => (output, bytes),
+    };
     metered.output_bytes = bytes;
     let (output, bytes) = receipt_if_kept(context, job, chunk, (output, bytes)).await?;
     match adopt(job.clone(), (chunk, digest), output, bytes, metered).await {
@@ -122,6 +127,28 @@ async fn run(
         }
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
+    }
+}
+
+/// Makes the chunk's piece of the job's archive, which takes the place of what its kernel has printed.
+async fn pack(
+    job: &Arc<NodeJob>,
+    chunk: Chunk,
+    harvest: Harvest,
+    printed: KernelOutput,
+) -> Result<(KernelOutput, u64), ChunkFault> {
+    let packing = job.clone();
+    let packed = blocking(move || {
+        let partials = &packing.partials;
+        partials.expect_output(harvest.most_bytes(printed.file())?);
+        let piece = partials.kernel_output()?;
+        harvest.write(packing.work.survey.number_of(chunk), printed.file(), piece.file())?;
+        Ok((partials.measure(&piece)?, piece))
+    });
+    match packed.await {
+        Ok((bytes, piece)) => Ok((piece, bytes.ok_or(ChunkFault::Input)?)),
+        Err(Error::Kernel(fault)) => Err(blame(job, fault)),
+        Err(Error::System(error)) => Err(own_fault(error)),
     }
 }
 

@@ -191,6 +191,8 @@ pub fn key(
         sent.map(|it| &it.1).chain(image).map(|it| hash(it)).collect();
     let names = Vec::from_iter(setup.files.iter().map(|(name, path)| (name, path.file_name())));
     let environment = setup.environment_file.as_ref().map(fs::read).transpose()?;
+    // An array's variables come with each chunk.
+    let kernel = Kernel { array: None, ..kernel.clone() };
     let all = (
         (owner, kernel, acceptance.allowed, demand, environment),
         (programs?, Vec::from_iter(files.contents.seals().map(|it| it.id))),

@@ -8,7 +8,8 @@
 //! | no solver failed in a script that cannot have noticed | | `sandbox::unheeded` |
 //! | all of them could be watched | | `sandbox::mishaps`, `sandbox::trace` |
 //! | none failed to start a program | `--allow-missing-programs` | `sandbox::mishaps` |
-//! | it wrote something | `--allow-empty` | [`Runner::accept`] |
+//! | it wrote something | `--allow-empty`, `--collect` or `--array` | [`Runner::accept`] |
+//! | it did not leave all that it wrote in files that nobody collects | | [`Runner::accept`] |
 //! | `--check` accepts the output | | [`Runner::accept`] |
 //! | the output has the declared shape | | `gridspan_storage::partial`, as it makes the leaf |
 
@@ -121,16 +122,21 @@ impl Runner {
         ran: Result<String, Error>,
     ) -> Result<String, Error> {
         let (stderr, written) = (ran?, output.metadata()?);
+        let collects = self.setup.kernel.collecting.is_some();
         // Text can be a result only where any bytes can.
         let may_be_result = task.has_only_printed.swap(false, Relaxed) && *shape == Output::Concat;
-        if may_be_result && !self.setup.acceptance.allowed.empty {
+        if may_be_result && !collects && !self.setup.acceptance.allowed.empty {
             let why = format!("{STRAY_OUTPUT}. If a chunk may have no output, give --allow-empty");
             return Err(Error::Kernel(with_stderr(why, &stderr)));
         }
         // No allowance would help a whole array that is missing, so its shape is what is wrong.
         let is_whole_array = shape.sections().is_some() && !shape.has_windows();
         let is_meant = self.setup.kernel.long_lived || gridspan_kernel::is_declared_empty(&written);
-        let is_empty = written.len() == 0 && !is_meant && !is_whole_array;
+        // To declare that a chunk has no windows or traces is an answer in itself.
+        if written.len() == 0 && !is_whole_array && (!is_meant || *shape == Output::Concat) {
+            self.require_no_lost_files(task, &stderr)?;
+        }
+        let is_empty = written.len() == 0 && !is_meant && !is_whole_array && !collects;
         let stderr = self.judge(&Mishaps::default(), is_empty, stderr)?;
         let Some(check) = &self.setup.acceptance.check else { return Ok(stderr) };
         match self.run_check(check, task, output).await {
@@ -140,6 +146,21 @@ impl Runner {
             ))),
             outcome => outcome.map(|()| stderr),
         }
+    }
+
+    /// For a chunk with no output. A job that collects files learns of the others from its archive,
+    /// so only there may `--allow-empty` excuse this.
+    fn require_no_lost_files(&self, task: &Task, stderr: &str) -> Result<(), Error> {
+        let is_excused =
+            self.setup.kernel.collecting.is_some() && self.setup.acceptance.allowed.empty;
+        let harvest = task.harvest.lock().unwrap();
+        let lost = harvest.uncollected.as_ref().filter(|_| harvest.is_empty() && !is_excused);
+        let Some(path) = lost else { return Ok(()) };
+        let why = format!(
+            "the kernel wrote no output, and left {path:?} in its working folder, where it would be \
+             lost. Name such files with --collect, which takes no links, or keep scratch files in $TMPDIR"
+        );
+        Err(Error::Kernel(with_stderr(why, stderr)))
     }
 
     fn judge(&self, mishaps: &Mishaps, is_empty: bool, stderr: String) -> Result<String, Error> {
@@ -156,13 +177,13 @@ impl Runner {
         let read_only = File::open(format!("/proc/self/fd/{}", output.as_raw_fd()))?;
         let sandbox = &prepared.sandbox;
         let mut process = start(sandbox, &prepared.command, read_only.into(), None, None).await?;
-        process.printed = std::mem::take(&mut prepared.printed);
+        process.printed = task.printed.clone();
         let ran = task.stopwatch.time(process.run_to_end(sandbox, self.setup.kernel.timeout)).await;
         if let Some(seen) = self.sightings(sandbox, &mut prepared.compiled).await {
-            prepared.sightings.lock().unwrap().add(seen);
+            task.sightings.lock().unwrap().add(seen);
         }
         self.judge_processes(sandbox, ran)?;
-        self.recycle(prepared.sandbox, prepared.compiled, &mut process, &prepared.sightings).await
+        self.recycle(prepared.sandbox, prepared.compiled, &mut process, &task.sightings).await
     }
 }
 

@@ -14,7 +14,9 @@ mod site_variables;
 mod slots;
 mod stopwatch;
 mod task;
+mod task_array;
 pub mod tracing_mode;
+mod working_folder;
 
 use std::{
     fs::File,
@@ -52,6 +54,7 @@ pub use self::{
     stopwatch::{Lap, Stopwatch},
     task::{Standing, Task},
 };
+pub use gridspan_collect::Harvest;
 
 /// All that a [`Runner`] needs to know of its job and its host.
 pub struct Setup {
@@ -104,9 +107,7 @@ pub struct Prepared {
     pub command: Command,
     pub sandbox: Sandbox,
     compiled: Lease,
-    printed: Printed,
-    sightings: Arc<Mutex<Sightings>>,
-    stopwatch: Stopwatch,
+    task: Task,
     _slot: Slot,
 }
 
@@ -210,11 +211,10 @@ impl Runner {
         };
         let mut command = self.setup.command(words, &sandbox, &slot, &files, None)?;
         command.env("GRIDSPAN_CHUNK", task.number.to_string());
-        command.envs(task.variables.iter().cloned());
+        command.envs(self.setup.variables_of(task, &sandbox));
+        self.setup.furnish(&sandbox.home(), &files)?;
         compiled.announce(&self.setup.kernel, &mut command);
-        let (printed, sightings) = (task.printed.clone(), task.sightings.clone());
-        let stopwatch = task.stopwatch.clone();
-        Ok(Prepared { command, sandbox, compiled, printed, sightings, stopwatch, _slot: slot })
+        Ok(Prepared { command, sandbox, compiled, task: task.clone(), _slot: slot })
     }
 
     async fn new_sandbox(&self, mut policy: Policy) -> io::Result<(Sandbox, Lease)> {
@@ -242,27 +242,28 @@ impl Runner {
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, sandbox, mut compiled, printed, sightings, stopwatch, _slot }: Prepared,
+        Prepared { command, sandbox, mut compiled, task, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
     ) -> Result<String, Error> {
         input.rewind()?;
         let (stdin, stdout) = (input.try_clone()?.into(), output.try_clone()?.into());
-        let lap = stopwatch.start();
+        let lap = task.stopwatch.start();
         let process = start(&sandbox, &command, stdin, Some(stdout), extra).await;
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
-        process.printed = printed;
+        process.printed = task.printed.clone();
         let stderr = process.run_to_end(&sandbox, self.setup.kernel.timeout);
         let stderr = self.activity.during(&sandbox, stderr).await;
         drop(lap);
         if let Some(seen) = self.sightings(&sandbox, &mut compiled).await {
-            *sightings.lock().unwrap() = seen;
+            *task.sightings.lock().unwrap() = seen;
         }
         let stderr = self.judge_processes(&sandbox, stderr);
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
-        self.recycle(sandbox, compiled, &mut process, &sightings).await.map(|()| stderr)
+        self.harvest(&task, (&sandbox, Default::default()), output, &stderr).await?;
+        self.recycle(sandbox, compiled, &mut process, &task.sightings).await.map(|()| stderr)
     }
 
     /// What a program that has just ended has used, itself or by way of the entries of its cache.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use gridspan_kernel::channel;
+use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 use tokio::{net::UnixStream, runtime::Handle};
 
@@ -130,8 +131,11 @@ impl Runner {
         }
         kernel.process.printed = task.printed.clone();
         kernel.rested = None;
+        let variables = self.setup.variables_of(task, &kernel.sandbox);
+        // Files' times come from this clock, which lags behind the exact one.
+        let began = clock_gettime(ClockId::RealtimeCoarse);
         // If it has died, the wait below says how.
-        let _ = channel::send(&kernel.channel, task.number, files, &task.variables);
+        let _ = channel::send(&kernel.channel, task.number, files, &variables);
         let unproved = kernel.unproved.as_ref();
         let done = kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout);
         let done = tokio::select! {
@@ -154,6 +158,7 @@ impl Runner {
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
         let stderr = self.require_only_messages_on_stdout(&mut kernel, (task, files[1]), stderr)?;
+        self.harvest(task, (&kernel.sandbox, began), files[1], &stderr).await?;
         // To read the cache after each chunk would cost too much. If a later one writes to it, the next
         // kernel finds it changed, and empties it.
         if is_first {
@@ -252,6 +257,7 @@ impl Runner {
         let words = self.setup.kernel_words(&files)?;
         let mut command = self.setup.command(words, &sandbox, &slot, &files, folder)?;
         command.env(channel::VARIABLE, "1");
+        self.setup.furnish(&sandbox.home(), &files)?;
         compiled.announce(&self.setup.kernel, &mut command);
         let process = start(&sandbox, &command, theirs.into(), None, None).await;
         let process = process.map_err(|error| self.explain(error, &sandbox))?;

@@ -14,7 +14,7 @@ use std::{
 use gridspan_model::job::{Crop, Region};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::{Printed, Stopwatch, sandbox::Sightings};
+use crate::{Harvest, Printed, Stopwatch, sandbox::Sightings};
 
 /// One chunk's part of a kernel's setup.
 #[derive(Clone, Default)]
@@ -29,6 +29,8 @@ pub struct Task {
     pub standing: Standing,
     /// Its long-lived kernel has printed text, and has not yet written any output.
     pub(crate) has_only_printed: Arc<AtomicBool>,
+    /// What its kernel has left in its working folder.
+    pub(crate) harvest: Arc<Mutex<Harvest>>,
     boxes: Vec<Arc<BoxFile>>,
 }
 

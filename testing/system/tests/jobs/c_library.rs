@@ -118,6 +118,7 @@ fn a_c_program_submits_waits_fetches_and_cancels() {
     let workstation = Workstation::new();
     build(&workstation, "cc", "testing/system/tests/jobs/calls.c", "calls");
     workstation.run("./calls");
+    assert_eq!(workstation.run("cat ran/task? fetched/task? task?"), "4\n5\n".repeat(3));
 }
 
 /// Six ranks on all six nodes. The model is all twos, and the survey counts up from zero.

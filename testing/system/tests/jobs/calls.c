@@ -66,6 +66,13 @@ int main(int argc, char **argv) {
     assert(gridspan_run(to_file, cells, sizeof cells, NULL) == GRIDSPAN_INVALID);
     assert(strstr(gridspan_error(), "--output"));
 
+    const char *array[] = {"--id=array", "--array=4-5", "--collect=task*", "--output=ran", "--", "sh", "-c",
+                           "echo $SLURM_ARRAY_TASK_ID | tee task$SLURM_ARRAY_TASK_ID", NULL};
+    assert(gridspan_run(array, letters, sizeof letters, &bytes) == GRIDSPAN_OK);
+    assert(bytes == 4 && memcmp(letters, "4\n5\n", 4) == 0);
+    assert(gridspan_fetch_files("array", "fetched", letters, sizeof letters, NULL) == GRIDSPAN_OK);
+    assert(gridspan_fetch("array", NULL, 0) == GRIDSPAN_OK);
+
     const char *kept[] = {"--id=kept", "--tasks=1", "--reduce=concat", "--intermediate", "--", "echo", NULL};
     assert(gridspan_run(kept, NULL, 0, &bytes) == GRIDSPAN_OK && bytes == 0);
     assert(gridspan_wait("kept", NULL) == GRIDSPAN_OK);

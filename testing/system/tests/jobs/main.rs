@@ -28,6 +28,7 @@ mod reads;
 mod results;
 mod sharing;
 mod software;
+mod task_arrays;
 mod traces;
 mod versions;
 mod watching;

@@ -1,6 +1,7 @@
 //! The commands with which users run divisible jobs, and look after any job.
 
 mod chunks;
+mod collected;
 mod dashboard;
 mod json;
 pub mod launcher_options;
@@ -13,7 +14,7 @@ mod run;
 mod stage;
 mod text;
 
-use std::{num::NonZeroU32, path::PathBuf, process::ExitCode, time::Duration};
+use std::{io::Write, num::NonZeroU32, path::PathBuf, process::ExitCode, time::Duration};
 
 use gridspan_client::{Client, Error, JobOptions, ResultFiles, ResumeOptions, output_kind};
 use gridspan_model::job::Work;
@@ -32,6 +33,8 @@ Examples:
   Compute a gradient and a misfit together from some of the shots, into step/gradient and step/misfit:
     gridspan run -i survey.sgy --split segy:fldr --chunks 0-9,40 \\
         --result gradient=sum:f32:401x101 --result misfit=sum:f64 -o step -- ./gradient
+  Run a Slurm array's script, and bring home the files that it writes:
+    gridspan run --array 0-999 --collect 'results/*' -- ./array.sh
   Try a job file on this machine first, then leave it running under a name:
     gridspan run night.toml --local
     gridspan submit night.toml --id monday
@@ -67,16 +70,17 @@ pub enum Command {
     },
     /// Wait until a job's result is saved
     Wait(JobArguments),
-    /// Write a finished job's result to a file; named results, or an MPI job's, go to a folder
+    /// Write a finished job's result to a file; named results, collected files or an MPI job's go to a folder
     #[command(
         after_help = "Example:\n  gridspan wait monday && gridspan fetch monday -o image.bin"
     )]
     Fetch {
         #[command(flatten)]
         job: JobArguments,
-        /// Where to write it. The file appears once it is whole and checked
+        /// Where to write it. The file appears once it is whole and checked. Collected files go to the
+        /// current folder by default
         #[arg(short, long, value_name = "PATH")]
-        output: PathBuf,
+        output: Option<PathBuf>,
         /// For a job that has no result, write what has been saved so far, and exit with 5
         #[arg(long)]
         partial: bool,
@@ -241,7 +245,7 @@ impl Command {
             Self::Status { id: None, common } => overview(&common).await,
             Self::Wait(job) => run::wait(&job.id, &job.common).await,
             Self::Fetch { job, output, part, .. } if part.is_given() => {
-                part.fetch(&job, &output).await
+                part.fetch(&job, &required(output)?).await
             }
             Self::Fetch { job, output, partial: false, .. } => fetch(&job, output).await,
             Self::Fetch { job, output, partial: true, .. } => fetch_partial(&job, output).await,
@@ -303,9 +307,24 @@ async fn overview(common: &CommonOptions) -> Result<(), Error> {
     Ok(())
 }
 
-async fn fetch(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
+fn required(output: Option<PathBuf>) -> Result<PathBuf, Error> {
+    output
+        .ok_or_else(|| Error::Invalid("--output is missing: say where to write the result".into()))
+}
+
+async fn fetch(job: &JobArguments, path: Option<PathBuf>) -> Result<(), Error> {
     let client = job.common.client()?;
     let status = client.status(&job.id).await?;
+    if let Some(destination) = collected::destination(&status, path.as_deref()) {
+        let result = Client::output_of(&status)?;
+        let files = client.fetch_archive(&status, &destination).await?;
+        let delivery = collected::deliver(files, &job.id, &job.common);
+        let delivery = delivery.map_err(|error| collected::not_delivered(&job.id, error))?;
+        let skipped = &status.job_record.progress.skipped;
+        job.common.report(json::fetched(&job.id, result, skipped), String::new);
+        return Client::result_of(&status).and(delivery);
+    }
+    let path = required(path)?;
     client.check_result_path(&status, &path).await?;
     let shares_folder = matches!(&status.spec.work, Work::Mpi(work) if work.folder.is_some());
     // Also for a program that has failed.
@@ -327,26 +346,48 @@ async fn fetch(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
     Client::result_of(&status).map(drop)
 }
 
-async fn fetch_partial(job: &JobArguments, path: PathBuf) -> Result<(), Error> {
+async fn fetch_partial(job: &JobArguments, path: Option<PathBuf>) -> Result<(), Error> {
     let client = job.common.client()?;
     let status = client.status(&job.id).await?;
     if Client::output_of(&status).is_ok() {
         return fetch(job, path).await;
     }
-    client.check_result_path(&status, &path).await?;
-    // A running job's preview cannot be carried on where it broke off, but a file can begin again.
-    let mut restarts = 0..2;
-    let (output, outcome) = loop {
-        let mut output = ResultFiles::create(&path, output_kind(&status))?;
-        match client.fetch_partial(&job.id, &mut output).await.map(drop) {
-            Err(Error::Unknown(_)) if restarts.next().is_some() => {}
-            outcome => break (output, outcome),
+    let outcome = if let Some(destination) = collected::destination(&status, path.as_deref()) {
+        if let Some(path) = destination.printed() {
+            client.check_result_path(&status, path).await?;
         }
+        let (files, outcome) = preview(&client, &job.id, || destination.open()).await?;
+        outcome.and(collected::deliver(files, &job.id, &job.common)?)
+    } else {
+        let path = required(path)?;
+        client.check_result_path(&status, &path).await?;
+        let create = || ResultFiles::create(&path, output_kind(&status));
+        let (output, outcome) = preview(&client, &job.id, create).await?;
+        output.keep()?;
+        outcome
     };
-    outcome.clone().or_else(Error::unless_incomplete)?;
-    output.keep()?;
     job.common.report(json::previewed(&job.id, &outcome), String::new);
     outcome
+}
+
+/// What has been saved so far, and what that lacks. A running job's preview cannot be carried on where it
+/// broke off, but a file can begin again.
+async fn preview<W: Write>(
+    client: &Client,
+    id: &str,
+    create: impl Fn() -> Result<W, Error>,
+) -> Result<(W, Result<(), Error>), Error> {
+    let mut restarts = 0..2;
+    loop {
+        let mut sink = create()?;
+        match client.fetch_partial(id, &mut sink).await.map(drop) {
+            Err(Error::Unknown(_)) if restarts.next().is_some() => {}
+            outcome => {
+                outcome.clone().or_else(Error::unless_incomplete)?;
+                return Ok((sink, outcome));
+            }
+        }
+    }
 }
 
 async fn logs(job: &JobArguments) -> Result<(), Error> {

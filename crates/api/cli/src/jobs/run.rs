@@ -10,7 +10,8 @@ use std::{
 };
 
 use gridspan_client::{
-    Client, Delivery, Error, JobStatus, ResultFiles, ResumeOptions, Submitted, ValidJob,
+    Client, Delivery, Destination, Error, JobStatus, ResultFiles, ResumeOptions, Submitted,
+    ValidJob,
     local::{self, LocalJob},
 };
 use gridspan_model::job::Output;
@@ -18,7 +19,7 @@ use gridspan_model::status::Progress;
 use indicatif::DecimalBytes;
 use tokio::time::sleep;
 
-use super::{CommonOptions, json, progress::Display, text};
+use super::{CommonOptions, collected, json, progress::Display, text};
 use crate::terminal;
 
 const LOCAL_REFRESH: Duration = Duration::from_millis(250);
@@ -76,7 +77,11 @@ async fn run_and_say(
 ) -> Result<(), Error> {
     // The output is only tested now, and created later, so that a killed client leaves no temporary
     // file behind.
-    let is_special = open_output(&job)?.is_some_and(|output| output.is_special());
+    let destination = Destination::of_new(&job);
+    let is_special = match &destination {
+        Some(destination) => destination.open()?.is_special() || destination.shows_printed(),
+        None => open_output(&job)?.is_some_and(|output| output.is_special()),
+    };
     let submitted = submit_or_attach(client, &job).await;
     if !(job.is_named || common.json || is_special)
         && matches!(submitted, Ok(_) | Err(Error::Unknown(_)))
@@ -92,6 +97,13 @@ async fn run_and_say(
         return Client::result_of(&status).map(drop);
     }
     Client::output_of(&status).inspect_err(|_| report_end(&status, common))?;
+    if let Some(destination) = &destination {
+        let files = client.fetch_archive(&status, destination).await;
+        let delivery = files.and_then(|files| collected::deliver(files, &job.id, common));
+        let delivery = delivery.map_err(|error| collected::not_delivered(&job.id, error))?;
+        report_end(&status, common);
+        return Client::result_of(&status).and(delivery);
+    }
     write_output(client, &job, &status).await.map_err(|error| not_written(&job.id, error))?;
     if let Some(path) = &job.output_path {
         warn_of_segy_headers(path, &job.output, status.job_record.progress.chunks);
@@ -131,6 +143,9 @@ pub async fn wait(id: &str, common: &CommonOptions) -> Result<(), Error> {
     let (status, delivery) = follow(&client, id).await?;
     report_end(&status, common);
     let result = Client::result_of(&status).map(drop);
+    if Client::output_of(&status).is_ok() && collected::destination(&status, None).is_some() {
+        eprintln!("`gridspan fetch {id}` brings its files, and shows what it has printed.");
+    }
     match delivery {
         Err(error) if result.is_ok() => return Err(error),
         Err(error) => _ = super::report_error(&error),
@@ -150,7 +165,9 @@ pub async fn locally(
     common: &CommonOptions,
 ) -> Result<(), Error> {
     let started = Instant::now();
-    let mut output = open_output(&job)?;
+    let destination = Destination::of_new(&job);
+    let mut collected = destination.as_ref().map(Destination::open).transpose()?;
+    let mut output = if collected.is_none() { open_output(&job)? } else { None };
     let _results = local::fetch_results(&mut job, || common.client()).await?;
     let local = LocalJob::new(&job)?;
     let progress = || {
@@ -169,7 +186,7 @@ pub async fn locally(
         }
     };
     let work = async {
-        match &mut output {
+        match collected.as_mut().map(|files| &mut files.archive).or(output.as_mut()) {
             Some(output) => local.run(at_once, output).await,
             None => local.run(at_once, &mut io::sink()).await,
         }
@@ -179,12 +196,16 @@ pub async fn locally(
      never = show_forever(progress) => match never {},
     };
     output.map(|files| keep_whole(files, &job.output, &progress())).transpose()?;
+    let delivery = match collected {
+        Some(files) => collected::deliver(files, &job.id, common)?,
+        None => Ok(()),
+    };
     if let Some(path) = &job.output_path {
         warn_of_segy_headers(path, &job.output, local.chunks());
     }
     eprintln!("{}", text::done(&progress(), result));
     common.report(json::local(&job.id, &progress(), result), String::new);
-    local.require_whole(&job.id)
+    local.require_whole(&job.id).and(delivery)
 }
 
 async fn submit_or_attach(client: &Client, job: &ValidJob) -> Result<Submitted, Error> {

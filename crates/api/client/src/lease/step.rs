@@ -14,7 +14,7 @@ use std::{
 use futures::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use gridspan_model::{
     Chunk, ChunkSet, PartialId, Site,
-    job::{Blob, Divisible, JobSpec, Origin, Output, Work},
+    job::{Blob, Divisible, JobSpec, Origin, Work},
     status::{Outcome, Progress},
 };
 use gridspan_protocol::{
@@ -73,8 +73,8 @@ impl Step {
         &self.spec.name
     }
 
-    pub fn output(&self) -> &Output {
-        &self.work.output
+    pub fn work(&self) -> &Divisible {
+        &self.work
     }
 
     pub fn progress(&self) -> Progress {

@@ -27,7 +27,7 @@ use std::{
 use futures::future::try_join_all;
 pub use gridspan_executor::sandbox::write_only_in;
 use gridspan_executor::{
-    Setup, Slots, Task,
+    Harvest, Setup, Slots, Task,
     host::Hardware,
     sandbox::{Limits, Policy, Sight},
 };
@@ -37,7 +37,7 @@ use gridspan_model::{
     config::NodeConfig,
     job::{
         Blob, Boxes, ChunkLocation, Divisible, Input, Listing, ListingWriter, NamedFile, Origin,
-        Output, Page, PageTable, Program, SiteFile, Split,
+        Page, PageTable, Program, SiteFile, Split,
     },
     status::too_many_failures,
 };
@@ -243,8 +243,8 @@ impl LocalJob {
         self.first_nan.lock().expect("no holder panics").map(|it| self.work.survey.number_of(it))
     }
 
-    pub fn output(&self) -> &Output {
-        &self.work.output
+    pub fn work(&self) -> &Divisible {
+        &self.work
     }
 
     /// By the numbers that the user knows.
@@ -435,6 +435,22 @@ impl LocalJob {
                     continue;
                 }
             };
+            let output = match runner.take_harvest(&task) {
+                Some(harvest) => {
+                    match self.blocking(move |job| job.pack(number, harvest, output)).await {
+                        Ok(Some(piece)) => piece,
+                        Ok(None) => continue,
+                        Err(gridspan_collect::Error::Disk(error)) => {
+                            return Err(scratch_failed(error));
+                        }
+                        Err(refusal) => {
+                            (fault, failures) = (refusal.to_string(), failures + 1);
+                            continue;
+                        }
+                    }
+                }
+                None => output,
+            };
             if !self.is_verified(chunk, &output, &mut first_digest)? {
                 continue;
             }
@@ -455,6 +471,19 @@ impl LocalJob {
             failures += 1;
         }
         Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", label.mark(fault.trim_end()))))
+    }
+
+    /// The chunk's piece of the job's archive, unless a write to it may have failed.
+    fn pack(
+        &self,
+        number: u64,
+        harvest: Harvest,
+        printed: KernelOutput,
+    ) -> Result<Option<KernelOutput>, gridspan_collect::Error> {
+        self.outputs.expect(harvest.most_bytes(printed.file())?);
+        let piece = self.outputs.create(&self.partials, &self.memory)?;
+        harvest.write(number, printed.file(), piece.file())?;
+        Ok(self.outputs.measure(&piece)?.map(|_| piece))
     }
 
     fn stamps(&self) -> Result<Vec<u64>, Error> {

@@ -19,6 +19,8 @@ struct JobFile {
     input: Option<Words>,
     split: Option<String>,
     tasks: Option<u64>,
+    array: Option<Chunks>,
+    collect: Option<Words>,
     chunks: Option<Chunks>,
     broadcast: BTreeMap<String, String>,
     crop: BTreeMap<String, String>,
@@ -100,6 +102,15 @@ enum Chunks {
 enum Percent {
     Number(f64),
     Text(String),
+}
+
+impl Chunks {
+    fn into_text(self) -> String {
+        match self {
+            Self::Numbers(all) => Vec::from_iter(all.iter().map(u64::to_string)).join(","),
+            Self::Text(text) => text,
+        }
+    }
 }
 
 impl Words {
@@ -196,10 +207,10 @@ impl JobFile {
             input: input.into_iter().map(beside).collect(),
             split: self.split,
             tasks: self.tasks,
-            chunks: self.chunks.map(|chunks| match chunks {
-                Chunks::Numbers(all) => Vec::from_iter(all.iter().map(u64::to_string)).join(","),
-                Chunks::Text(text) => text,
-            }),
+            array: self.array.map(Chunks::into_text),
+            collect: Words::list(self.collect),
+            folder: folder.into(),
+            chunks: self.chunks.map(Chunks::into_text),
             broadcast: broadcast.collect(),
             software: self
                 .software

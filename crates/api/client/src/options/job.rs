@@ -18,7 +18,10 @@ use gridspan_model::{
 };
 use rand::{TryRngCore, rngs::OsRng};
 
-use super::{JobOptions, Location, acceptance::acceptance, crop::WantedCrop, values};
+use super::{
+    JobOptions, Location, acceptance::acceptance, collecting::collecting, crop::WantedCrop,
+    task_array::wanted_array, values,
+};
 use crate::{Error, environment::NO_SOFTWARE, replaced::Replaced, survey::WantedInput};
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
@@ -60,6 +63,8 @@ pub struct ValidJob {
     pub expected_chunks: Option<u64>,
     pub accepts_lost_files: bool,
     pub output_path: Option<PathBuf>,
+    /// The user's own, where collected files go. It is absolute if the job collects any.
+    pub folder: PathBuf,
     /// What the user expects each chunk to cost.
     pub costs: Option<Vec<f64>>,
     /// The job file and the file of costs, which have been read already.
@@ -81,15 +86,31 @@ impl ValidJob {
         one("--id", id, values::word)
     }
 
-    pub(super) fn new(options: JobOptions) -> Result<Self, Error> {
+    pub(super) fn new(mut options: JobOptions) -> Result<Self, Error> {
+        let id = options.id.as_deref().map(Self::checked_id).transpose()?;
+        let id = id.unwrap_or_else(Self::new_id);
+        let chosen = options.chunks.as_deref().map(values::chunks).transpose();
+        let mut chosen = chosen.map_err(|why| Error::Invalid(format!("--chunks: {why}")))?;
+        let mut array = None;
+        if let Some(wanted) = wanted_array(&options, chosen.as_ref(), &id)? {
+            options.tasks = Some(wanted.tasks);
+            options.expect_chunks = None;
+            chosen = wanted.chosen;
+            array = Some(wanted.array);
+        }
+        if options.is_collecting() {
+            let folder = std::path::absolute(Path::new(".").join(&options.folder));
+            let folder = folder.map_err(|error| Error::Invalid(format!("your folder: {error}")))?;
+            options.folder = folder.components().collect();
+        }
         let (inputs, split) = match options.tasks {
             None if options.input.is_empty() => {
-                return Err(Error::Invalid("--input is missing: give it, or else --tasks".into()));
+                let why = "--input is missing: give it, or else --tasks or --array";
+                return Err(Error::Invalid(why.into()));
             }
             None => inputs(&options)?,
             Some(tasks) => check_tasks(&options, tasks).map(|()| (Vec::new(), Split::File))?,
         };
-        let chosen = options.chunks.as_deref().map(values::chunks).transpose();
         let keep = options.keep.as_deref().map(values::duration).transpose();
         let output = match (output(&options)?, options.regroup.as_deref()) {
             (output, Some(key)) => one("--regroup", key, |key| values::regrouped(&output, key))?,
@@ -110,8 +131,8 @@ impl ValidJob {
         let crops = options.crop.iter().map(|option| WantedCrop::new(option, &mut files));
         let crops = crops.collect::<Result<_, _>>()?;
         let series = options.incremental.as_deref();
-        let id = options.id.as_deref().map(Self::checked_id).transpose()?;
-        let id = id.unwrap_or_else(Self::new_id);
+        let mut kernel = Kernel { array, ..kernel(&options, &mut files)? };
+        kernel.collecting = collecting(&options, &options.folder, &files)?;
         let keeping = super::intermediate::keeping(&options, &id, &output)?;
         // All that such a job combines is its outputs' receipts.
         let output = if keeping.is_some() { Output::Concat } else { output };
@@ -128,9 +149,9 @@ impl ValidJob {
             inputs,
             split,
             tasks: options.tasks,
-            chosen: chosen.map_err(|why| Error::Invalid(format!("--chunks: {why}")))?,
+            chosen,
             output,
-            kernel: kernel(&options, &mut files)?,
+            kernel,
             acceptance: acceptance(&options, &mut files)?,
             expected_chunks: options.expect_chunks,
             files,
@@ -147,6 +168,7 @@ impl ValidJob {
             costs: options.costs.as_deref().map(costs).transpose()?,
             option_files: options.file.into_iter().chain(options.costs).collect(),
             output_path: options.output,
+            folder: options.folder,
         })
     }
 
@@ -279,7 +301,8 @@ fn check_tasks(options: &JobOptions, tasks: u64) -> Result<(), Error> {
 fn output(options: &JobOptions) -> Result<Output, Error> {
     let JobOptions { ref result, ref reduce, cells, windows, .. } = *options;
     if result.is_empty() {
-        let reduce = reduce.as_deref().ok_or_else(|| missing("--reduce"))?;
+        let reduce = reduce.as_deref().or(options.is_collecting().then_some("concat"));
+        let reduce = reduce.ok_or_else(|| missing("--reduce"))?;
         return one("--reduce", reduce, |it| values::output(it, cells, windows));
     }
     let results = each("--result", result, values::named_result)?;
@@ -344,7 +367,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         folders: Vec::new(),
         expected: Vec::new(),
         array: None,
-        collection: None,
+        collecting: None,
     })
 }
 

@@ -1,6 +1,7 @@
 //! A job as its user writes it: on the command line, in a TOML file, or from C or Python.
 
 mod acceptance;
+mod collecting;
 mod crop;
 mod file;
 mod intermediate;
@@ -8,6 +9,7 @@ mod job;
 mod needs;
 mod packing;
 mod script;
+mod task_array;
 mod values;
 
 use std::{num::NonZeroU32, path::PathBuf};
@@ -40,6 +42,17 @@ pub struct JobOptions {
     /// In place of --input and --split: run N chunks that are empty, and differ only in number
     #[arg(long, value_name = "N")]
     pub tasks: Option<u64>,
+    /// In place of --input and --split: run a batch script's tasks, such as 0-999, 1,5,7 or 0-99:4.
+    /// Each sees SLURM_ARRAY_TASK_ID. It needs no --reduce or --output
+    #[arg(long, value_name = "FIRST-LAST")]
+    pub array: Option<String>,
+    /// Bring the files that chunks leave in their working folders to yours, such as 'results/*'.
+    /// Two chunks may not leave one name. It needs no --reduce or --output
+    #[arg(long, value_name = "GLOB")]
+    pub collect: Vec<String>,
+    /// The user's folder: that of the job file which names the array or the globs, or else the current one.
+    #[arg(skip)]
+    pub folder: PathBuf,
     /// Run only these chunks, such as 0-9,40,52. They keep their numbers
     #[arg(long, value_name = "LIST")]
     pub chunks: Option<String>,
@@ -81,7 +94,8 @@ pub struct JobOptions {
     /// With concat: leave the outputs at the sites that made them, for jobs with --input job:ID
     #[arg(long)]
     pub intermediate: bool,
-    /// Where to write the result; with --result, a folder that gets a file for each
+    /// Where to write the result; with --result, a folder that gets a file for each; with --collect
+    /// and no --reduce, the folder for the files
     #[arg(short, long, value_name = "PATH")]
     pub output: Option<PathBuf>,
     /// The job's name. Submitting it again attaches to the same job, so a retry is safe
@@ -158,12 +172,19 @@ impl JobOptions {
         }
     }
 
+    /// Whether the job's result is an archive of its chunks' files and of what they print.
+    fn is_collecting(&self) -> bool {
+        let is_reduced = self.reduce.is_some() || !self.result.is_empty();
+        !self.collect.is_empty() || self.array.is_some() && !is_reduced
+    }
+
     /// Drops what cannot go with the kind of input or of result that `other` chooses.
     fn give_way_to(&mut self, other: &Self) {
-        if !other.input.is_empty() {
+        if !other.input.is_empty() || other.tasks.is_some() || other.array.is_some() {
             self.tasks = None;
+            self.array = None;
         }
-        if other.tasks.is_some() {
+        if other.tasks.is_some() || other.array.is_some() {
             self.input.clear();
             self.split = None;
         }
@@ -189,6 +210,13 @@ impl JobOptions {
             input: either(self.input, other.input),
             split: other.split.or(self.split),
             tasks: other.tasks.or(self.tasks),
+            folder: if self.collect.is_empty() && self.array.is_none() {
+                other.folder
+            } else {
+                self.folder
+            },
+            array: other.array.or(self.array),
+            collect: either(self.collect, other.collect),
             chunks: other.chunks.or(self.chunks),
             broadcast: merged(self.broadcast, other.broadcast),
             crop: merged(self.crop, other.crop),

@@ -24,7 +24,7 @@ pub use matches::{Glob, Globs};
 pub use results::*;
 use serde::{Deserialize, Serialize};
 pub use survey::*;
-pub use task_array::{Collection, TaskArray};
+pub use task_array::{Collecting, TaskArray};
 
 use crate::{
     ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree, cost::Costs,
@@ -197,7 +197,7 @@ pub struct Kernel {
     #[serde(default)]
     pub array: Option<TaskArray>,
     #[serde(default)]
-    pub collection: Option<Collection>,
+    pub collecting: Option<Collecting>,
 }
 
 /// Where a kernel's executable is.
@@ -337,7 +337,7 @@ impl Kernel {
             warm: false,
             expected: Vec::new(),
             array: None,
-            collection: None,
+            collecting: None,
         }
     }
 }

@@ -16,7 +16,7 @@ pub struct TaskArray {
 /// Makes each chunk's output an archive of what its kernel has printed and of the files that it has
 /// left. The job concatenates those, and the client unpacks them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Collection {
+pub struct Collecting {
     /// Relative to the working folder. One that matches a folder takes all that lies in it.
     pub globs: Vec<String>,
     /// The user's folders that a kernel finds, empty, in its working folder.

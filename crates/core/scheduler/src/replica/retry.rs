@@ -117,6 +117,10 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
     }
     // It depends on who has the files open just now.
     now.needs.verifies_input = earlier.needs.verifies_input;
+    // The earlier job's own files may have brought folders that its user did not have.
+    if let (Some(own), Some(known)) = (&mut now.kernel.collecting, &earlier.kernel.collecting) {
+        own.folders.clone_from(&known.folders);
+    }
     (*earlier != now).then(|| "its kernel, arguments or options differ".into())
 }
 

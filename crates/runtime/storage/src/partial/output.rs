@@ -97,6 +97,11 @@ impl Outputs {
         Ok(KernelOutput::InMemory(file.into(), reservation))
     }
 
+    /// For an output whose length is known before it is made.
+    pub fn expect(&self, bytes: u64) {
+        self.largest_bytes.fetch_max(bytes, Relaxed);
+    }
+
     /// The length of an output whose kernel has ended, or `None` if it may have rotted or a write
     /// to it may have failed. The next output is then given more room, or is kept in memory. Call it
     /// for a failed kernel too, which may have failed because its output did not fit.

@@ -69,6 +69,11 @@ impl PartialSet {
         self.outputs.create(&self.files, &self.memory)
     }
 
+    /// See [`Outputs::expect`].
+    pub fn expect_output(&self, bytes: u64) {
+        self.outputs.expect(bytes);
+    }
+
     /// See [`Outputs::measure`].
     pub fn measure(&self, output: &KernelOutput) -> io::Result<Option<u64>> {
         self.outputs.measure(output)

@@ -1,0 +1,101 @@
+//! What a kernel finds in its working folder, and what becomes of the files that it leaves there.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
+
+use gridspan_collect::{Globs, Harvest, WorkingFolder, is_plain};
+use gridspan_model::job::Collecting;
+use rustix::fs::Timespec;
+
+use crate::{Error, Runner, Setup, Task, sandbox::Sandbox, with_stderr};
+
+impl From<gridspan_collect::Error> for Error {
+    fn from(error: gridspan_collect::Error) -> Self {
+        match error {
+            gridspan_collect::Error::Refused(why) => Self::Kernel(why),
+            gridspan_collect::Error::Disk(error) => Self::System(error),
+        }
+    }
+}
+
+fn given_paths(collecting: &Collecting) -> Vec<PathBuf> {
+    let links = collecting.links.iter().map(|(_, place)| place);
+    collecting.folders.iter().chain(links).map(PathBuf::from).collect()
+}
+
+impl Setup {
+    /// Makes the folders and links that stand for the user's own. `files` are the job's.
+    pub(crate) fn furnish(&self, home: &Path, files: &[(String, PathBuf)]) -> Result<(), Error> {
+        let Some(collecting) = &self.kernel.collecting else { return Ok(()) };
+        // A job's description is a user's word, and this process writes outside the sandbox.
+        let given = given_paths(collecting);
+        let is_behind =
+            |link: &String| given.iter().filter(|path| path.starts_with(link)).count() > 1;
+        if !given.iter().all(|path| is_plain(path))
+            || collecting.links.iter().any(|(_, link)| is_behind(link))
+        {
+            return Err(Error::Kernel("the job names a path outside its working folder".into()));
+        }
+        collecting.folders.iter().try_for_each(|folder| fs::create_dir_all(home.join(folder)))?;
+        for (name, place) in &collecting.links {
+            let Some((_, file)) = files.iter().find(|(known, _)| known == name) else { continue };
+            let link = home.join(place);
+            link.parent().map(fs::create_dir_all).transpose()?;
+            symlink(file, link)?;
+        }
+        Ok(())
+    }
+}
+
+impl Runner {
+    /// Readies a folder in which the kernel is to be run by hand.
+    pub fn furnish(&self, folder: &Path) -> Result<(), Error> {
+        self.setup.furnish(folder, &self.setup.files)
+    }
+
+    /// Notes in the `task` what its kernel has left since that time, and takes the collected files out of
+    /// the sandbox. A job that collects nothing needs to know only if there is no `output`.
+    pub(crate) async fn harvest(
+        &self,
+        task: &Task,
+        (sandbox, since): (&Sandbox, Timespec),
+        output: &File,
+        stderr: &str,
+    ) -> Result<(), Error> {
+        let collecting = self.setup.kernel.collecting.as_ref();
+        // Their MPI keeps its own files in the working folder.
+        let has_ranks = self.setup.policy.has_ranks;
+        if collecting.is_none() && (has_ranks || output.metadata()?.len() > 0) {
+            return Ok(());
+        }
+        let globs = collecting.map_or(&[][..], |collecting| &collecting.globs);
+        let globs = Globs::new(globs).map_err(Error::Kernel)?;
+        let given = collecting.map(given_paths).unwrap_or_default();
+        let folder = WorkingFolder { path: sandbox.home(), given, since };
+        let scratch = self.setup.policy.scratch.clone();
+        let harvest = tokio::task::spawn_blocking(move || folder.harvest(&globs, &scratch));
+        let harvest =
+            harvest.await.map_err(io::Error::from)?.map_err(|error| match error.into() {
+                Error::Kernel(why) => Error::Kernel(with_stderr(why, stderr)),
+                system => system,
+            })?;
+        *task.harvest.lock().unwrap() = harvest;
+        Ok(())
+    }
+
+    /// For an accepted attempt of a job that collects files: what is to be packed with its output.
+    pub fn take_harvest(&self, task: &Task) -> Option<Harvest> {
+        let mut harvest = std::mem::take(&mut *task.harvest.lock().unwrap());
+        // Two attempts must agree, whatever they call their scratch files. A long-lived kernel may
+        // even write one only for its first chunk.
+        if self.setup.acceptance.verify.is_some() {
+            let is_repeatable = !self.setup.kernel.long_lived;
+            harvest.uncollected = harvest.uncollected.filter(|_| is_repeatable).map(|_| "".into());
+        }
+        self.setup.kernel.collecting.is_some().then_some(harvest)
+    }
+}
