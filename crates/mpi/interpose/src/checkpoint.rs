@@ -18,7 +18,7 @@ use gridspan_rank::{
     protocol::{EACH_VARIABLE, ON_VARIABLE, Request},
 };
 
-use crate::{NODE, Word, answer, files::world_communicator, full_disk, locks, moves, yielding};
+use crate::{NODE, Word, answer, files::world_communicator, full_disk, yielding};
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 
@@ -135,18 +135,14 @@ unsafe extern "C" fn fclose(file: *mut libc::FILE) -> c_int {
 }
 
 macro_rules! flush_before {
-    ($($name:ident($($argument:ident: $kind:ty),*) moves $from_in:expr, $from:ident => $to_in:expr, $to:ident;)*) => {$(
+    ($($name:ident($($argument:ident: $kind:ty),*) names $to:ident;)*) => {$(
         /// # Safety
         /// As for the C function of this name.
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($($argument: $kind),*) -> c_int {
-            if !$from.is_null() && !$to.is_null() {
-                // SAFETY: the caller passes C strings.
-                let names = [$from, $to].map(|name| unsafe { CStr::from_ptr(name) }.to_bytes());
-                let [old, new] = names.map(|name| Path::new(OsStr::from_bytes(name)));
-                if let Err(error) = moves::note(($from_in, old), ($to_in, new)) {
-                    return locks::failure(error.raw_os_error().unwrap_or(libc::EIO));
-                }
+            if !$to.is_null() {
+                // SAFETY: the caller passes a C string.
+                let new = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr($to) }.to_bytes()));
                 if let Some(watch) = watch().filter(|watch| watch.matches(new)) {
                     watch.prepare_to_finish();
                 }
@@ -158,11 +154,10 @@ macro_rules! flush_before {
 }
 
 flush_before! {
-    rename(from: *const c_char, to: *const c_char) moves libc::AT_FDCWD, from => libc::AT_FDCWD, to;
-    renameat(from_in: c_int, from: *const c_char, to_in: c_int, to: *const c_char)
-        moves from_in, from => to_in, to;
+    rename(from: *const c_char, to: *const c_char) names to;
+    renameat(from_in: c_int, from: *const c_char, to_in: c_int, to: *const c_char) names to;
     renameat2(from_in: c_int, from: *const c_char, to_in: c_int, to: *const c_char, how: c_uint)
-        moves from_in, from => to_in, to;
+        names to;
 }
 
 /// Also found here, so that a program can declare it weak and need no library of Gridspan's.

@@ -21,7 +21,6 @@ pub mod errands;
 mod files;
 mod full_disk;
 mod locks;
-mod moves;
 mod new_names;
 mod pmi;
 pub mod sessions;
@@ -82,7 +81,6 @@ unsafe extern "C" fn on_load(_count: c_int, arguments: *const *const c_char) {
     gridspan_rank::buffers::print_by_lines();
     checkpoint::initialize();
     locks::initialize();
-    moves::initialize();
     pmi::initialize();
     waiting::initialize();
 }

@@ -23,11 +23,6 @@ pub const CHECKPOINT_VARIABLE: &str = "GRIDSPAN_CHECKPOINT";
 pub const FOLDER_VARIABLE: &str = "GRIDSPAN_FOLDER";
 /// The rank's own copy of the user's folder, if the job shares none.
 pub const COPY_VARIABLE: &str = "GRIDSPAN_FOLDER_COPY";
-/// Under `--in-place`: the user's folders that ranks may change, one a line.
-pub const IN_PLACE_VARIABLE: &str = "GRIDSPAN_IN_PLACE";
-/// Under `--in-place`: the file beside `$TMPDIR` that lists the paths in it to which ranks have moved
-/// the user's files. A zero byte ends each.
-pub const MOVES_VARIABLE: &str = "GRIDSPAN_IN_PLACE_MOVES";
 /// The site whose disks the shared folder shows.
 pub const FOLDER_SITE_VARIABLE: &str = "GRIDSPAN_FOLDER_SITE";
 /// The `ioctl` that asks a file in that folder or in an export for the stamp of the user's file whose

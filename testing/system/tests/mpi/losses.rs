@@ -154,6 +154,35 @@ fn what_ranks_in_place_move_to_their_own_tmp_or_home_is_put_in_the_working_folde
 }
 
 #[test]
+fn scratch_of_ranks_in_place_is_kept_however_the_users_files_got_there() {
+    let user = User::at("north");
+    let job = "timeout 300 gridspan mpirun --in-place -n 1 sh -ec";
+    let unpack = "gzip sur*; mv sur* $TMPDIR; gunzip $TMPDIR/sur*; exit 3";
+    for (script, code, kept) in [
+        ("cp sur* $TMPDIR/other; rm sur*; exit 3", 3, "TMPDIR/other"),
+        ("cp sur* $TMPDIR/other; rm sur*", 0, "TMPDIR/other"),
+        ("for f in sur*; do cp $f $TMPDIR/other; : >$f; done", 0, "TMPDIR/other"),
+        ("for f in sur*; do cp $f $TMPDIR/other; echo half >$f; done; exit 3", 3, "TMPDIR/other"),
+        (unpack, 3, "TMPDIR/survey"),
+        ("mkdir -p $TMPDIR/a/b; cat sur* >$TMPDIR/a/b/c; rm sur*; exit 3", 3, "TMPDIR/a/b/c"),
+        ("mv sur* /dev/shm; exit 3", 3, "shm/survey"),
+        ("mv sur* /tmp/.hidden", 0, "tmp/.hidden"),
+        ("mkdir ~/.cache; mv sur* ~/.cache", 0, "home/.cache/survey"),
+    ] {
+        user.run("rm -rf run; mkdir run; echo shots >run/survey");
+        let said = user.run(&format!("cd run; {job} '{script}' 2>&1; echo $?"));
+        assert!(said.ends_with(&format!("\n{code}\n")), "{script}: {said}");
+        assert_eq!(user.run(&format!("cat run/left-by-job-*/{kept}")), "shots\n", "{script}");
+    }
+    // A job that ends well, with all the user's files in their places, leaves no scratch.
+    user.run("rm -rf run; mkdir -p run/shots; echo 1 >run/shots/1; echo 2 >run/shots/2");
+    let there_and_back =
+        "fast=$(mktemp -d); mv shot[s] $fast; echo wave >$fast/field; mv $fast/shots .
+        umask 222; mv shots/[1] $TMPDIR; mv shots/[2] $TMPDIR; mv $TMPDIR/[12] shots";
+    assert_eq!(user.run(&format!("cd run; {job} '{there_and_back}' && ls -A")), "shots\n");
+}
+
+#[test]
 fn a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel() {
     let user = User::at("north");
     let fill = "rm -rf left-by-job-*; mkdir shots; seq 300 | split -l 1 - shots/";

@@ -10,6 +10,7 @@ mod folder;
 mod in_place;
 mod listing;
 mod node;
+mod originals;
 #[cfg(feature = "planted")]
 mod planted;
 mod printing;
@@ -57,7 +58,7 @@ pub use self::{
 };
 use self::{
     directory::Directory, fetched::FetchedFile, printing::Flushes, private::PrivateFolders,
-    scratch::Scratch, service::Inbox, snapshots::Snapshots,
+    rescue::Scope, scratch::Scratch, service::Inbox, snapshots::Snapshots,
 };
 use super::{
     mux::{self, Incoming, Mux},
@@ -292,7 +293,8 @@ impl RankLauncher {
 
     /// Called when the ranks have ended.
     async fn publish_files(&self) {
-        rescue::run(self).await;
+        let scope = if self.stop.is_cancelled() { Scope::Unfinished } else { Scope::Strays };
+        rescue::run(self, scope).await;
         if let Some(folder) = self.folder.get() {
             let is_cancelled = self.is_cancelled().await;
             // A file that was cut short in `$TMPDIR` may have been moved into the folder.

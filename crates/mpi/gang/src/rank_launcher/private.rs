@@ -88,7 +88,7 @@ impl PrivateFolders {
             .keys()
             .flat_map(|&rank| [scratch.checkpoint(rank), scratch.directory(rank)]);
         let mut exempt: BTreeSet<_> =
-            checkpoints.chain([scratch.temporary(), scratch.moves()]).collect();
+            checkpoints.chain([scratch.temporary(), scratch.mpi()]).collect();
         let mut folders =
             vec![(scratch.root().to_owned(), "..".into()), (home.clone(), "~".into())];
         let temporary = sandbox.view().temporary().to_owned();

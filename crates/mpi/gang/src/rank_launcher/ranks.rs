@@ -176,7 +176,7 @@ fn layout(launcher: &RankLauncher) -> gridspan_launcher::NodeLayout {
         address: launcher.address,
         ports: launcher.node.ports,
         interconnect: launcher.node.interconnect.clone(),
-        scratch: launcher.scratch.temporary(),
+        scratch: launcher.scratch.mpi(),
         may_trace: launcher.node.isolation != Isolation::Landlock,
         spans_sites: launcher.spec.parts.len() > 1,
     }

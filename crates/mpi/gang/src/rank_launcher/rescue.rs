@@ -1,31 +1,26 @@
-//! Under `--in-place` a rank may have left the only copy of a file in its own `/tmp` or home. So
-//! whatever a job would be told that it has lost there is put in its working folder. So is what
-//! ranks have moved from the user's folders to `$TMPDIR`.
+//! Under `--in-place` no checkpoint or result holds the user's files, so the only copy of one may lie
+//! in a folder that goes with the job. Nothing tries to tell which file that is. All scratch is put
+//! in the working folder, unless the job has ended well and the user still has all their files.
 
 use std::{
     collections::BTreeSet,
-    ffi::OsStr,
     fs::File,
     io::{self, Read},
-    os::{
-        fd::OwnedFd,
-        unix::{ffi::OsStrExt, fs::MetadataExt},
-    },
+    os::{fd::OwnedFd, unix::fs::MetadataExt},
     path::{Component, Path, PathBuf},
     sync::{Arc, Mutex},
 };
 
 use anyhow::{Context, Result};
 use gridspan_executor::sandbox::{Sandbox, View};
-use gridspan_rank::protocol::{IN_PLACE_VARIABLE, MOVES_VARIABLE};
-use rustix::fs::{Mode, OFlags, SeekFrom, fsync, mkdirat, openat, seek};
+use rustix::fs::{Mode, OFlags, ResolveFlags, SeekFrom, fsync, mkdirat, openat, openat2, seek};
 use walkdir::WalkDir;
 
-use super::{RankLauncher, private::PrivateFolders, scratch::Scratch, snapshots::print_note};
+use super::{
+    RankLauncher, originals::Originals, private::PrivateFolders, scratch::Scratch,
+    snapshots::print_note,
+};
 use crate::{lock, tasks::blocking};
-
-/// Room for a million paths.
-const MAX_LIST_BYTES: u64 = 256 << 20;
 
 /// Where one node's ranks leave files, and where those go.
 pub struct Rescue {
@@ -33,11 +28,35 @@ pub struct Rescue {
     directory: File,
     name: PathBuf,
     private: Arc<PrivateFolders>,
+    /// Every other folder of the node's in which ranks may write, after the name that it is kept under.
+    folders: Vec<(PathBuf, PathBuf)>,
+    shared_memory: Option<PathBuf>,
+    originals: Originals,
     view: View,
     /// The sandbox's folders lie in this, and would go with it.
-    scratch: Arc<Scratch>,
-    /// The ranks' own names of the files that have been taken in hand. It is locked while any are.
-    taken: Mutex<BTreeSet<PathBuf>>,
+    _scratch: Arc<Scratch>,
+    /// It is locked while files are copied.
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The files that have been taken in hand.
+    taken: BTreeSet<PathBuf>,
+    /// The job has ended well, and its scratch has been dealt with.
+    is_finished: bool,
+}
+
+/// How far the job has come, which decides what is kept.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    /// This node's ranks have ended well, and others may still run. Only what the job would be told
+    /// that it has lost is kept.
+    Strays,
+    /// All ranks have ended well.
+    Finished,
+    /// The ranks have been stopped.
+    Unfinished,
 }
 
 /// Keeps what is left when it is dropped, as when the job's gateway has died. The sandbox lasts
@@ -45,59 +64,86 @@ pub struct Rescue {
 pub struct LastRescue(pub Arc<Rescue>, pub Arc<Sandbox>);
 
 impl Rescue {
-    pub fn new(
+    /// Must be called before any rank of the job has started.
+    pub async fn new(
         launcher: &RankLauncher,
         directory: File,
         private: Arc<PrivateFolders>,
-        view: View,
+        sandbox: &Sandbox,
     ) -> Self {
         let (gang, rank) = (launcher.gang, launcher.spec.ranks.keys().next().unwrap_or(&0));
         let name = format!("left-by-job-{}.{}-rank-{rank}", gang.job.0, gang.incarnation.0).into();
-        let scratch = launcher.scratch.clone();
-        Self { directory, name, private, view, scratch, taken: Mutex::default() }
+        let view = sandbox.view().clone();
+        let shared_memory = sandbox.shared_memory();
+        let mut folders = vec![
+            ("TMPDIR".into(), launcher.scratch.temporary()),
+            ("tmp".into(), view.temporary().to_owned()),
+            ("home".into(), sandbox.home()),
+        ];
+        folders.extend(shared_memory.clone().map(|folder| ("shm".into(), folder)));
+        folders.extend(
+            launcher.spec.ranks.keys().map(|&rank| {
+                (format!("checkpoint-{rank}").into(), launcher.scratch.checkpoint(rank))
+            }),
+        );
+        let terms = launcher.spec.work.in_place.iter();
+        let writable = Vec::from_iter(terms.flat_map(|terms| terms.writable.clone()));
+        Self {
+            directory,
+            name,
+            private,
+            folders,
+            shared_memory,
+            originals: blocking(move || Originals::list(&writable)).await,
+            view,
+            _scratch: launcher.scratch.clone(),
+            progress: Mutex::default(),
+        }
     }
 
-    /// What the ranks' library needs to list the files that they move to `$TMPDIR`.
-    pub fn variables(&self, launcher: &RankLauncher) -> [(String, String); 2] {
-        let users = launcher.spec.work.in_place.iter().flat_map(|terms| &terms.writable);
-        let users = Vec::from_iter(users.map(|folder| folder.to_string_lossy())).join("\n");
-        let list = self.scratch.moves().display().to_string();
-        [(IN_PLACE_VARIABLE.into(), users), (MOVES_VARIABLE.into(), list)]
-    }
-
-    /// The name and the path of each of those, also if it has since been given an ending such as `.gz`.
-    fn moved_files(&self) -> Vec<(PathBuf, PathBuf)> {
-        let (temporary, mut list) = (self.scratch.temporary(), Vec::new());
-        let Ok(file) = self.view.open(&self.scratch.moves()) else { return Vec::new() };
-        let _ = file.take(MAX_LIST_BYTES).read_to_end(&mut list);
-        let places = list.split(|&byte| byte == 0).map(|path| Path::new(OsStr::from_bytes(path)));
-        let places = BTreeSet::from_iter(places);
-        let is_listed =
-            |path: &Path| places.contains(path) || places.contains(&*path.with_extension(""));
-        let entries = WalkDir::new(&temporary).follow_root_links(false).into_iter().flatten();
-        let named = |path: PathBuf| {
-            let inside = path.strip_prefix(&temporary).ok()?;
-            let name = Path::new("TMPDIR").join(inside);
-            let is_moved = path.ancestors().take(inside.iter().count()).any(is_listed);
-            is_moved.then_some((name, path))
-        };
-        entries.filter_map(|entry| named(entry.into_path())).collect()
+    /// The name to keep it under, and the path, of everything in those folders.
+    fn scratch_files(&self) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+        self.folders.iter().flat_map(|(name, folder)| {
+            let entries = WalkDir::new(folder).follow_root_links(false).into_iter().flatten();
+            entries.filter(|entry| entry.file_type().is_file()).filter_map(move |entry| {
+                Some((name.join(entry.path().strip_prefix(folder).ok()?), entry.into_path()))
+            })
+        })
     }
 
     /// Returns whether anything has been kept. One file that cannot be does not cost the others.
-    fn keep(&self) -> Result<bool> {
-        let mut taken = lock(&self.taken);
+    fn keep(&self, scope: Scope) -> Result<bool> {
+        let mut progress = lock(&self.progress);
+        let keeps_scratch = match scope {
+            Scope::Strays => false,
+            Scope::Finished => {
+                self.scratch_files().next().is_some() && !self.originals.are_all_there()
+            }
+            Scope::Unfinished => !progress.is_finished,
+        };
+        progress.is_finished |= scope == Scope::Finished;
+        let strays = self.private.files().map(|(name, path)| (kept_name(&name), path));
         let (mut has_kept, mut outcome) = (false, Ok(()));
-        for (name, path) in self.moved_files().into_iter().chain(self.private.files()) {
+        for (name, path) in strays.chain(self.scratch_files().take_while(|_| keeps_scratch)) {
             let Ok(about) = path.symlink_metadata() else { continue };
-            if about.is_file() && about.len() > 0 && taken.insert(name.clone()) {
-                let to = self.name.join(kept_name(&name));
-                let copied = self.view.open(&path).and_then(|from| self.copy(from, &path, &to));
+            if about.is_file() && about.len() > 0 && progress.taken.insert(path.clone()) {
+                let to = self.name.join(name);
+                let copied = self.open(&path).and_then(|from| self.copy(from, &path, &to));
                 outcome = outcome.and(copied.with_context(|| to.display().to_string()));
                 has_kept = true;
             }
         }
         outcome.map(|()| has_kept)
+    }
+
+    /// Opens only what the ranks could. Their `/dev/shm` is no folder of the host's.
+    fn open(&self, path: &Path) -> io::Result<File> {
+        let memory = self.shared_memory.as_deref();
+        let inside = memory.and_then(|folder| path.strip_prefix(folder).ok());
+        let Some((folder, name)) = memory.zip(inside) else { return self.view.open(path) };
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let within = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        Ok(openat2(File::open(folder)?, name, flags, Mode::empty(), within)?.into())
     }
 
     /// Follows no link and replaces nothing, since the node may have rights that the user lacks.
@@ -137,8 +183,8 @@ impl Drop for LastRescue {
         sandbox.kill_all();
         let _ = std::thread::Builder::new().spawn(move || {
             sandbox.wait_until_empty();
-            if let Err(error) = rescue.keep() {
-                tracing::warn!("not all that ranks left in /tmp or at home is kept: {error:#}");
+            if let Err(error) = rescue.keep(Scope::Unfinished) {
+                tracing::warn!("not all that ranks left in scratch is kept: {error:#}");
             }
         });
     }
@@ -172,13 +218,13 @@ fn kept_name(name: &Path) -> PathBuf {
 }
 
 /// The ranks have ended.
-pub async fn run(launcher: &RankLauncher) {
+pub async fn run(launcher: &RankLauncher, scope: Scope) {
     let Some(rescue) = launcher.rescue.get().cloned() else { return };
     let name = rescue.name.display().to_string();
-    let note = match blocking(move || rescue.keep()).await {
+    let note = match blocking(move || rescue.keep(scope)).await {
         Ok(false) => return,
         Ok(true) => format!("what ranks left in folders that go with the job is kept in {name}"),
-        Err(why) => format!("not all that ranks left in /tmp or at home is kept: {why:#}"),
+        Err(why) => format!("not all that ranks left in scratch is kept: {why:#}"),
     };
     print_note(launcher, &note).await;
 }

@@ -27,7 +27,7 @@ impl Scratch {
         let shared = node.host_data.join(format!("gang-{}-{}", gang.job, gang.incarnation));
         let private = ScratchFolder::new("launcher-private-", &node.scratch)?;
         let scratch = Self { root, private, shared };
-        for folder in [scratch.temporary(), scratch.copies()] {
+        for folder in [scratch.temporary(), scratch.mpi(), scratch.copies()] {
             fs::create_dir(folder)?;
         }
         Ok(scratch)
@@ -42,9 +42,9 @@ impl Scratch {
         self.root.path().join(".tmp")
     }
 
-    /// Where ranks list what they move to `$TMPDIR`. They find that by leaving out its extension.
-    pub fn moves(&self) -> PathBuf {
-        self.temporary().with_extension("moves")
+    /// The MPI's own files, such as its shared memory. They are apart, since no user wants them back.
+    pub fn mpi(&self) -> PathBuf {
+        self.root.path().join(".mpi")
     }
 
     pub fn private(&self) -> &Path {

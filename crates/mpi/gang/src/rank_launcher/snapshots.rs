@@ -203,6 +203,9 @@ pub async fn list(launcher: Arc<RankLauncher>, file_set: FileSet) {
             }
         },
         FileSet::Outputs | FileSet::Printed => {
+            if file_set == FileSet::Outputs {
+                super::rescue::run(&launcher, super::Scope::Finished).await;
+            }
             let mut left = Contents::default();
             if let Some(private) = launcher.private.get().cloned() {
                 left.scratch_sizes.extend(blocking(move || private.sizes_left()).await);

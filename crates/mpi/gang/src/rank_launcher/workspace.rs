@@ -132,11 +132,12 @@ impl Workspace {
                 .insert(program, Program::locate(launcher, words, search_path, &directory).await?);
         }
         let sandbox = Arc::new(sandbox);
-        let _rescue = in_place.map(|directory| {
-            let rescue = Rescue::new(launcher, directory, private.clone(), sandbox.view().clone());
-            environment.extend(rescue.variables(launcher));
-            LastRescue(launcher.rescue.get_or_init(|| rescue.into()).clone(), sandbox.clone())
-        });
+        let mut _rescue = None;
+        if let Some(directory) = in_place {
+            let rescue = Rescue::new(launcher, directory, private.clone(), &sandbox).await;
+            let rescue = launcher.rescue.get_or_init(|| rescue.into());
+            _rescue = Some(LastRescue(rescue.clone(), sandbox.clone()));
+        }
         Ok(Self { programs, environment, directory, _rescue, sandbox, slots: Vec::new() })
     }
 
