@@ -150,6 +150,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## MPI
 
+- [The leftovers of a cancel](leftovers-of-a-cancel.md)
 - [Scratch of ranks that work in place](scratch-of-ranks-in-place.md)
 - [Races in the MPI tests](races-in-the-mpi-tests.md)
 - [The collectives' measurements, up to 0.4](measurements-of-the-collectives.md)

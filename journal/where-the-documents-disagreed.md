@@ -76,7 +76,7 @@ The aim was to make the stronger statement true, and else to make both tell the 
 | A checkpoint is removed only once the next is committed. | It always held, and the guide says so again. |
 | A lock's taker sees all that was written under it. | [Restored](bugs/lock-on-a-longer-file-guards-no-other-file.md). |
 | All stores to different bytes survive. | Up to 131,072 interleaved ones between two syncs. [More took minutes, and were lost at a cancel](joining-stores-through-a-mapping.md), so the job fails instead. |
-| A cancel returns all that ranks did. | Cannot be kept [for a site that stays away](bugs/cancel-drops-the-files-of-a-site-that-is-away.partly.md): it looks the same whether it returns or not. |
+| A cancel returns all that ranks did. | Cannot be kept [for a site that stays away](bugs/cancel-drops-the-files-of-a-site-that-is-away.md): it looks the same whether it returns or not. |
 | A killed rank costs a restart, and a short pause none. | Restored from Linux 6.15 on. Earlier ones do not tell of a kill that a script hides. |
 | A full disk never cuts an output. | It was not true in 0.4 either. A failed `pwrite` leaves no trace, so the disk is watched instead, which misses a quota. |
 | A kernel may write nothing, miss a program or leave a watchdog. | Cannot be the default. [Each looks like a broken site](an-attempt-is-judged-by-itself.md), or like a filter. The refusal names the remedy. |

@@ -328,11 +328,15 @@ impl Client {
         }
     }
 
+    /// What is missing from an MPI job's files, or in doubt.
+    pub fn shortfall_of(status: &JobStatus) -> Option<String> {
+        crate::mpi::folder::shortfall(status)
+    }
+
     /// The whole saved result, or why there is none.
     pub fn result_of(status: &JobStatus) -> Result<Blob, Error> {
         let id = &status.spec.name;
-        let shortfall =
-            status.job_record.progress.mpi.as_ref().and_then(|mpi| mpi.shortfall.as_ref());
+        let shortfall = Self::shortfall_of(status);
         match &status.outcome {
             Some(Outcome::Saved(result)) => shortfall.map_or(Ok(*result), |why| {
                 Err(Error::incomplete(format!("job {id} is done, but {why}")))

@@ -261,6 +261,14 @@ impl Entry {
         self.gang.live().filter(|_| has_folder).map(|(incarnation, _)| incarnation)
     }
 
+    /// Brings an ended job's status up to date with the files that its sites save apart.
+    fn show_leftovers(&mut self) {
+        if let Some(ending) = self.ending.as_mut().filter(|_| !self.gang.leftovers.is_empty()) {
+            let progress = &mut Arc::make_mut(&mut ending.job_record).progress;
+            progress.mpi.get_or_insert_default().leftovers = self.gang.leftovers_status();
+        }
+    }
+
     /// What the replicas keep for it.
     pub fn blobs(&self) -> impl Iterator<Item = Blob> {
         let before = self.before_repair.iter().flat_map(|before| before.blobs());
@@ -427,6 +435,12 @@ impl Catalog {
             }
             Command::Allow(name, change) => self.allowances.change_by_name(name, change),
             Command::AllowUser(user, change) => self.allowances.change(user, change),
+            Command::Gang(gang, step @ gang::Step::Leftovers(_)) => {
+                if let Some(entry) = self.jobs.get_mut(&gang.job) {
+                    entry.gang.apply(gang.incarnation, step);
+                    entry.show_leftovers();
+                }
+            }
             Command::Gang(gang, step) => {
                 if let Some(entry) = self.open_mut(gang.job) {
                     entry.gang.apply(gang.incarnation, step);
@@ -620,6 +634,7 @@ impl Catalog {
         entry.kept.inheritance.take_if(|_| !entry.kept.is_salvaging);
         let may_have_inherited_taint = has_inherited && entry.is_tainted();
         entry.gang.close();
+        entry.show_leftovers();
         if let Work::Mpi(work) = &mut Arc::make_mut(&mut entry.spec).work {
             Arc::make_mut(work).inherited.0.clear();
         }

@@ -40,6 +40,8 @@ pub enum Class {
     Started,
     /// An MPI job that is open.
     Gang,
+    /// A cancelled MPI job of which a site has files still to save.
+    AwaitsLeftovers,
     Ended,
     Salvaging,
     /// Divisible, and ended without a result.
@@ -203,6 +205,7 @@ impl Keys {
             (Class::Due, entry.waiting().is_some() && entry.awaited().is_none()),
             (Class::Started, is_open && work.is_some() && !is_queued),
             (Class::Gang, is_open && work.is_none()),
+            (Class::AwaitsLeftovers, entry.gang.awaits_leftovers()),
             (Class::Ended, !is_open),
             (Class::Salvaging, kept.is_salvaging),
             (Class::Stopped, is_stopped),

@@ -7,7 +7,9 @@ use std::{
 };
 
 use gridspan_model::{
-    folder::{Browsed, Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath, Rest},
+    folder::{
+        Browsed, Change, ChangeSet, Content, Entry, Extent, Kind, Origin, RawPath, Rest, SiteFiles,
+    },
     job::Blob,
 };
 use rangemap::RangeMap;
@@ -268,6 +270,25 @@ impl Tree {
             ChangeSet { changes, inputs, missed: missed.collect(), browsed, seen, consulted },
             left_out,
         )
+    }
+
+    /// Each file that has bytes in one of the `new` packs, with all that packs hold of it.
+    pub fn site_files(&self, new: &BTreeSet<Blob>) -> SiteFiles {
+        let mut files = SiteFiles::default();
+        for (path, id) in self.paths() {
+            let file @ &Inode { mode, modified, bytes, .. } = &self.inodes[&id];
+            let extents = Vec::from_iter(file.extents.iter().filter_map(packed_extent));
+            if extents.iter().any(|extent| new.contains(&extent.pack)) {
+                let is_whole = extents.len() == file.extents.len();
+                let list = if is_whole { &mut files.whole } else { &mut files.partial };
+                let path = RawPath::new(path.strip_prefix(&*self.directory).unwrap_or(&path));
+                list.push((
+                    path,
+                    Entry { mode, modified, content: Content::File { bytes, extents } },
+                ));
+            }
+        }
+        files
     }
 
     /// `None` unless all that no pack holds of the file is the user's, and still in its place.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use gridspan_model::{NodeId, Peer, Time, mpi::Mpi};
 
 use gridspan_protocol::gang::{
-    GangCommand, GangDirective, GangId, GangStatus, Launch, RECOVERY_TIME,
+    GangCommand, GangDirective, GangId, GangStatus, Launch, Leftovers, RECOVERY_TIME,
 };
 
 /// What a gateway's driver does for a gang.
@@ -32,8 +32,12 @@ pub struct SiteAgent {
 
 #[derive(Default)]
 struct Gang {
-    /// How long the ranks may run without directives. `None` if they are not running here.
+    /// How long the ranks may run without directives. `None` if they have no nodes here.
     lease: Option<std::time::Duration>,
+    has_folder: bool,
+    /// Why the ranks have been stopped. Their nodes keep what they wrote until the scheduler is heard
+    /// again, since the job may have been cancelled meanwhile, and would then write nothing anew.
+    held_for: Option<String>,
     command: Option<GangCommand>,
     is_cancelled: bool,
     status: GangStatus,
@@ -74,7 +78,11 @@ impl SiteAgent {
                 };
                 effects.push((directive.gang, GangEffect::Begin(launch.clone(), nodes)));
                 let lease = launch.work.outage_limit.saturating_add(RECOVERY_TIME);
-                Gang { lease: Some(lease), ..Gang::default() }
+                Gang {
+                    lease: Some(lease),
+                    has_folder: launch.work.folder.is_some(),
+                    ..Gang::default()
+                }
             });
             if directive.is_cancelled && !std::mem::replace(&mut gang.is_cancelled, true) {
                 effects.extend(gang.lease.map(|_| (directive.gang, GangEffect::Cancel)));
@@ -90,13 +98,19 @@ impl SiteAgent {
         effects
     }
 
-    /// Ends the gangs that have gone without directives for too long.
+    /// Stops the gangs that have gone without directives for too long.
     pub fn expire(&mut self, now: Time, me: Peer) -> Vec<(GangId, GangEffect)> {
         let silence = now - self.directed_at;
-        let late =
-            self.gangs.iter_mut().filter(|(_, gang)| gang.lease.is_some_and(|l| silence > l));
+        let late = self.gangs.iter_mut().filter(|(_, gang)| {
+            gang.held_for.is_none() && gang.lease.is_some_and(|lease| silence > lease)
+        });
         let end = |(&id, gang): (&GangId, &mut Gang)| {
-            *gang = Gang::lost(format!("{} was cut off from the scheduler's majority", me.site));
+            let why = format!("{} was cut off from the scheduler's majority", me.site);
+            if gang.has_folder {
+                gang.held_for = Some(why);
+                return (id, GangEffect::Run(GangCommand::Stop));
+            }
+            *gang = Gang::lost(why);
             (id, GangEffect::End)
         };
         late.map(end).collect()
@@ -121,6 +135,10 @@ impl SiteAgent {
     pub fn report(&self) -> BTreeMap<GangId, GangStatus> {
         let status = |gang: &Gang| {
             let mut status = gang.status.clone();
+            status.loss = gang.held_for.clone().or(status.loss);
+            if gang.lease.is_none() {
+                status.leftovers = status.loss.clone().map(Leftovers::Lost);
+            }
             status.listed.take_if(|(file_set, _)| {
                 gang.command.and_then(GangCommand::lists) != Some(*file_set)
             });

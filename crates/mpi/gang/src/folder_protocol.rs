@@ -179,7 +179,7 @@ pub enum Recall {
 }
 
 /// A submission, with its place among those of its site.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ticket {
     pub number: u64,
     pub rank: Rank,

@@ -28,6 +28,24 @@ use super::folder_protocol::{BlockWanted, Recall};
 /// How often each side of a control channel says that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 
+/// Fails once the other end has been silent for `limit` of this process's own running time. Two ends
+/// that were frozen together have missed nothing of each other, and still have the ranks' files.
+pub async fn hear_within<T>(
+    limit: Duration,
+    hearing: impl Future<Output = std::io::Result<T>>,
+) -> std::io::Result<T> {
+    let mut hearing = std::pin::pin!(hearing);
+    let mut left = limit;
+    while !left.is_zero() {
+        let began = std::time::Instant::now();
+        if let Ok(heard) = tokio::time::timeout(left.min(HEARTBEAT), &mut hearing).await {
+            return heard;
+        }
+        left = left.saturating_sub(began.elapsed().min(HEARTBEAT * 2));
+    }
+    Err(std::io::ErrorKind::TimedOut.into())
+}
+
 /// The purpose of a channel that a rank launcher opens to its site proxy.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ChannelToProxy {

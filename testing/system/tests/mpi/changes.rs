@@ -141,6 +141,67 @@ fn a_cancel_saves_the_files_of_the_sites_in_reach_if_another_stays_away() {
     assert_eq!(["north", "west", "survey"].map(|name| user.read(name)), ["\0", "\0", "shots\n"]);
     let said = user.read("away.err");
     assert!(!user.path("east").exists() && said.contains("ranks at east wrote"), "{said}");
+    user.lab.event(r#"{ do = "heal" }"#);
+    wait_for_files(&user, "away", "east");
+    assert_eq!(user.read("east"), "\0");
+    // They are delivered once.
+    assert_eq!(user.run("rm east; gridspan wait away; ls -A | grep -e east -e gridspan; true"), "");
+}
+
+/// Until `gridspan wait` has brought this file of a site that has come back.
+fn wait_for_files(user: &User, id: &str, path: &str) {
+    wait_until(path, || {
+        user.run(&format!("gridspan wait {id} 2>&1; true"));
+        user.path(path).exists()
+    });
+}
+
+/// East has rank 0, and so the folder's log. It is frozen, with its nodes, for longer than they wait.
+#[test]
+fn a_cancel_drops_no_file_if_the_site_of_rank_0_stays_away() {
+    let user = User::at("north");
+    let script = r#"mkdir -p out; exec 3>out/$GRIDSPAN_SITE; printf "\0" >&3
+        printf $GRIDSPAN_RANK | dd of=both bs=1 seek=$GRIDSPAN_RANK conv=notrunc status=none
+        echo up; while :; do printf "\0" >&3; sleep .1; done"#;
+    let options = "-n 2 --sites east,north --map-by round-robin --outage-limit 15";
+    let mut job = user.start("away", &format!("{options} sh -c '{script}'"));
+    job.wait_for_lines(2);
+    user.lab.event(r#"{ do = "pause", what = "site", site = "east", for_s = 3600 }"#);
+    user.run("gridspan cancel away");
+    job.expect_exit(1);
+    assert!(user.read("out/north").starts_with('\0') && !user.path("out/east").exists());
+    assert_eq!(user.read("left-by-job-away-at-north/both.partial").as_bytes()[1], b'1');
+    user.lab.event(r#"{ do = "heal" }"#);
+    wait_for_files(&user, "away", "out/east");
+    assert!(user.read("out/east").starts_with('\0'));
+    let first = "cat both left-by-job-away-at-east/both* 2>/dev/null | head -c 1";
+    assert_eq!(user.run(first), "0");
+}
+
+#[test]
+fn a_cancel_keeps_what_was_written_since_the_checkpoint_apart_from_it() {
+    let user = User::at("north");
+    let take = user.lab.checkpoint();
+    let script = format!(
+        r#"printf "early\0" | tee state.$GRIDSPAN_SITE >frame.$GRIDSPAN_SITE; {take}
+        printf "late\0" >>state.$GRIDSPAN_SITE; echo up; exec sleep 600"#
+    );
+    let options = "-n 2 --sites north,east --map-by round-robin --outage-limit 15";
+    let mut job = user.start("away", &format!("{options} bash -c '{script}'"));
+    job.wait_for_lines(2);
+    wait_until("it is saved", || job.status()["mpi"]["checkpoint"] == 1);
+    user.lab.event(r#"{ do = "partition", sites = ["east"] }"#);
+    user.run("gridspan cancel away");
+    job.expect_exit(1);
+    assert_eq!(user.run("cat state.north state.east"), "early\0early\0");
+    assert_eq!(user.read("left-by-job-away-at-north/state.north"), "early\0late\0");
+    user.lab.event(r#"{ do = "heal" }"#);
+    wait_for_files(&user, "away", "left-by-job-away-at-east/state.east");
+    for folder in [".", "fetched"] {
+        user.run(&format!("gridspan fetch away --output {folder} 2>&1; true"));
+        let apart = user.run(&format!("cd {folder}; cat state.east left-by-job-*/*"));
+        assert_eq!(apart, "early\0early\0late\0early\0late\0");
+    }
 }
 
 /// The user's folder is in no export, so only their command could give the start of `log`. That is

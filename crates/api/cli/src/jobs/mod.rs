@@ -424,7 +424,7 @@ async fn cancel(job: &JobArguments) -> Result<(), Error> {
     let state = json::state(status.outcome.as_ref(), &status.job_record.progress);
     job.common.report(json::job(&status), || match state {
         "cancelled" => {
-            let lost = status.job_record.progress.mpi.as_ref().and_then(|it| it.shortfall.as_ref());
+            let lost = gridspan_client::Client::shortfall_of(&status);
             let lost = lost.map(|why| format!(", and {why}")).unwrap_or_default();
             format!("job {} is cancelled{lost}\n", job.id)
         }

@@ -6,13 +6,18 @@ use gridspan_catalog::{Catalog, Class, Command, View};
 use gridspan_model::{JobId, Peer, Time, job::Work, status::JobRecord};
 use gridspan_protocol::gang::{Availability, GangDirective, Report};
 
-use super::{availability::AvailabilityTable, job::GangJob};
+use super::{
+    availability::AvailabilityTable,
+    job::GangJob,
+    leftovers::{self, LeftoverReports},
+};
 
 /// Queues MPI jobs, places them on sites and supervises them.
 #[derive(Default)]
 pub struct GangScheduler {
     availabilities: AvailabilityTable,
     jobs: BTreeMap<JobId, GangJob>,
+    leftovers: LeftoverReports,
     /// It has seen the catalog, so any further job was accepted in its time.
     has_followed: bool,
 }
@@ -20,7 +25,10 @@ pub struct GangScheduler {
 impl GangScheduler {
     pub fn handle_report(&mut self, now: Time, from: Peer, report: Report) {
         self.availabilities.handle_report(now, from, report.availability);
-        for (gang, status) in report.gangs {
+        for (gang, mut status) in report.gangs {
+            if let Some(leftovers) = status.leftovers.take() {
+                self.leftovers.note(gang, from, leftovers);
+            }
             if let Some(job) = self.jobs.get_mut(&gang.job) {
                 job.handle_report(now, from, gang.incarnation, status);
             }
@@ -45,6 +53,7 @@ impl GangScheduler {
         self.jobs
             .iter()
             .filter_map(|(&id, job)| job.directive(&catalog.job(id)?.gang, gateway))
+            .chain(leftovers::directives(catalog, gateway))
             .collect()
     }
 
@@ -67,7 +76,11 @@ impl GangScheduler {
                 && !is_outranked(job.priority(view));
             job.decide(now, view, &self.availabilities, is_next)
         };
-        queue.into_iter().filter_map(decide).collect()
+        queue
+            .into_iter()
+            .filter_map(decide)
+            .chain(self.leftovers.commands(now, view.catalog))
+            .collect()
     }
 
     fn follow(&mut self, now: Time, view: View) {

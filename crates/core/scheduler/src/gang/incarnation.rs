@@ -9,8 +9,8 @@ use gridspan_model::{
 };
 
 use gridspan_protocol::gang::{
-    Contents, Failure, FileSet, GangCommand, GangStatus, PartSet, RECOVERY_TIME, Record, Step,
-    Waiting,
+    Contents, Failure, FileSet, GangCommand, GangStatus, Leftovers, PartSet, RECOVERY_TIME, Record,
+    Step, Waiting,
 };
 
 /// What the sites report of one incarnation's ranks, and the command that they are to carry out.
@@ -113,7 +113,11 @@ impl LiveIncarnation {
                 return Some(Verdict::Fail(first));
             }
         }
-        self.leave_out_silent_sites(now, record);
+        self.leave_out(record);
+        if let Some(silent) = self.sites_to_leave_out(now, record) {
+            let awaited = silent.into_iter().map(|gateway| (gateway, Leftovers::Awaited));
+            return Some(Verdict::Commit(Step::Leftovers(awaited.collect())));
+        }
         if let Some(why) = self.loss(now) {
             return Some(Verdict::Commit(Step::Halt(why)));
         }
@@ -143,12 +147,12 @@ impl LiveIncarnation {
     /// A cancelled job gets no restart, so what the sites in reach have written is saved without the
     /// rest. That needs the first site, which has the folder's log. A checkpoint is preferred, since
     /// it is of one instant and a program can go on from it.
-    fn leave_out_silent_sites(&mut self, now: Time, record: &Record) {
+    fn sites_to_leave_out(&self, now: Time, record: &Record) -> Option<Vec<Peer>> {
         let is_due = record.is_cancelled
             && self.work.folder.is_some()
             && record.checkpoint.contents.changes.manifest.is_none()
             && self.command == Some(GangCommand::Stop);
-        let Some((_, live)) = record.live().filter(|_| is_due) else { return };
+        let (_, live) = record.live().filter(|_| is_due && record.leftovers.is_empty())?;
         let limit = self.work.outage_limit.saturating_add(RECOVERY_TIME);
         let silence = |part: &Part| self.sites.get(&part.gateway).map(|it| now - it.reported_at);
         // Sites that were cut off together have last reported within a round of each other.
@@ -160,23 +164,20 @@ impl LiveIncarnation {
         let away = (0..).zip(&live.parts).filter(|(_, part)| is_away(part));
         let (places, gateways): (Vec<u16>, Vec<Peer>) =
             away.map(|(at, it)| (at, it.gateway)).unzip();
-        if live.parts.iter().any(|part| silence(part) > Some(limit))
+        let may_leave_out = live.parts.iter().any(|part| silence(part) > Some(limit))
             && !places.contains(&0)
             && live.parts.iter().all(|part| is_away(part) || has_stopped(part))
-            && let Some(left_out) = PartSet::of(&places)
-        {
-            self.left_out = left_out;
-            self.sites.retain(|gateway, _| !gateways.contains(gateway));
-        }
+            && PartSet::of(&places).is_some();
+        may_leave_out.then_some(gateways)
     }
 
-    /// Says whose files a cancelled job has been saved without, if any.
-    pub fn shortfall(&self, parts: &[Part]) -> Option<String> {
-        let sites = self.left_out.iter().map(|place| parts[usize::from(place)].gateway.site);
-        let sites = Vec::from_iter(sites.map(|site| site.to_string())).join(" and ");
-        (!sites.is_empty()).then(|| {
-            format!("what its ranks at {sites} wrote has not been saved: they were out of reach")
-        })
+    /// Does without the sites that the log has told to save their files apart.
+    fn leave_out(&mut self, record: &Record) {
+        let parts = record.live().into_iter().flat_map(|(_, live)| (0..).zip(&live.parts));
+        let apart = parts.filter(|(_, part)| record.leftovers.contains_key(&part.gateway));
+        let places = Vec::from_iter(apart.map(|(place, _)| place));
+        self.left_out = PartSet::of(&places).unwrap_or_default();
+        self.sites.retain(|gateway, _| !record.leftovers.contains_key(gateway));
     }
 
     fn is_stored(&self, file_set: FileSet) -> bool {

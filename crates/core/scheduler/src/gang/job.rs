@@ -10,7 +10,8 @@ use gridspan_model::{
     status::{JobRecord, Note, NoteKind, Outcome},
 };
 use gridspan_protocol::gang::{
-    EXPORT_CLOSED, FileSet, GangDirective, GangId, GangStatus, Launch, Record, Step, record,
+    EXPORT_CLOSED, FileSet, GangDirective, GangId, GangStatus, Launch, Leftovers, Record, Step,
+    record,
 };
 
 use super::{
@@ -29,9 +30,12 @@ const COUNTING_TIME: Duration = Duration::from_secs(6);
 /// Ends a program that takes a checkpoint and is killed at every start, and never gets further.
 const MOST_RESTARTS: usize = 100;
 
-/// A cancelled job whose ranks come no nearer to stopping for this long ends without its files. The
+/// A cancelled job whose ranks come no nearer to stopping for this long is disbanded. The
 /// saving that follows takes as long as the links need.
 const CANCELLING_TIME: Duration = Duration::from_secs(60);
+
+/// A disbanded job ends after this long at the latest. Sites that are still saving go on with that.
+const LEFTOVERS_TIME: Duration = Duration::from_secs(300);
 
 /// One open MPI job, at the scheduler.
 pub struct GangJob {
@@ -58,6 +62,9 @@ pub struct GangJob {
     /// Since when it has been cancelled, with all its sites in reach.
     stopping_since: Option<Time>,
     cancellation_note: Option<Note>,
+    /// Why its sites save their files apart.
+    disbanded_for: Option<String>,
+    disbanded_at: Option<Time>,
     pub job_record: JobRecord,
 }
 
@@ -87,6 +94,8 @@ impl GangJob {
             proposed,
             stopping_since,
             cancellation_note: None,
+            disbanded_for: None,
+            disbanded_at: None,
             job_record,
         }
     }
@@ -133,6 +142,9 @@ impl GangJob {
     pub fn directive(&self, record: &Record, gateway: Peer) -> Option<GangDirective> {
         let ((incarnation, run), (_, live)) = (self.run.as_ref()?, record.live()?);
         live.parts.iter().find(|part| part.gateway == gateway)?;
+        if record.leftovers.contains_key(&gateway) {
+            return None;
+        }
         let is_inherited = self.placed != Some(*incarnation);
         let has_run = record.draft.is_some() || record.checkpoint.number != live.from_checkpoint;
         let may_launch = !(is_inherited && has_run);
@@ -208,6 +220,10 @@ impl GangJob {
                     if record.shortfall.is_some() { 5 } else { 0 },
                 ),
             },
+            (None, _, Some(_)) if record.is_disbanded() => self.await_leftovers(now, record)?,
+            (None, Some(obstacle), Some(_)) if self.work.folder.is_some() => {
+                self.disband(record, obstacle)?
+            }
             (None, Some(obstacle), _) => self.abandon(record, &obstacle),
             (None, None, Some(_)) => self.supervise(now, view, availabilities, record)?,
             (None, None, None) => self.start(now, view, availabilities, record, is_next)?,
@@ -233,7 +249,7 @@ impl GangJob {
         placement::advice(run.waiting(), &live.parts, &capacities, &best)
     }
 
-    /// Why a cancelled job must end without saving its files, if it must. It waits for a silent site
+    /// Why a cancelled job cannot save its files as a whole, if it cannot. It waits for a silent site
     /// for as long as a running job would, but is never restarted.
     fn obstacle_to_saving(&mut self, now: Time, record: &Record) -> Option<String> {
         let Some((_, run)) = &mut self.run else {
@@ -253,7 +269,37 @@ impl GangJob {
         (is_late && !is_listed).then(|| "its ranks could not be stopped in time".into())
     }
 
-    /// Ends a cancelled job at once, and says what that loses.
+    /// A cancelled job that cannot be saved as a whole has each site save its own files.
+    fn disband(&mut self, record: &Record, why: String) -> Option<Command> {
+        let (incarnation, live) = record.live()?;
+        let awaited = live.parts.iter().map(|part| (part.gateway, Leftovers::Awaited));
+        self.disbanded_for = Some(why);
+        Some(Command::Gang(
+            GangId { job: self.id, incarnation },
+            Step::Leftovers(awaited.collect()),
+        ))
+    }
+
+    /// A disbanded job ends once the sites in reach have saved their files. The others' come later.
+    fn await_leftovers(&mut self, now: Time, record: &Record) -> Option<Command> {
+        self.job_record.progress.waiting_for = Some("it is cancelled, and saves its files".into());
+        let is_saving = |(gateway, silence): (Peer, Duration)| {
+            silence < COUNTING_TIME && !record.leftovers[&gateway].is_settled()
+        };
+        let has_waited = now - *self.disbanded_at.get_or_insert(now) > LEFTOVERS_TIME;
+        if !has_waited && self.run.as_ref()?.1.silences(now).any(is_saving) {
+            return None;
+        }
+        let mut shortfall = match record.checkpoint.contents.changes.manifest {
+            Some(_) => format!("its files are those of checkpoint {}", record.checkpoint.number),
+            None => "its files could not be saved as a whole".into(),
+        };
+        shortfall.extend(self.disbanded_for.iter().map(|why| format!(": {why}")));
+        self.job_record.progress.mpi.get_or_insert_default().shortfall = Some(shortfall);
+        Some(self.end(Outcome::Cancelled, 1))
+    }
+
+    /// Ends a cancelled job that has been halted, and says what that loses.
     fn abandon(&mut self, record: &Record, obstacle: &str) -> Command {
         let has_run = self.work.folder.is_some() && !record.incarnations.is_empty();
         if has_run && record.changes.manifest.is_none() {
@@ -286,17 +332,16 @@ impl GangJob {
             None if record.is_cancelled => Some("it is cancelled, and saves its files".into()),
             None => (!run.has_started()).then(|| "its nodes are getting ready".into()),
         };
-        let dead =
-            silent.iter().find(|&&gateway| availabilities.has_died(now, view, self.id, gateway));
+        let dead = silent.iter().find(|&&gateway| {
+            !record.leftovers.contains_key(&gateway)
+                && availabilities.has_died(now, view, self.id, gateway)
+        });
         let halt = dead.map(|gateway| Verdict::Commit(Step::Halt(format!("{gateway} died"))));
+        let is_saving_folder = record.is_cancelled && self.work.folder.is_some();
         Some(match halt.or_else(|| run.next_verdict(now, record))? {
+            Verdict::Commit(Step::Halt(why)) if is_saving_folder => self.disband(record, why)?,
             Verdict::Commit(step) => Command::Gang(gang, step),
-            Verdict::Fail(_) if record.is_cancelled => {
-                let shortfall = record.live().and_then(|(_, live)| run.shortfall(&live.parts));
-                let mpi = self.job_record.progress.mpi.get_or_insert_default();
-                mpi.shortfall = shortfall.or(mpi.shortfall.take());
-                self.end(Outcome::Cancelled, 1)
-            }
+            Verdict::Fail(_) if record.is_cancelled => self.end(Outcome::Cancelled, 1),
             // `MPI_Abort` may be given 0, or 256.
             Verdict::Fail(it) => self.end(Outcome::Failed(it.message), it.exit_code.max(1)),
         })

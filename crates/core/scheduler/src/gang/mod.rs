@@ -10,6 +10,7 @@ mod gang_scheduler;
 mod grant;
 mod incarnation;
 mod job;
+mod leftovers;
 mod placement;
 #[cfg(test)]
 mod tests;

@@ -5,9 +5,9 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 use gridspan_catalog::{Catalog, Command, View};
 use gridspan_model::{
     Digest, Epoch, JobId, Needs, Network, Peer, Resources, Role, Time,
-    folder::SharedFolder,
+    folder::{SavedChanges, SharedFolder},
     job::{Blob, JobSpec, Work},
-    mpi::{File, Folder, Incarnation, MapBy, Mpi, Part, Rank, Trigger},
+    mpi::{File, Folder, Incarnation, LeftoversStatus, MapBy, Mpi, Part, Rank, Trigger},
     status::Outcome,
 };
 use gridspan_protocol::{gang::*, message::Leadership};
@@ -510,7 +510,7 @@ fn a_cancel_waits_while_stores_still_arrive() {
 }
 
 #[test]
-fn a_cancelled_job_that_cannot_save_its_files_says_so() {
+fn a_cancelled_job_that_cannot_be_saved_as_a_whole_gets_each_sites_files_when_it_can() {
     let folder = SharedFolder {
         exports: Vec::new(),
         site: gateway("a").site,
@@ -526,11 +526,43 @@ fn a_cancelled_job_that_cannot_save_its_files_says_so() {
     let gang = GangId { job: JOB, incarnation: Incarnation(0) };
     all.catalog.apply(Command::Gang(gang, Step::Cancel));
     all.pass(LIMIT.as_secs() + 10);
-    let ending = all.catalog.job(JOB).unwrap().ending.clone().unwrap();
+    let has_ended = |all: &Consortium, site: usize| {
+        all.effects[site].iter().any(|(_, effect)| matches!(effect, GangEffect::End))
+    };
+    let list = Blob { digest: Digest([1; 32]), bytes: 1 };
+    let save = |all: &mut Consortium, site: usize| {
+        let saved = SavedChanges { manifest: Some(list), ..SavedChanges::default() };
+        for (command, answer) in [
+            (GangCommand::ListLeftovers(0), Leftovers::Drafted(saved.clone())),
+            (GangCommand::StoreLeftovers, Leftovers::Saved(saved)),
+        ] {
+            let last = &all.effects[site].last().unwrap().1;
+            assert!(matches!(last, GangEffect::Run(run) if *run == command), "{last:?}");
+            all.set_status(site, |status| status.leftovers = Some(answer));
+        }
+        all.pass(1);
+        assert!(has_ended(all, site));
+    };
+    let progress = |all: &Consortium| {
+        let ending = all.catalog.job(JOB).unwrap().ending.as_ref().unwrap();
+        ending.job_record.progress.mpi.clone().unwrap()
+    };
+    assert_eq!(all.outcome(), None);
+    save(&mut all, 0);
     assert_eq!(
-        ending.job_record.progress.mpi.as_ref().unwrap().shortfall.as_deref(),
-        Some("nothing that its ranks wrote has been saved: b was out of reach for over 30s")
+        progress(&all).shortfall.as_deref(),
+        Some("its files could not be saved as a whole: b was out of reach for over 30s")
     );
+    assert_eq!(progress(&all).leftovers[&gateway("b").site], LeftoversStatus::Awaited);
+    // The absent site has stopped its ranks, and keeps their files for another scheduler too.
+    all.pass(3600);
+    assert!(matches!(all.effects[1].last(), Some((_, GangEffect::Run(GangCommand::Stop)))));
+    all.gang_scheduler = GangScheduler::default();
+    all.cut_off.clear();
+    all.pass(1);
+    save(&mut all, 1);
+    assert_eq!(progress(&all).leftovers[&gateway("b").site], LeftoversStatus::Saved(list));
+    assert!(all.record().saved().any(|blob| blob == list));
 }
 
 #[test]

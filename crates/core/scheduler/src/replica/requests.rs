@@ -396,8 +396,10 @@ impl Pass<'_> {
                 Step::End(Response::Outputs(outputs.unwrap_or_default()))
             }
             (Request::Changes(_), true) => {
-                let changes = self.catalog().job(job).map(|entry| entry.gang.changes.clone());
-                Step::End(Response::Changes(changes.unwrap_or_default()))
+                let record = &self.catalog().job(job).expect("it has a name").gang;
+                let mut changes = record.changes.clone();
+                changes.packs.extend(record.saved_leftovers());
+                Step::End(Response::Changes(changes))
             }
             (Request::Reads(_), _) => {
                 let entry = self.catalog().job(job).expect("it has a name");

@@ -188,6 +188,7 @@ impl Scrubber {
         self.applied = applied;
         self.spared = catalog.reusable_uploads();
         self.spared.extend(catalog.jobs().flat_map(|(_, entry)| entry.gang.drafted()));
+        self.spared.extend(catalog.jobs().flat_map(|(_, entry)| entry.gang.drafted_leftovers()));
         self.made.retain(|&(job, _)| catalog.job(job).is_some_and(|entry| entry.ending.is_none()));
         for &blob in self.named.keys().filter(|blob| lacks(&self.held, blob)) {
             let next_attempt = now + REPAIR_AFTER;

@@ -64,6 +64,7 @@ use super::{
     mux::{self, Incoming, Mux},
     protocol::{
         ChannelToProxy, Contribution, FromRankLauncher, HEARTBEAT, LaunchSpec, ToRankLauncher,
+        hear_within,
     },
 };
 use crate::{
@@ -206,7 +207,9 @@ async fn listen(
     fences: mpsc::UnboundedSender<Contribution>,
 ) -> io::Result<()> {
     loop {
-        match within(launcher.spec.work.outage_limit + RECOVERY_TIME, wire::read(proxy)).await? {
+        match hear_within(launcher.spec.work.outage_limit + RECOVERY_TIME, wire::read(proxy))
+            .await?
+        {
             ToRankLauncher::Heartbeat => {}
             ToRankLauncher::Fence(combined) => drop(fences.send(combined)),
             ToRankLauncher::List(file_set) => {

@@ -8,7 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_model::{NodeId, mpi::Trigger};
-use gridspan_protocol::gang::{Contents, FileSet, GangCommand, GangStatus, PartSet, Waiting};
+use gridspan_protocol::gang::{
+    Contents, FileSet, GangCommand, GangStatus, Leftovers, PartSet, Waiting,
+};
 use gridspan_transport::wire;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
@@ -32,6 +34,9 @@ const JOINING_TIME: Duration = Duration::from_secs(15);
 /// output.
 const SHUTDOWN_TIME: Duration = Duration::from_secs(2);
 
+/// Leftovers are listed without a node that comes no nearer to stopping its ranks for this long.
+const STOPPING_TIME: Duration = Duration::from_secs(40);
+
 struct Aggregator<'a> {
     proxy: &'a Arc<SiteProxy>,
     status: GangStatus,
@@ -51,6 +56,9 @@ struct Aggregator<'a> {
     /// What a rank launcher that has stopped had in folders that go with the job. One's list will
     /// do, since it only decides whether the user's originals are kept.
     strays: Contents,
+    /// The saved checkpoint, while leftovers are to be listed and the rank launchers have yet to stop.
+    leftovers_since: Option<u64>,
+    is_alone: bool,
 }
 
 /// Returns when the gang is over.
@@ -108,6 +116,8 @@ impl<'a> Aggregator<'a> {
             superseded: CancellationToken::new(),
             listing: None,
             strays: Contents::default(),
+            leftovers_since: None,
+            is_alone: false,
         }
     }
 
@@ -124,7 +134,17 @@ impl<'a> Aggregator<'a> {
             Event::Command(GangCommand::List(file_set)) => self.list(file_set),
             Event::Command(GangCommand::ListWithout(sites)) => self.list_without(sites),
             Event::Command(GangCommand::Store(file_set)) => self.store(file_set),
-            Event::Command(GangCommand::ListLeftovers(_) | GangCommand::StoreLeftovers) => {}
+            Event::Command(GangCommand::ListLeftovers(checkpoint)) => self.go_alone(checkpoint),
+            Event::Command(GangCommand::StoreLeftovers) => {
+                if let Some(Leftovers::Drafted(listed)) = self.status.leftovers.clone() {
+                    self.proxy.spawn(folder::leftovers::store(self.proxy.clone(), listed));
+                }
+            }
+            Event::StoppingIsLate(progress) if progress < self.status.stopping_progress => {
+                self.await_stop();
+            }
+            Event::StoppingIsLate(_) => self.list_leftovers(),
+            Event::Leftovers(leftovers) => self.status.leftovers = Some(leftovers),
             Event::Command(GangCommand::Stop) | Event::End => self.stop(),
             Event::Stored(file_set) if self.has_listed(file_set) => {
                 self.status.stored = Some(file_set);
@@ -137,6 +157,9 @@ impl<'a> Aggregator<'a> {
             }
             Event::Listed(..) | Event::Stored(_) | Event::NotStored(..) => {}
             Event::Lost(why) => note_own_loss(&mut self.status, why),
+        }
+        if self.status.stopped {
+            self.list_leftovers();
         }
         while let Some(combined) = self.fences.complete() {
             self.status.started = true;
@@ -248,6 +271,37 @@ impl<'a> Aggregator<'a> {
         }
     }
 
+    /// From now on the site waits for no other.
+    fn go_alone(&mut self, checkpoint: u64) {
+        if std::mem::replace(&mut self.is_alone, true) {
+            return;
+        }
+        // What was being listed or stored for all sites will never be sealed.
+        self.asked = None;
+        self.status.listed = None;
+        std::mem::take(&mut self.superseded).cancel();
+        self.proxy.shared_saves.cancel();
+        self.proxy.folder.iter().for_each(Folder::go_alone);
+        self.leftovers_since = Some(checkpoint);
+        self.stop();
+        self.await_stop();
+    }
+
+    fn await_stop(&self) {
+        let proxy = self.proxy.clone();
+        let progress = self.status.stopping_progress;
+        self.proxy.spawn(async move {
+            tokio::time::sleep(STOPPING_TIME).await;
+            proxy.note(Event::StoppingIsLate(progress));
+        });
+    }
+
+    fn list_leftovers(&mut self) {
+        if let Some(checkpoint) = self.leftovers_since.take() {
+            self.proxy.spawn(folder::leftovers::list(self.proxy.clone(), checkpoint));
+        }
+    }
+
     fn finish_listing(&mut self) {
         if let Some((file_set, _, all)) = self.listing.take_if(|(_, awaited, _)| awaited.is_empty())
         {
@@ -259,7 +313,8 @@ impl<'a> Aggregator<'a> {
     fn store(&mut self, file_set: FileSet) {
         match self.status.listed.clone().filter(|(listed, _)| *listed == file_set) {
             Some((_, folders)) => {
-                self.proxy.spawn(files::store(self.proxy.clone(), file_set, folders))
+                let storing = files::store(self.proxy.clone(), file_set, folders);
+                self.proxy.spawn(self.proxy.shared_saves.clone().run_until_cancelled_owned(storing))
             }
             None => {
                 self.handle(Event::Lost(format!("{} no longer has {file_set:?}", self.proxy.me())))

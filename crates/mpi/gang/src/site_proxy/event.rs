@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use gridspan_model::{NodeId, Peer};
-use gridspan_protocol::gang::{Contents, FileSet, GangCommand};
+use gridspan_protocol::gang::{Contents, FileSet, GangCommand, Leftovers};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::protocol::{Contribution, FromRankLauncher};
@@ -18,5 +18,9 @@ pub enum Event {
     Stored(FileSet),
     NotStored(FileSet, String),
     Lost(String),
+    /// The rank launchers that have yet to stop are awaited no longer, unless they have made
+    /// progress since this count.
+    StoppingIsLate(u32),
+    Leftovers(Leftovers),
     End,
 }

@@ -58,6 +58,8 @@ struct SiteProxy {
     over: CancellationToken,
     /// The user has cancelled the job.
     cancelled: CancellationToken,
+    /// Ends the storing of what is saved with the other sites.
+    shared_saves: CancellationToken,
     /// The sites that it is saved without.
     left_out: OnceLock<PartSet>,
     terminal: Terminal,
@@ -211,6 +213,7 @@ impl SiteProxy {
             cache,
             base: Base::default(),
             cancelled: CancellationToken::new(),
+            shared_saves: CancellationToken::new(),
             left_out: OnceLock::new(),
         })
     }

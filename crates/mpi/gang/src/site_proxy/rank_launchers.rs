@@ -16,8 +16,9 @@ use super::{SiteProxy, cuts, event::Event, files, folder, tunnel};
 use crate::{
     lock,
     mux::{self, Channel, Incoming},
-    protocol::{ChannelToProxy, FromRankLauncher, HEARTBEAT, LaunchSpec, ToRankLauncher},
-    transfer::within,
+    protocol::{
+        ChannelToProxy, FromRankLauncher, HEARTBEAT, LaunchSpec, ToRankLauncher, hear_within,
+    },
 };
 
 pub async fn serve(proxy: &Arc<SiteProxy>, node: NodeId, connection: Stream) -> io::Result<()> {
@@ -104,7 +105,7 @@ async fn control(proxy: &SiteProxy, node: NodeId, channel: &mut Channel) -> io::
     let patience = proxy.launch.work.outage_limit + RECOVERY_TIME / 2;
     let listen = async {
         loop {
-            match within(patience, wire::read(&mut reader)).await? {
+            match hear_within(patience, wire::read(&mut reader)).await? {
                 FromRankLauncher::Heartbeat => {}
                 FromRankLauncher::Printed(stream, bytes) => proxy.print(node, stream, &bytes),
                 message => proxy.note(Event::Said(node, message)),

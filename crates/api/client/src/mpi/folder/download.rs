@@ -104,7 +104,7 @@ impl Client {
         Ok(())
     }
 
-    async fn ask_for_changes(
+    pub(super) async fn ask_for_changes(
         &self,
         id: &str,
         packs: Option<Vec<Blob>>,

@@ -6,6 +6,7 @@ mod download;
 mod files;
 mod follow;
 mod inherit;
+mod leftovers;
 mod patches;
 mod restamp;
 mod serve;
@@ -37,7 +38,7 @@ use gridspan_storage::{
 };
 use tokio::sync::oneshot;
 
-pub use self::follow::live;
+pub use self::{follow::live, leftovers::shortfall};
 use self::{target::Target, tops::Tops};
 use crate::{Client, Error, JobStatus, gateways::Gateways};
 
@@ -87,7 +88,10 @@ impl Client {
     pub async fn deliver(&self, job: &JobStatus) -> Result<(), Error> {
         match &job.spec.work {
             Work::Mpi(work) if self.own_folder(job).is_some() => {
-                self.apply_changes(job, &work.directory, true).await
+                leftovers::mark(job, work)
+                    .map_err(|error| undelivered(job, &work.directory, error))?;
+                let changed = self.apply_changes(job, &work.directory, true).await;
+                changed.and(self.deliver_leftovers(job, work).await.map(drop))
             }
             Work::Mpi(work) if work.folder.is_some() => {
                 Err(undelivered(job, &work.directory, Error::Invalid("it is gone".into())))
@@ -110,7 +114,8 @@ impl Client {
                     target.lock().await?;
                     abandon(&mut target, &job.spec.name)?.into_result()?;
                 }
-                Ok(Delivery::Earlier)
+                let has_delivered = self.deliver_leftovers(job, work).await?;
+                Ok(if has_delivered { Delivery::Made } else { Delivery::Earlier })
             }
             Some(_) => self.deliver(job).await.map(|()| Delivery::Made),
         }
@@ -156,7 +161,11 @@ impl Client {
             .and_then(|()| folder.canonicalize())
             .map_err(|error| Error::in_file(folder, error))?;
         let is_own = self.own_folder(job).is_some_and(|(work, _)| work.directory == folder);
-        self.apply_changes(job, &folder, is_own).await
+        if is_own {
+            return self.deliver(job).await;
+        }
+        let changed = self.apply_changes(job, &folder, false).await;
+        changed.and(self.fetch_leftovers(job, &folder).await)
     }
 
     async fn apply_changes(

@@ -5,6 +5,7 @@
 //! folder until its mirror has caught up with the clock.
 
 mod blocks;
+pub mod leftovers;
 mod looks;
 mod mounts;
 pub mod recall;
@@ -15,7 +16,7 @@ pub mod written;
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
     io,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::SystemTime,
 };
 
@@ -31,6 +32,8 @@ use tokio::sync::{
     mpsc::{self, UnboundedReceiver, UnboundedSender},
     oneshot, watch,
 };
+
+use tokio_util::sync::CancellationToken;
 
 use self::{blocks::Blocks, recall::Mappers, saving::Saving, sequencer::Sequencer};
 pub use self::{
@@ -59,7 +62,10 @@ pub struct Folder {
     /// The tickets that this site's ranks may know of, by their own calls or from a message.
     pub known: watch::Sender<Clock>,
     restart_files: Option<RestartFiles>,
-    sequencer: Option<Sequencer>,
+    /// At the first site from the start, and at any other once it goes alone.
+    sequencer: OnceLock<Sequencer>,
+    /// The site saves its files by itself, and hears no more of the others.
+    alone: CancellationToken,
     blocks: Blocks,
     saving: Saving,
     mappers: Mutex<HashMap<InodeId, Mappers>>,
@@ -71,6 +77,8 @@ struct State {
     /// Unbounded, since a rank waits for each request, and the link is never left idle.
     outbox: UnboundedSender<Ticket>,
     to_send: Option<UnboundedReceiver<Ticket>>,
+    /// Those that another site's sequencer has yet to deal with, or to say that it has.
+    unconfirmed: BTreeMap<u64, Ticket>,
     waiting: HashMap<u64, oneshot::Sender<Answer>>,
     /// This site's changes to each file, with their tickets, until the mirror shows them.
     pending: HashMap<InodeId, VecDeque<(u64, Logged)>>,
@@ -87,7 +95,17 @@ impl Folder {
         let (outbox, to_send) = mpsc::unbounded_channel();
         let (waiting, pending, mounts, looks) = Default::default();
         let (mirror, to_send) = (Mirror::new(tree, launch.checkpoint.number), Some(to_send));
-        let state = State { mirror, tickets: 0, outbox, to_send, waiting, pending, mounts, looks };
+        let state = State {
+            mirror,
+            tickets: 0,
+            outbox,
+            to_send,
+            unconfirmed: BTreeMap::new(),
+            waiting,
+            pending,
+            mounts,
+            looks,
+        };
         // `mpirun` refuses a pattern that is invalid.
         let restart_files =
             RestartFiles::new(&launch.work.trigger, &launch.work.restart_files).ok().flatten();
@@ -99,7 +117,11 @@ impl Folder {
             is_restored: SetOnce::new(),
             applied: watch::Sender::default(),
             known: watch::Sender::default(),
-            sequencer: (site == 0).then(|| Sequencer::new(launch.parts.len(), arming)),
+            sequencer: match site {
+                0 => Sequencer::new(launch.parts.len(), arming).into(),
+                _ => OnceLock::new(),
+            },
+            alone: CancellationToken::new(),
             blocks: Blocks::new(launch.parts.len()),
             saving: Saving::default(),
             mappers: Mutex::default(),
@@ -113,14 +135,19 @@ impl Folder {
 
     /// Nothing more is awaited of these sites.
     pub fn end_for(&self, sites: PartSet) {
-        for site in sites.iter().filter(|_| self.sequencer.is_some()) {
+        for site in sites.iter().filter(|_| self.site == 0) {
             self.submit(0, Submission::Record(Change::Ended(site)));
         }
     }
 
-    /// Returns once the mirror has these tickets.
+    pub fn go_alone(&self) {
+        self.alone.cancel();
+    }
+
+    /// Returns once the mirror has these tickets, or will never get them.
     pub async fn wait_for(&self, clock: &Clock) {
-        let _ = self.applied.subscribe().wait_for(|applied| applied.covers(clock)).await;
+        let mut applied = self.applied.subscribe();
+        self.alone.run_until_cancelled(applied.wait_for(|applied| applied.covers(clock))).await;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -153,7 +180,11 @@ impl Folder {
         } else {
             state.waiting.insert(number, answering);
         }
-        let _ = state.outbox.send(Ticket { number, rank, time, submission });
+        let ticket = Ticket { number, rank, time, submission };
+        if self.sequencer.get().is_none() {
+            state.unconfirmed.insert(number, ticket.clone());
+        }
+        let _ = state.outbox.send(ticket);
         answer
     }
 
@@ -161,9 +192,13 @@ impl Folder {
         let mut state = self.state();
         match message {
             FromSequencer::Answer(ticket, answer) => {
+                state.unconfirmed.remove(&ticket);
                 state.waiting.remove(&ticket).map(|waiter| waiter.send(answer).ok());
             }
             FromSequencer::Applied { site, ticket, logged } => {
+                if site == self.site && !state.waiting.contains_key(&ticket) {
+                    state.unconfirmed.remove(&ticket);
+                }
                 let inode = logged.as_ref().and_then(|it| it.change.touches().0);
                 if let Some(inode) = inode.filter(|_| site == self.site)
                     && let Some(pending) = state.pending.get_mut(&inode)
@@ -237,19 +272,33 @@ pub async fn run(proxy: Arc<SiteProxy>) {
     }
     let _ = folder.is_restored.set(());
     let mut tickets = folder.state().to_send.take().expect("a folder is run once");
-    if folder.sequencer.is_some() {
-        while let Some(ticket) = tickets.recv().await {
-            sequencer::take(&proxy, 0, ticket);
-        }
-        return;
+    if folder.site != 0 {
+        folder.alone.run_until_cancelled(follow(&proxy, folder, tickets)).await;
+        // The site becomes its own sequencer, and goes on from what it has heard of the log.
+        let (outbox, own) = mpsc::unbounded_channel();
+        let mut state = folder.state();
+        let _ = folder.sequencer.set(Sequencer::new(proxy.launch.parts.len(), None));
+        std::mem::take(&mut state.unconfirmed)
+            .into_values()
+            .for_each(|ticket| _ = outbox.send(ticket));
+        state.outbox = outbox;
+        tickets = own;
     }
+    while let Some(ticket) = tickets.recv().await {
+        sequencer::take(&proxy, folder.site, ticket);
+    }
+}
+
+/// Sends the site's tickets to the sequencer, and applies its log. It never returns.
+async fn follow(proxy: &SiteProxy, folder: &Folder, tickets: UnboundedReceiver<Ticket>) {
     let sequencer = proxy.launch.parts[0].gateway;
-    let follow = async {
+    let following = async {
         let log =
             proxy.call_about_folder(sequencer, Priority::Interactive, FolderCall::Log).await?;
-        exchange(log, tickets, |message| async { folder.hear(&proxy, message) }).await
+        exchange(log, tickets, |message| async { folder.hear(proxy, message) }).await
     };
-    proxy.lose_path(sequencer, follow.await);
+    proxy.lose_path(sequencer, following.await);
+    std::future::pending().await
 }
 
 /// Serves a stream from another site proxy of the gang.

@@ -58,6 +58,8 @@ pub struct Saving {
     collected: watch::Sender<Vec<Collected>>,
     /// The packs of the checkpoint that the incarnation began from. No site can make them again.
     restored: Mutex<BTreeSet<Blob>>,
+    /// What was packed for the last two checkpoints that were stored. One of them is the saved one.
+    stored: Mutex<BTreeMap<u64, Packed>>,
 }
 
 #[derive(Clone)]
@@ -96,6 +98,18 @@ impl Saving {
             all[place].has_strays |= has_strays;
             all[place].sites.extend(is_last.then_some(site));
         });
+    }
+
+    /// Where this site's bytes are in a checkpoint that the log has sealed.
+    pub fn packed_in(&self, checkpoint: u64) -> Packed {
+        lock(&self.stored).get(&checkpoint).cloned().unwrap_or_default()
+    }
+
+    /// Holds a manifest until it is stored.
+    pub fn keep_manifest(&self, bytes: Vec<u8>) -> io::Result<Blob> {
+        let blob = identify_bytes(&bytes[..])?;
+        lock(&self.unstored).insert(blob, Recipe::Manifest(bytes.into()));
+        Ok(blob)
     }
 
     /// Forgets the earlier file sets too, which the scheduler has passed over.
@@ -180,7 +194,7 @@ pub async fn list(
     folder.submit(0, part(Packed::default(), true));
     let packs = packed.packs();
     *lock(&folder.saving.packed) = packed;
-    if folder.sequencer.is_none() {
+    if folder.site != 0 {
         return Ok(SavedChanges { packs, ..SavedChanges::default() });
     }
     if file_set == FileSet::Outputs {
@@ -279,12 +293,7 @@ fn write_manifests(
     mut changes: ChangeSet,
     mut left_out: Vec<RawPath>,
 ) -> io::Result<SavedChanges> {
-    let keep = |bytes: Vec<u8>| {
-        let blob = identify_bytes(&bytes[..])?;
-        let recipe = Recipe::Manifest(bytes.into());
-        lock(&proxy.shared_folder()?.saving.unstored).insert(blob, recipe);
-        io::Result::Ok(blob)
-    };
+    let keep = |bytes| proxy.shared_folder()?.saving.keep_manifest(bytes);
     // Of a file that still rests on one of the user's, only what the job wrote is saved. An update in
     // the middle of one cannot be made whole from that, so what the job made it of is kept too.
     // So it is if a site is left out, whose ranks may have made the successors.
@@ -331,9 +340,25 @@ fn is_update(change: &Change) -> bool {
     change.was.as_ref().is_none_or(|was| *start < was.bytes)
 }
 
-/// Puts those of the listed blobs on the replicas that this site has made and not yet stored.
 pub async fn store(proxy: &SiteProxy, file_set: FileSet, listed: &SavedChanges) -> io::Result<()> {
     let Some(folder) = &proxy.folder else { return Ok(()) };
+    store_blobs(proxy, listed).await?;
+    if let FileSet::Checkpoint(number) = file_set {
+        let mut stored = lock(&folder.saving.stored);
+        stored.insert(number, lock(&folder.saving.packed).clone());
+        if stored.len() > 2 {
+            stored.pop_first();
+        }
+        let mut state = folder.state();
+        let freed = state.mirror.release(number);
+        state.free(proxy, freed);
+    }
+    Ok(())
+}
+
+/// Puts those of the listed blobs on the replicas that this site has made and not yet stored.
+pub(super) async fn store_blobs(proxy: &SiteProxy, listed: &SavedChanges) -> io::Result<()> {
+    let folder = proxy.shared_folder()?;
     let save = |blob| async move {
         let Some(recipe) = lock(&folder.saving.unstored).get(&blob).cloned() else { return Ok(()) };
         let _room = files::room_to_save(proxy, blob).await?;
@@ -348,13 +373,7 @@ pub async fn store(proxy: &SiteProxy, file_set: FileSet, listed: &SavedChanges) 
     };
     let saves = stream::iter(Vec::from_iter(listed.blobs()))
         .map(|blob| files::retry(proxy, move || save(blob)));
-    saves.buffer_unordered(PACKS_AT_ONCE).try_collect::<()>().await?;
-    if let FileSet::Checkpoint(number) = file_set {
-        let mut state = folder.state();
-        let freed = state.mirror.release(number);
-        state.free(proxy, freed);
-    }
-    Ok(())
+    saves.buffer_unordered(PACKS_AT_ONCE).try_collect().await
 }
 
 /// Waits until the log has every change that belongs to the file set.
@@ -409,7 +428,11 @@ async fn make_whole(
 }
 
 /// Only hashes the packs. Their bytes are read again when they are stored.
-async fn pack(proxy: &SiteProxy, spans: Vec<Span>, packed: &mut Packed) -> io::Result<()> {
+pub(super) async fn pack(
+    proxy: &SiteProxy,
+    spans: Vec<Span>,
+    packed: &mut Packed,
+) -> io::Result<()> {
     let (mut packs, mut room) = (Vec::<Vec<Span>>::new(), 0);
     for (store, mut range) in spans {
         while !range.is_empty() {

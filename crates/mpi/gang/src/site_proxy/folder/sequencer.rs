@@ -77,7 +77,7 @@ impl Sequencer {
 
 /// Carries another site's tickets in, and the log out.
 pub async fn serve(proxy: &Arc<SiteProxy>, site: u16, stream: Stream) -> io::Result<()> {
-    let sequencer = proxy.shared_folder()?.sequencer.as_ref();
+    let sequencer = proxy.shared_folder()?.sequencer.get();
     let log = sequencer.and_then(|it| lock(&it.unopened)[usize::from(site)].take());
     let log = log.ok_or(io::ErrorKind::PermissionDenied)?;
     exchange(stream, log, |ticket| async move { take(proxy, site, ticket) }).await
@@ -228,14 +228,14 @@ async fn end_wait(proxy: Arc<SiteProxy>, site: u16, ticket: u64) {
 impl<'a> Turn<'a> {
     fn take(proxy: &'a Arc<SiteProxy>) -> Self {
         let folder = proxy.folder.as_ref().expect("only a shared folder has tickets");
-        let sequencer = folder.sequencer.as_ref().expect("tickets go to the sequencer");
+        let sequencer = folder.sequencer.get().expect("tickets go to the sequencer");
         Self { proxy, folder, order: lock(&sequencer.order) }
     }
 
     fn send(&self, site: u16, message: FromSequencer) {
-        match site {
-            0 => self.folder.hear(self.proxy, message),
-            _ => _ = self.order.streams[usize::from(site)].send(message),
+        match site == self.folder.site {
+            true => self.folder.hear(self.proxy, message),
+            false => _ = self.order.streams[usize::from(site)].send(message),
         }
     }
 
