@@ -358,7 +358,7 @@ impl Scheduler {
                 run.plan_pause = plan_pause;
                 run.stall.has_left_room &= run.stall.is_parked();
                 run.note_absent_witnesses(view, &self.sites, Some(*job) < self.first_own_job);
-                run.note_awaited_verifiers(now, view, &self.sites, &held_up);
+                run.note_awaited_verifiers(now, view, &self.sites, &held_up, &self.gangs);
                 let sites = (&self.sites, &site_cores);
                 run.revise_reach(now, view, sites, &mut loads, SLOW_ROUND + plan_pause);
                 let question =

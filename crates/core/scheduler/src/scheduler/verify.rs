@@ -1,13 +1,17 @@
 //! The scheduler's side of `--verify`: it has each output that a site reports computed a second
 //! time, and compares the two. There is no vote and no clock, and nothing here need outlive it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use gridspan_catalog::{View, tuning::LONG_WAIT};
-use gridspan_model::{Chunk, ChunkSet, Digest, Site, Time};
+use gridspan_model::{Chunk, ChunkSet, Digest, Resources, Site, Time};
 use gridspan_protocol::message::{Comparisons, OutputDigest, TAINTED};
 
 use super::{job::ScheduledJob, share::Share, sites::Sites};
+use crate::gang::GangScheduler;
 
 /// What has been compared in one job.
 #[derive(Default)]
@@ -18,8 +22,8 @@ pub struct Verifier {
     verified: BTreeMap<Site, Proof>,
     /// Those of which two hosts have agreed. That will do while no other site can run the job.
     verified_alone: BTreeMap<Site, Proof>,
-    /// The sites that have no slot just now, since ranks have their nodes, those are restarting, or
-    /// the site is out of touch.
+    /// The sites that cannot run the job just now, although they have nodes for it, may soon have
+    /// again, or are out of touch.
     awaited: BTreeSet<Site>,
     /// The chunks that need a second output.
     open: ChunkSet,
@@ -114,25 +118,34 @@ impl ScheduledJob {
         view: View,
         sites: &Sites,
         held_up: &BTreeSet<Site>,
+        gangs: &GangScheduler,
     ) {
         if self.work.acceptance.verify.is_none() {
             return;
         }
         let needs = &self.work.needs;
+        let limit_at = |site| {
+            let terms = &gangs.availability(view.catalog.leadership(site)?.gateway)?.tenancy.terms;
+            terms.limit(self.job(), self.spec.owner.user()).filter(|_| !terms.are_outdated)
+        };
         let is_awaited = |&(site, share): &(Site, &Share)| {
-            let fits = || {
-                sites
-                    .node_kinds(site)
-                    .is_some_and(|kinds| kinds.iter().any(|kind| kind.slots(needs) > 0))
+            let fits = |kind: &Arc<Resources>| {
+                let demand = needs.on(kind.capacity);
+                kind.slots(needs) > 0
+                    && limit_at(site).is_none_or(|limit| limit.fits(demand) >= needs.nodes.get())
             };
+            // A site counts its nodes a moment before its cores, so it may report only the latter.
+            let nodes = Some(sites.nodes(site)).filter(|&nodes| nodes > 0);
+            let has_nodes = sites.cores(site) > 0
+                && nodes.unwrap_or(sites.most_nodes(view, site)) >= needs.nodes.get().into()
+                && sites.node_kinds(site).is_some_and(|kinds| kinds.iter().any(fits));
             // Those ranks may be waiting for this job, or for one that waits for this job's ranks.
             let may_deadlock = self.running_parent(view).is_some() && held_up.contains(&site);
-            let is_lent = sites.has_ranks(site) && !may_deadlock && fits();
             share.report.site_fault.is_none()
-                && share.report.slots == 0
+                && !share.can_verify()
                 && needs.allows_site(site)
                 && !view.draining.contains(&site)
-                && (is_lent
+                && (has_nodes && !may_deadlock
                     || sites.may_fit_soon(now, view, site, needs)
                     || sites.may_refill_soon(now, view, site, needs))
         };
