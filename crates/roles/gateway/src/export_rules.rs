@@ -116,6 +116,8 @@ fn combined(folder: &ListedFolder, one: FolderRules, other: FolderRules) -> Fold
     if folder.inode.is_none() {
         let more = worse.sources.into_iter().filter(|source| !better.sources.contains(source));
         better.sources.extend(Vec::from_iter(more));
+    }
+    if folder.inode.is_none() || better.presence == Presence::Unknown {
         better.mistake = better.mistake.or(worse.mistake);
     }
     better

@@ -6,9 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gridspan_model::export::{ListedFolder, Rules, Source};
+use gridspan_model::export::{FILE_NAME, ListedFolder, Rules, Source};
 use gridspan_protocol::exports::{FolderRules, Presence};
-use gridspan_storage::{exports, rules_file::Mistake};
+use gridspan_storage::{exports, moved, rules_file::Mistake};
 
 /// Collects the answer for one listed folder.
 struct Reading<'a> {
@@ -23,21 +23,24 @@ struct Reading<'a> {
 pub fn of_each(exports: &[PathBuf], folders: &[ListedFolder]) -> Vec<Option<FolderRules>> {
     let real_exports = &Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
     let mut known = HashMap::new();
-    let read = |folder| {
+    let read = |(folder, moved_to): (_, Option<PathBuf>)| {
         let known = &mut known;
         Reading { real_exports, known, answer: FolderRules::default(), has_failed: false }
-            .read(folder)
+            .read(folder, moved_to.as_deref())
     };
-    folders.iter().map(read).collect()
+    folders.iter().zip(moved::find(real_exports, folders)).map(read).collect()
 }
 
 impl Reading<'_> {
-    fn read(mut self, folder: &ListedFolder) -> Option<FolderRules> {
+    fn read(mut self, folder: &ListedFolder, moved_to: Option<&Path>) -> Option<FolderRules> {
         let is_named = folder.inode.is_none();
         let real = if is_named { real_path(&folder.path) } else { folder.path.clone() };
         self.real_exports.iter().find(|export| real.starts_with(export))?;
         self.read_way_to(&real, !is_named);
         self.read_inner(folder);
+        if let Some(path) = moved_to {
+            self.read_way_to(path, false);
+        }
         // Its disk may go while the rules are read, so it is identified afterwards.
         let found = exports::listed_folder(folder.path.clone());
         let is_same = found.inode.is_some() && folder.is_same_as(&found);
@@ -100,7 +103,14 @@ impl Reading<'_> {
             Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Mistake>()) => {
                 self.answer.mistake = Some(error.to_string());
             }
-            Err(_) => self.has_failed = true,
+            Err(error) => {
+                // Another host may be able to read it. If none can, its rules may bar anybody.
+                self.has_failed = true;
+                let about = path.join(FILE_NAME).symlink_metadata();
+                if about.is_err_and(|why| why.kind() == io::ErrorKind::PermissionDenied) {
+                    self.answer.mistake = Some(error.to_string());
+                }
+            }
         }
     }
 }
@@ -113,4 +123,32 @@ fn real_path(path: &Path) -> PathBuf {
         Some(real)
     };
     path.ancestors().find_map(resolve).unwrap_or_else(|| path.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_folder_that_may_not_be_entered_may_have_rules() {
+        let export = tempfile::tempdir().unwrap();
+        let line = export.path().canonicalize().unwrap().join("line");
+        fs::create_dir(&line).unwrap();
+        fs::set_permissions(export.path(), fs::Permissions::from_mode(0o755)).unwrap();
+        let listed = [exports::listed_folder(line.clone())];
+        let read_with_mode = |mode| {
+            fs::set_permissions(&line, fs::Permissions::from_mode(mode)).unwrap();
+            let read = || {
+                // SAFETY: it takes a number, and changes only this thread. Root then obeys modes too.
+                unsafe { libc::setfsuid(4242) };
+                of_each(&[export.path().into()], &listed).remove(0).unwrap()
+            };
+            std::thread::scope(|scope| scope.spawn(read).join().unwrap())
+        };
+        assert_eq!(read_with_mode(0o755).mistake, None);
+        let answer = read_with_mode(0o600);
+        assert!(answer.mistake.is_some() && answer.presence == Presence::Unknown, "{answer:?}");
+    }
 }

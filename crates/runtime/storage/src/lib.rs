@@ -5,6 +5,7 @@ pub mod blob_store;
 pub mod exports;
 pub mod hidden;
 pub mod input;
+pub mod moved;
 pub mod partial;
 pub mod passing;
 pub mod room;

@@ -145,6 +145,21 @@ fn unreadable_rules_close_a_stage_until_they_are_mended_and_a_copys_rules_bind_i
 }
 
 #[test]
+fn the_rules_of_a_folder_that_is_closed_and_moved_at_once_bind_its_stage() {
+    let workstation = Workstation::new();
+    workstation
+        .run("mkdir line; mv eight line; gridspan stage -i line/eight --split file --name s");
+    let job = format!("-i stage:s {UPPER}");
+    workstation.expect(&job, b"ABCDEFGH");
+    // The rules come last, so that no sweep can have seen them in the old place.
+    let close = "mkdir -p archive/2027; mv line archive/2027/old
+        echo 'users = []' >archive/2027/old/gridspan-export.toml";
+    workstation.fails(&format!("{close}; gridspan run {job}"), 3, &["does not let"]);
+    workstation.write("archive/2027/old/gridspan-export.toml", "verify = true");
+    workstation.expect(&job, b"ABCDEFGH");
+}
+
+#[test]
 fn a_stage_of_very_many_folders_obeys_each_of_them_and_none_of_their_neighbours() {
     let workstation = Workstation::new();
     // Eight files lie under over 1,024 folders.
