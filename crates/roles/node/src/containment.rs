@@ -43,12 +43,12 @@ impl Context {
     }
 
     /// For a user's programs that take `demand` of the node, and have their sandbox's folder in
-    /// `scratch`. It blocks.
+    /// `scratch`. It goes by the last [search](Self::search_for_a_sandbox), and blocks.
     pub fn policy(&self, user: User, scratch: PathBuf, demand: Capacity) -> Policy {
         let (config, mut readable) = (&self.home.config.node, self.installed_software());
         self.make_missing_exports();
         // Other hosts may keep keys or a cache on a shared disk, and not know that this node shows it.
-        let finds = self.search_for_a_sandbox();
+        let finds = self.searches.finds();
         let closed = self.closed_to(user, &finds);
         let open = self.home.config.exports.iter().filter(|export| !closed.contains(export));
         let exports = Vec::from_iter(open.cloned());

@@ -497,6 +497,7 @@ pub async fn present(
     uses: Vec<Use>,
 ) -> Option<Present> {
     blocking(move || {
+        context.search_for_a_sandbox();
         let scope = Scope::new(&context, user.user(), &kernel, false);
         let state_of = |used: &Use| match *used == Use::of_site_variables() {
             true => Ok(states::of_site_variables(&context)),
@@ -511,6 +512,7 @@ pub async fn present(
 pub async fn differences(context: Arc<Context>, comparison: Comparison) -> Option<Differences> {
     blocking(move || {
         let Comparison { user, kernel, allows_site_builds, expected } = comparison;
+        context.search_for_a_sandbox();
         let scope = Scope::new(&context, user.user(), &kernel, allows_site_builds);
         // What is expected in a `writable` folder is an input.
         let is_compared = |sighted: Sighted| {

@@ -1,7 +1,6 @@
 //! When the node searches its listed folders for keys and for rules.
 
 use std::{
-    collections::BTreeSet,
     fs,
     path::PathBuf,
     sync::{Arc, Mutex},
@@ -21,13 +20,22 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 /// After this the operator is told why the node has not joined.
 const LONG_SEARCH: Duration = Duration::from_secs(10);
 
+/// So many stamps delay a job's start by a tenth of a second, or by seconds on a network's file system.
+const MANY_UNWATCHED: usize = 20_000;
+
 /// What the node's searches have learnt.
 #[derive(Default)]
 pub struct Searches {
-    search: Search,
+    searcher: Mutex<Searcher>,
     finds: Mutex<Finds>,
-    /// When the last search for a sandbox began. It serves all who had asked by then.
-    last_began: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Searcher {
+    search: Search,
+    /// When the last search began. It serves all who had asked by then.
+    last_began: Option<Instant>,
+    has_warned: bool,
 }
 
 impl Searches {
@@ -38,24 +46,33 @@ impl Searches {
 
 impl Context {
     /// Rules and keys may have come to any folder since the last search. It blocks.
-    pub fn search_for_a_sandbox(&self) -> Finds {
+    pub fn search_for_a_sandbox(&self) {
         let asked = Instant::now();
-        let mut last_began = self.searches.last_began.lock().unwrap();
-        if *last_began <= Some(asked) {
-            *last_began = Some(Instant::now());
-            self.search();
+        let mut searcher = self.searches.searcher.lock().unwrap();
+        if searcher.last_began > Some(asked) {
+            return;
         }
-        self.searches.finds()
+        searcher.last_began = Some(Instant::now());
+        let finds = self.search(&mut searcher.search);
+        *self.searches.finds.lock().unwrap() = finds;
+        let folders = searcher.search.unwatched();
+        if folders >= MANY_UNWATCHED && !std::mem::replace(&mut searcher.has_warned, true) {
+            tracing::warn!(
+                folders,
+                "must look at these folders as each job starts, since they are on a network's file \
+                 system or fs.inotify.max_user_watches is too low. Name those that hold no keys or \
+                 rules in `unsearched` under [node]"
+            );
+        }
     }
 
-    fn search(&self) {
+    fn search(&self, search: &mut Search) -> Finds {
         let config = &self.home.config;
         let skipped = self.secrets().into_iter().chain(config.node.unsearched.clone());
         let skipped = Vec::from_iter(skipped.flat_map(fs::canonicalize));
-        let before = self.searches.finds();
         let mut found = Finds::default();
         for top in config.exports.iter().chain(&config.node.readable) {
-            let Finds { secrets, ruled } = self.searches.search.run(top, &skipped);
+            let Finds { secrets, ruled } = search.run(top, &skipped);
             found.secrets.extend(secrets);
             found.ruled.extend(ruled);
         }
@@ -69,13 +86,9 @@ impl Context {
             nearest(&read_only) > nearest(&writable)
         });
         for top in &config.node.writable {
-            found.secrets.extend(self.searches.search.run(top, &skipped).secrets);
+            found.secrets.extend(search.run(top, &skipped).secrets);
         }
-        // What another search has found meanwhile may have come after this one had passed.
-        let update = |now: &mut BTreeSet<PathBuf>, before, found| *now = &(&*now - before) | found;
-        let mut finds = self.searches.finds.lock().unwrap();
-        update(&mut finds.secrets, &before.secrets, &found.secrets);
-        update(&mut finds.ruled, &before.ruled, &found.ruled);
+        found
     }
 }
 
@@ -104,7 +117,7 @@ pub async fn begin(context: &Arc<Context>) {
 async fn search_all(context: Arc<Context>) -> Duration {
     blocking(move || {
         let began = Instant::now();
-        context.search();
+        context.search_for_a_sandbox();
         began.elapsed()
     })
     .await

@@ -13,7 +13,7 @@ use crate::base::is_home;
 
 /// An empty file in each folder where a daemon keeps users' data. It lies in the folder itself, since
 /// the daemon that is asked for a file may be another one, or on another host.
-const MARKER: &str = ".gridspan-private";
+pub(crate) const MARKER: &str = ".gridspan-private";
 
 /// Keeps the folder from being served as part of an export.
 pub fn mark_private(folder: &Path) -> io::Result<()> {

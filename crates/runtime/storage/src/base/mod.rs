@@ -4,6 +4,7 @@
 mod followed;
 mod search;
 mod secrets;
+mod watcher;
 
 use std::{
     fs::{self, File, Metadata},
