@@ -12,6 +12,7 @@ mod progress;
 mod reference;
 mod report;
 mod run;
+pub mod short_jobs;
 mod stock;
 mod table;
 

@@ -85,7 +85,7 @@ fn event(lab: &Lab, fields: &str) -> Result<Event> {
     Ok(Event::parse(&format!("{{ {fields} }}"), &lab.options().topology)?)
 }
 
-fn require_no_crash(lab: &Lab) -> Result<()> {
+pub(crate) fn require_no_crash(lab: &Lab) -> Result<()> {
     let crashes = lab.crashes()?;
     ensure!(crashes.is_empty(), "daemons ended by themselves: {crashes:?}");
     Ok(())

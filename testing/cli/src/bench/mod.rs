@@ -2,6 +2,7 @@
 
 mod collectives;
 mod options;
+mod short_jobs;
 mod steps;
 
 use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, time::Duration};

@@ -21,6 +21,7 @@ use serde_json::json;
 use super::{
     collectives, default_timeout,
     options::{LabOptions, NightOptions, WorkloadOptions, above_zero},
+    short_jobs,
 };
 use crate::input::or_exit_2;
 
@@ -93,6 +94,9 @@ pub enum Step {
         #[arg(long, default_value_t = 0.1, value_parser = above_zero)]
         part: f64,
     },
+    /// Times many short jobs on a lab of its own: six sites of eight slots, 40 ms apart
+    #[command(subcommand)]
+    Jobs(short_jobs::Command),
     /// Runs night after night on a lab of its own, with one fault in each, and shows what leaks
     Soak {
         #[command(flatten)]
@@ -148,6 +152,7 @@ impl Step {
                 return Ok(correct);
             }
             Self::Collectives(command) => command.run()?,
+            Self::Jobs(command) => command.run()?,
             Self::Queue { lab, jobs, users, part } => {
                 let (night, options) = lab.load()?;
                 let queue = Queue { jobs: jobs.get(), users: users.min(jobs).get(), part };
