@@ -192,6 +192,9 @@ impl Client {
     }
 
     async fn reads_of(&self, status: &JobStatus) -> Result<Reads, Error> {
+        if let Some(reads) = &status.reads {
+            return Ok(reads.clone());
+        }
         let id = &status.spec.name;
         loop {
             match self.read(Request::Reads(id.clone())).await {

@@ -66,7 +66,7 @@ use table::JobTable;
 pub use validate::{validate, validate_divisible, validate_reuse, validate_survey};
 pub use view::View;
 
-/// So many of the latest jobs keep their samples and notes once they have ended. A snapshot holds
+/// So many of the latest jobs keep their notes and measurements once they have ended. A snapshot holds
 /// the whole catalog, so older ones keep only their figures.
 const WHOLE_JOB_RECORDS: usize = 64;
 

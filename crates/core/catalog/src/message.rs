@@ -19,6 +19,8 @@ pub enum Message {
     Reducers(Reducers),
     /// From a replica to the others.
     Holdings(Holdings),
+    /// Between two of those, the same for only the jobs in which something has changed.
+    ChangedHoldings(Holdings),
     /// From a replica to the others: how many more bytes its disk can store.
     Room(u64),
     /// In place of `Copies`, where either replica is of a build without roll calls: its blob store
@@ -35,6 +37,8 @@ pub enum Message {
     Offer(Carried),
     /// From a replica to the others: the most that one of its hosts can store.
     HostRoom(u64),
+    /// From the scheduler to the other replicas: the samples of a job that has ended.
+    Samples(gridspan_model::JobId, std::sync::Arc<[gridspan_model::status::Sample]>),
 }
 
 /// The driver's name for one request, never used twice in a process.

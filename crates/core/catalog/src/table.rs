@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{JobId, Needs, Peer, Site, job::Blob};
+use gridspan_model::{JobId, Needs, Peer, Site, job::Blob, status::JobRecord};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Entry;
@@ -50,7 +50,7 @@ pub enum Class {
     HasKeptWork,
     /// Ended, and the replicas keep its partials for its series.
     HasBlocks,
-    /// Ended, and its record still has samples or notes.
+    /// Ended, and its record still has more than its figures.
     HasHistory,
     /// It has a result that is to expire, and no time for that yet.
     Undated,
@@ -191,7 +191,9 @@ impl Keys {
         let is_open = ending.is_none();
         let is_stopped = entry.resumable().is_some();
         let has_history = ending.as_ref().is_some_and(|ending| {
-            !(ending.job_record.samples.is_empty() && ending.job_record.notes.is_empty())
+            let JobRecord { samples, notes, measurements, slowest, .. } = &*ending.job_record;
+            !(samples.is_empty() && notes.is_empty() && slowest.is_empty())
+                || measurements.is_some()
         });
         let has_result = ending.as_ref().is_some_and(|ending| ending.outcome.result().is_some());
         let work = entry.divisible();

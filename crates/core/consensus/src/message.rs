@@ -29,6 +29,14 @@ impl Envelope {
         let kinds = [MessageType::MsgHeartbeat as i32, MessageType::MsgHeartbeatResponse as i32];
         matches!(&self.body, Body::Raft(message) if kinds.contains(&message.kind))
     }
+
+    /// The term and index of the last entry, or of the snapshot, that it brings.
+    pub fn brings(&self) -> Option<(u64, Index)> {
+        let Body::Raft(message) = &self.body else { return None };
+        let snapshot = message.snapshot.as_ref().map(|snapshot| snapshot.position);
+        let end = message.entries.last().map(|entry| entry.position).or(snapshot)?;
+        Some((end.term, end.index))
+    }
 }
 
 /// Whose builds, as far as an envelope's sender knows, can be asked which blobs they hold.

@@ -34,8 +34,17 @@ impl raft::Storage for Durable {
             return Err(StorageError::Compacted.into());
         }
         let wanted = &self.log.after(low - 1)[..(high - low) as usize];
-        let mut entries = wanted.iter().map(Entry::to_raft).collect();
-        raft::util::limit_size(&mut entries, max_size.into());
+        // Raft asks for all that a follower lacks, though one append takes only the first few.
+        let max_size = max_size.into();
+        let mut room = max_size.unwrap_or(u64::MAX);
+        let mut entries = Vec::new();
+        for entry in wanted.iter().map(Entry::to_raft) {
+            let left = room.checked_sub(entry.data.len() as u64);
+            entries.push(entry);
+            let Some(left) = left else { break };
+            room = left;
+        }
+        raft::util::limit_size(&mut entries, max_size);
         Ok(entries)
     }
 

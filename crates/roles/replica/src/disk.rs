@@ -12,12 +12,10 @@ use anyhow::{Context, bail};
 use gridspan_catalog::{Catalog, Command};
 use gridspan_daemon::claims;
 use gridspan_model::membership::majority_site;
-use gridspan_scheduler::replica::{Durable, Event, Readings, Write, WriteNumber};
+use gridspan_scheduler::replica::{Durable, Readings, Write, WriteNumber};
 use gridspan_transport::Home;
 use gridspan_wal::{Found, LogFile};
-use tokio::sync::{mpsc, oneshot, watch};
-
-use super::Input;
+use tokio::sync::{oneshot, watch};
 
 const RENEW_MARK_EVERY: Duration = Duration::from_secs(1);
 
@@ -28,6 +26,8 @@ pub struct Writes {
     pub log: blocking_mpsc::Sender<(WriteNumber, Write, bool)>,
     /// For the mark.
     pub readings: watch::Sender<Readings>,
+    /// The last write that is synced.
+    pub synced: watch::Receiver<WriteNumber>,
 }
 
 pub fn has_log(data: &Path) -> io::Result<bool> {
@@ -117,13 +117,11 @@ pub fn is_second_founding(home: &Home, durable: &Durable) -> bool {
 const SLOW_SYNC: Duration = Duration::from_secs(2);
 
 /// The thread syncs together all the writes that are waiting, and stops at the first error.
-pub fn start(
-    mut log: LogFile,
-    inputs: mpsc::Sender<Input>,
-) -> (Writes, oneshot::Receiver<io::Error>) {
+pub fn start(mut log: LogFile) -> (Writes, oneshot::Receiver<io::Error>) {
     let (writes, waiting) = blocking_mpsc::channel::<(WriteNumber, Write, bool)>();
     let (fail, failure) = oneshot::channel();
     let (readings, latest) = watch::channel(log.clocks().noted);
+    let (tell_synced, synced) = watch::channel(WriteNumber::default());
     thread::spawn(move || {
         loop {
             let first = waiting.recv_timeout(RENEW_MARK_EVERY);
@@ -146,9 +144,8 @@ pub fn start(
                 let seconds = began.elapsed().as_secs_f64();
                 tracing::warn!(seconds, "the log's disk was slow, and may have held up requests");
             }
-            let _ =
-                inputs.blocking_send(Input::Event(Event::Persisted(numbers[numbers.len() - 1])));
+            tell_synced.send_replace(numbers[numbers.len() - 1]);
         }
     });
-    (Writes { log: writes, readings }, failure)
+    (Writes { log: writes, readings, synced }, failure)
 }

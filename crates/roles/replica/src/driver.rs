@@ -11,7 +11,7 @@ use gridspan_io::tasks::{blocking, ticks};
 use gridspan_model::{Peer, Time, job::Blob};
 use gridspan_protocol::request::Response;
 use gridspan_scheduler::{
-    replica::{Effect, Event, Replica, Start, scrubber},
+    replica::{Effect, Event, HEARTBEAT, Replica, Start, WriteNumber, scrubber},
     scheduler::TICK,
 };
 use tokio::{sync::mpsc, task::JoinHandle};
@@ -21,6 +21,7 @@ use super::{
     disk::Writes,
     messages::MessageSender,
     reducer_io::{self, ReducerCommand},
+    samples,
 };
 
 /// A replica that has no leader for this long says why, and again whenever the reason changes.
@@ -34,6 +35,9 @@ pub(super) struct Driver {
     writes: Writes,
     reducer_io: mpsc::UnboundedSender<ReducerCommand>,
     sender: MessageSender,
+    samples: std::sync::mpsc::Sender<samples::Change>,
+    /// The last write that the log has been told is synced.
+    synced: WriteNumber,
     listeners: BTreeMap<Ticket, mpsc::Sender<Response>>,
     /// Those that use spare capacity, and that an urgent one may replace.
     repairs: BTreeMap<Blob, JoinHandle<()>>,
@@ -56,6 +60,8 @@ impl Driver {
             writes,
             reducer_io: reducer_io::start(context.clone()),
             sender: MessageSender::new(context.fabric.clone()),
+            samples: samples::start(&context.data),
+            synced: WriteNumber::default(),
             listeners: BTreeMap::new(),
             repairs: BTreeMap::new(),
             leader_status: LeaderStatus { leader: None, since: Instant::now(), reason: None },
@@ -66,25 +72,47 @@ impl Driver {
     /// All waiting inputs are handled at one reading of the clock. The scheduler's round falls due
     /// by that clock, so a round that takes longer than its period would otherwise run again after
     /// every input.
+    ///
+    /// Raft's messages and writes come first, and once more before the scheduler has its turn.
     pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> ! {
         let (mut ticks, mut waiting) = (ticks(TICK), Vec::new());
         loop {
             let is_tick = tokio::select! {
                 biased;
                 _ = ticks.tick() => true,
+                Ok(()) = self.writes.synced.changed() => false,
+                () = self.context.mailbox.has_news.notified() => false,
                 _ = inputs.recv_many(&mut waiting, QUEUED_INPUTS) => false,
             };
             self.sender.set_busy(true);
             waiting.extend((0..inputs.len()).map_while(|_| inputs.try_recv().ok()));
             self.now = Time(self.started.elapsed());
+            // Taken before Raft's, so that none overtakes an entry that had come before it.
+            let messages = self.context.mailbox.inbox.lock().unwrap().take_others();
+            self.serve_raft();
+            messages.into_iter().for_each(|message| self.handle(message));
             waiting.drain(..).for_each(|input| self.take(input));
+            self.serve_raft();
             if is_tick {
                 self.tick()
             } else {
                 self.settle()
             }
             self.sender.set_busy(false);
+            let took = Time(self.started.elapsed()) - self.now;
+            if took > HEARTBEAT {
+                tracing::info!(seconds = took.as_secs_f64(), "a turn of the loop held up the log");
+            }
         }
+    }
+
+    fn serve_raft(&mut self) {
+        let synced = *self.writes.synced.borrow_and_update();
+        if std::mem::replace(&mut self.synced, synced) != synced {
+            self.handle(Event::Persisted(synced));
+        }
+        let messages = self.context.mailbox.inbox.lock().unwrap().take_raft();
+        messages.into_iter().for_each(|message| self.handle(message));
     }
 
     fn take(&mut self, input: Input) {
@@ -149,6 +177,8 @@ impl Driver {
                             .await
                     });
                 }
+                Effect::StoreSamples(job, samples) => drop(self.samples.send((job, Some(samples)))),
+                Effect::DropSamples(job) => drop(self.samples.send((job, None))),
                 Effect::Carried(carried) => blobs::store_carried(&self.context, carried),
                 Effect::BlobStore(effect) => self.serve_scrubber(effect),
             }

@@ -8,10 +8,12 @@ mod disk;
 mod driver;
 mod heartbeats;
 mod kept_work;
+mod large_messages;
 mod messages;
 mod partials;
 mod process;
 mod reducer_io;
+mod samples;
 mod serve;
 pub mod stores;
 mod tiles;
@@ -93,6 +95,7 @@ struct Context {
     /// Why this replica takes no part in the log yet.
     waiting: watch::Sender<Option<String>>,
     inputs: mpsc::Sender<Input>,
+    mailbox: messages::Mailbox,
 }
 
 enum Input {
@@ -133,6 +136,7 @@ impl Context {
             claiming: RwLock::default(),
             waiting: watch::Sender::new(Some("it has just started".into())),
             inputs,
+            mailbox: <_>::default(),
         });
         (context, received)
     }
@@ -219,11 +223,14 @@ async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let (context, received) = Context::new(fabric, data, Some(metrics), blob_store, stores);
     let (clocks, seed) = (log.clocks(), rand::random());
     let start = Start { me, listed, disk, trust_disk, disk_current_at, clocks, seed };
-    let (writes, disk_failure) = disk::start(log, context.inputs.clone());
+    let (writes, disk_failure) = disk::start(log);
     let mut driver = Driver::new(context.clone(), start, writes);
     blobs
         .into_iter()
         .for_each(|blob| driver.handle(Event::BlobStore(scrubber::Event::Found(blob))));
+    for (job, samples) in samples::read(&context.data) {
+        driver.handle(Event::SamplesFound(job, samples));
+    }
     let vitals = Vitals::new(context.data.top(), &home.config, me.role);
     let watched = context.clone();
     tokio::spawn(vitals.watch(context.fabric.clone(), move || watched.faults()));

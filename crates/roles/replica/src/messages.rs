@@ -3,23 +3,25 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Instant,
 };
 
 use bytes::Bytes;
 use gridspan_catalog::message::Message;
-use gridspan_daemon::calls;
-use gridspan_io::transfer::{INTER_SITE_STALL, STEP_BYTES, receive_bytes, within};
-use gridspan_model::{Peer, Priority};
-use gridspan_protocol::call::Call;
-use gridspan_scheduler::replica::Event;
+use gridspan_io::transfer::{INTER_SITE_STALL, receive_bytes};
+use gridspan_model::Peer;
+use gridspan_scheduler::replica::{Event, Inbox};
 use gridspan_transport::{Fabric, Stream, wire};
-use tokio::{io::AsyncWriteExt, sync::mpsc, task::JoinHandle};
+use tokio::sync::{Notify, mpsc};
 
 use super::{
     Context,
     heartbeats::{self, Heartbeats},
+    large_messages::LargeMessages,
 };
 
 /// Ten milliseconds of a slow link: anything larger would hold up the heartbeats behind it.
@@ -28,11 +30,30 @@ const CONTROL_BYTES: usize = 64 << 10;
 /// A whole catalog, with many large jobs open.
 const MAX_MESSAGE_BYTES: u64 = 1 << 30;
 
+/// Where messages wait for the loop. Whoever brings one never waits.
+#[derive(Default)]
+pub struct Mailbox {
+    pub inbox: Mutex<Inbox>,
+    pub has_news: Notify,
+    /// The last message was dropped, which has been logged.
+    overflows: AtomicBool,
+}
+
+impl Mailbox {
+    fn post(&self, from: Peer, message: Message) {
+        let overflows = self.inbox.lock().unwrap().push(from, message).is_err();
+        if !self.overflows.swap(overflows, Relaxed) && overflows {
+            tracing::warn!(%from, "drops messages, since the replica is too far behind");
+        }
+        self.has_news.notify_one();
+    }
+}
+
 /// The sender of a replica's messages, which keeps large ones off the control path.
 pub struct MessageSender {
     fabric: Fabric,
     heartbeats: Arc<Mutex<Heartbeats>>,
-    large_messages: BTreeMap<Peer, JoinHandle<io::Result<()>>>,
+    large_messages: BTreeMap<Peer, LargeMessages>,
     /// The process of each replica that has last said what its build understands.
     introduced: BTreeMap<Peer, Option<u64>>,
 }
@@ -56,8 +77,6 @@ impl MessageSender {
         }
     }
 
-    /// A large message is dropped while another is on its way to the same replica. Raft sends it
-    /// again.
     pub fn send(&mut self, to: Peer, message: &Message) {
         // A leader that has restarted may be of an earlier build. The report is soon repeated.
         if matches!(message, Message::Copies(_))
@@ -72,21 +91,11 @@ impl MessageSender {
         }
         if bytes.len() <= CONTROL_BYTES {
             self.fabric.send_vital(to, bytes);
-        } else if self.large_messages.get(&to).is_none_or(JoinHandle::is_finished) {
-            self.large_messages
-                .insert(to, tokio::spawn(send_large(self.fabric.clone(), to, bytes)));
+        } else {
+            let new = || LargeMessages::start(self.fabric.clone(), to);
+            self.large_messages.entry(to).or_insert_with(new).push(envelope.brings(), bytes);
         }
     }
-}
-
-async fn send_large(fabric: Fabric, to: Peer, bytes: Bytes) -> io::Result<()> {
-    let call = Call::LargeMessage { bytes: bytes.len() as u64 };
-    let mut stream = calls::call_member(&fabric, to, Priority::Urgent, &call).await?;
-    for step in bytes.chunks(STEP_BYTES as usize) {
-        within(INTER_SITE_STALL, stream.write_all(step)).await?;
-    }
-    within(INTER_SITE_STALL, stream.flush()).await?;
-    within(INTER_SITE_STALL, wire::read(&mut stream)).await
 }
 
 pub async fn receive_large(
@@ -100,14 +109,14 @@ pub async fn receive_large(
     }
     let mut encoded = Vec::new();
     receive_bytes(stream, &mut encoded, bytes, INTER_SITE_STALL).await?;
-    context.tell(Event::Message { from, message: wire::decode(&encoded)? }).await;
+    context.mailbox.post(from, wire::decode(&encoded)?);
     wire::write(stream, &()).await
 }
 
 pub async fn receive(context: Arc<Context>, mut messages: mpsc::Receiver<(Peer, Bytes)>) {
     while let Some((from, bytes)) = messages.recv().await {
         match wire::decode(&bytes) {
-            Ok(message) => context.tell(Event::Message { from, message }).await,
+            Ok(message) => context.mailbox.post(from, message),
             Err(error) => tracing::warn!(%from, %error, "dropped a message that cannot be read"),
         }
     }

@@ -185,6 +185,7 @@ impl World {
                 Effect::Reducer(effect) => self.route_effect(incarnation, effect),
                 Effect::Restock(order) => self.restock(incarnation, order),
                 Effect::Carried(all) => self.store_carried(incarnation, all),
+                Effect::StoreSamples(..) | Effect::DropSamples(_) => {}
                 Effect::Plan(questions) => self.plan(incarnation, questions),
                 Effect::BlobStore(effect) => self.serve_scrubber(incarnation, effect),
             }

@@ -6,6 +6,7 @@ mod costs;
 mod kept_work;
 mod large_sites;
 mod leases;
+mod many_users;
 mod mishaps;
 mod node_sets;
 mod policies;

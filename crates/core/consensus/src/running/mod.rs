@@ -23,8 +23,9 @@ use crate::{
     outbox::WriteNumber,
 };
 
-/// Keeps an append from holding up the heartbeats behind it on a slow link.
-const APPEND_BYTES: u64 = 256 << 10;
+/// Keeps an append from holding up the heartbeats behind it on a slow link. With its envelope it stays
+/// under the 64 KiB beyond which a message needs a stream, unless one entry alone is larger.
+const APPEND_BYTES: u64 = 48 << 10;
 
 /// What a leader takes on before it refuses proposals: several of the largest commands.
 const UNCOMMITTED_BYTES: u64 = 64 << 20;

@@ -34,6 +34,9 @@ use partial_set::PartialSet;
 /// would otherwise fill the links, ahead of the log's messages.
 const MOST_EMPTY_HOLDINGS: usize = 64;
 
+/// The holdings of so few jobs are always sent whole, so that each message makes up for a lost one.
+const FEW_JOBS: usize = 4;
+
 /// One replica's part in reducing: it collects jobs' partials, and makes their results.
 pub struct Reducer {
     me: Peer,
@@ -198,6 +201,9 @@ impl Reducer {
         let open: BTreeMap<_, _> =
             view.catalog.collected_jobs().map(|(id, entry, work)| (id, (entry, work))).collect();
         self.partial_sets.retain(|job, _| open.contains_key(job));
+        for (_, inventories) in self.inventories.values_mut() {
+            inventories.retain(|job, _| open.contains_key(job));
+        }
         for (job, (entry, work)) in open {
             let layout = || work.output.sections().map(ResultTiles::new);
             let new = || PartialSet::new(self.me, job, work.tree(), layout()).for_work(work);
@@ -212,43 +218,63 @@ impl Reducer {
             _ if from.role != Role::Replica => {}
             Message::Reducers(reducers) => self.reducers = reducers,
             Message::Holdings(holdings) => self.note_holdings(now, from, holdings),
+            Message::ChangedHoldings(holdings) => self.note_changes(from, holdings),
             _ => {}
         }
     }
 
     fn note_holdings(&mut self, now: Time, replica: Peer, holdings: Holdings) {
-        let (_, earlier) = self.inventories.remove(&replica).unwrap_or_default();
-        let inventories = holdings.into_iter().filter_map(|(job, holding)| {
-            let partial_set = self.partial_sets.get_mut(&job)?;
-            if earlier.get(&job).is_none_or(|inventory| inventory.holding != holding) {
-                partial_set.note_news();
-            }
-            Some((job, Inventory::new(partial_set.tree(), holding)))
-        });
-        self.inventories.insert(replica, (now, inventories.collect()));
+        let (heard, inventories) = self.inventories.entry(replica).or_default();
+        *heard = now;
+        inventories.retain(|job, _| holdings.contains_key(job));
+        self.note_changes(replica, holdings);
     }
 
+    /// Changes do not renew what else the replica has said, since some may have been lost.
+    fn note_changes(&mut self, replica: Peer, holdings: Holdings) {
+        let Some((_, inventories)) = self.inventories.get_mut(&replica) else { return };
+        for (job, holding) in holdings {
+            let Some(partial_set) = self.partial_sets.get_mut(&job) else { continue };
+            if inventories.get(&job).is_none_or(|inventory| inventory.holding != holding) {
+                partial_set.note_news();
+                inventories.insert(job, Inventory::new(partial_set.tree(), holding));
+            }
+        }
+    }
+
+    /// Tells the other replicas what has changed at once, and all that it holds at intervals.
     fn announce(&mut self, now: Time, view: View) {
-        let changed = self
-            .partial_sets
-            .values_mut()
-            .map(|set| set.take_change(now))
-            .fold(false, |a, b| a | b);
-        if self.partial_sets.is_empty() || !(changed || now >= self.next_repeat) {
+        let sets = self.partial_sets.iter_mut();
+        let changed = sets.filter_map(|(&job, set)| set.take_change(now).then_some(job));
+        let changed = BTreeSet::from_iter(changed);
+        let is_due = now >= self.next_repeat;
+        if self.partial_sets.is_empty() || changed.is_empty() && !is_due {
             return;
         }
-        self.next_repeat = now + ANSWER_TIME;
+        let is_whole = is_due || self.partial_sets.len() <= FEW_JOBS;
         let begun = self.begun_jobs();
         let sets = self.partial_sets.iter();
         let empty = sets.clone().filter(|it| !begun.contains(it.0)).take(MOST_EMPTY_HOLDINGS);
         let listed = sets.filter(|it| begun.contains(it.0)).chain(empty);
+        let told = self.inventories.get(&self.me).map(|(_, told)| told);
+        let is_news =
+            |job| changed.contains(job) || told.is_none_or(|told| !told.contains_key(job));
+        let listed = listed.filter(|(job, _)| is_whole || is_news(job));
         let holdings: Holdings = listed.map(|(&job, set)| (job, set.holding())).collect();
+        let message = match is_whole {
+            true => Message::Holdings(holdings),
+            false if holdings.is_empty() => return,
+            false => Message::ChangedHoldings(holdings),
+        };
+        if is_whole {
+            self.next_repeat = now + ANSWER_TIME;
+        }
         for &other in view.network.reachable.iter().filter(|p| p.role == Role::Replica) {
             if other != self.me {
-                self.outputs.push_back(Output::Send(other, Message::Holdings(holdings.clone())));
+                self.outputs.push_back(Output::Send(other, message.clone()));
             }
         }
-        self.note_holdings(now, self.me, holdings);
+        self.handle_message(now, self.me, message);
     }
 }
 

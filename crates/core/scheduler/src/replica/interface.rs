@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridspan_catalog::{Collection, Ticket, message::Message};
 use gridspan_consensus::{Write, WriteNumber};
-use gridspan_model::{JobId, Network, Peer, membership::Membership};
+use gridspan_model::{JobId, Network, Peer, membership::Membership, status::Sample};
 use gridspan_protocol::{
     carried::Carried,
     request::{Request, Response},
@@ -55,6 +55,8 @@ pub enum Event {
     Planned(Answers),
     /// The bytes of a small result, just before the reducer hears that it is finished.
     Made(Carried),
+    /// At the start, for each job whose samples are stored, the oldest first.
+    SamplesFound(JobId, Arc<[Sample]>),
 }
 
 /// What a replica asks its driver to do.
@@ -79,4 +81,7 @@ pub enum Effect {
     Plan(Questions),
     /// All that the log carries, whenever that changes. Serve these, and store those that are new.
     Carried(Carried),
+    /// Nothing waits for this, and they need not outlast a power cut.
+    StoreSamples(JobId, Arc<[Sample]>),
+    DropSamples(JobId),
 }

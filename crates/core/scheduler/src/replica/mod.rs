@@ -4,6 +4,7 @@
 mod backlog;
 mod carrying;
 mod chains;
+mod inbox;
 mod interface;
 mod kept_work;
 mod membership;
@@ -13,6 +14,7 @@ mod requests;
 mod responses;
 mod retry;
 mod roll_calls;
+mod samples;
 pub mod scrubber;
 mod sealing;
 mod sharing;
@@ -48,6 +50,7 @@ use gridspan_protocol::{
     request::{Request, Response},
 };
 use gridspan_reduce::reducer::{self, Reducer};
+pub use inbox::{Inbox, Overflow};
 pub use interface::*;
 pub use kept_work::{Restock, Restocked, Stock};
 
@@ -71,6 +74,7 @@ pub struct Replica {
     scrubber: Scrubber,
     kept_work: KeptWork,
     roll_calls: RollCalls,
+    samples: samples::KeptSamples,
     next_report: Time,
     next_membership_round: Time,
     lead: Option<LeaderState>,
@@ -132,6 +136,7 @@ impl Replica {
         let mut replica = Self {
             me: start.me,
             roll_calls: RollCalls::new(start.seed),
+            samples: <_>::default(),
             next_report: now,
             log: Consensus::new(now, start),
             environment: Environment::default(),
@@ -156,11 +161,19 @@ impl Replica {
 
     /// For an event that others are waiting behind. What takes time for each open job is left to
     /// the [`settle`](Self::settle) that must follow the last of them, unless the catalog has
-    /// changed. With a long queue, events would otherwise come faster than they are handled.
+    /// changed and the event may depend on it. With a long queue, events would otherwise come faster
+    /// than they are handled.
     pub fn handle_one_of_many(&mut self, now: Time, event: Event) {
-        let before = (self.log.applied(), self.log.leading(), self.log.state().is_some());
+        let is_of_log = matches!(
+            event,
+            Event::Persisted(_) | Event::Message { message: Message::Consensus(_), .. }
+        );
+        if !is_of_log && self.log.state().is_some() && self.applied != self.log.applied() {
+            self.settle(now);
+        }
+        let before = (self.log.leading(), self.log.state().is_some());
         self.take(now, event);
-        if before != (self.log.applied(), self.log.leading(), self.log.state().is_some()) {
+        if before != (self.log.leading(), self.log.state().is_some()) {
             return self.settle(now);
         }
         self.follow_epoch(now);
@@ -217,6 +230,7 @@ impl Replica {
             Event::StoreHostsChanged => self.kept_work.doubt(),
             Event::PreviewDamaged(job) => self.kept_work.doubt_job(job),
             Event::Uncounted(uncounted) => self.scrubber.uncounted = uncounted,
+            Event::SamplesFound(job, samples) => self.keep_samples(job, samples),
             Event::Made(result) => self.offer(result),
             Event::Restocked(restocked) => {
                 self.kept_work.end(now, restocked);
@@ -344,6 +358,7 @@ impl Replica {
                 self.effects.push_back(Effect::Send(from, Message::Present(answer)));
             }
             (Message::Present(answer), Role::Replica) => self.roll_calls.hear(from, answer),
+            (Message::Samples(job, samples), Role::Replica) => self.store_samples(job, samples),
             (Message::Offer(result), Role::Replica) => self.take_offer(result),
             (message, Role::Replica) => {
                 self.tell_reducer(now, reducer::Event::Message { from, message })
@@ -473,8 +488,10 @@ impl Replica {
         let (Some(lead), Some(reducer)) = (&mut self.lead, &self.reducer) else { return };
         let Some(view) = self.environment.view(&self.log) else { return };
         lead.scheduler.advance(now, view, reducer, &lead.offered);
+        let mut ended = Vec::new();
         while let Some(effect) = lead.scheduler.poll() {
             match effect {
+                scheduler::Effect::Ended(job, samples) => ended.push((job, samples)),
                 scheduler::Effect::Send(to, message) => {
                     self.effects.push_back(Effect::Send(to, message))
                 }
@@ -501,6 +518,7 @@ impl Replica {
         {
         }
         released.iter().for_each(|command| _ = self.log.propose(command));
+        ended.into_iter().for_each(|(job, samples)| self.share_samples(job, samples.into()));
     }
 
     fn refuse(&mut self, ticket: Ticket) {

@@ -40,7 +40,7 @@ use super::{
     room::{self, require_fair_share, require_room, require_two_sites},
     scrubber::UPLOAD_LEASE,
 };
-use crate::scheduler::fit::Refusal;
+use crate::scheduler::{fit::Refusal, record_for_the_log};
 
 /// A new job is proposed on the strength of a confirmation this recent. A client looks its name up
 /// just before it submits, so this saves a round trip at the start of every job.
@@ -56,6 +56,9 @@ const TIME_TO_COUNT_COPIES: Duration = Duration::from_secs(3);
 
 /// Every open job takes room in each replica's memory, and in every snapshot of the log.
 pub(super) const MOST_OPEN_JOBS_A_USER: usize = 20_000;
+
+/// The same of all users together. One who has no open job may still submit one.
+pub(super) const MOST_OPEN_JOBS: usize = 50_000;
 
 /// A lease is never queued, and is open at every site.
 const MOST_LEASES_A_USER: usize = 16;
@@ -150,6 +153,7 @@ impl Replica {
             authority,
             membership,
             copies,
+            samples: &self.samples,
             seals,
             scrubber,
         };
@@ -228,7 +232,7 @@ impl Pass<'_> {
                 _ => self.act(open),
             },
             Stage::Watching { job, .. } if self.must_look_again(open, job) => self.act(open),
-            Stage::Watching { job, next_update } => self.watch(job, next_update),
+            Stage::Watching { job, next_update } => self.watch(open.user, job, next_update),
             Stage::Confirming { .. } | Stage::Proposed(_) => Step::Stay,
         }
     }
@@ -386,6 +390,9 @@ impl Pass<'_> {
             (Request::Wait(_), false) => {
                 Step::Enter(Stage::Watching { job, next_update: self.now })
             }
+            (Request::Wait(_), true) => {
+                Step::End(self.known.ended_job(self.catalog(), job, open.user))
+            }
             (Request::Cancel(_), false) => self.cancel(job),
             (&Request::CancelJob(.., meant), false) if self.catalog().is_start_of(job, meant) => {
                 self.cancel(job)
@@ -463,7 +470,7 @@ impl Pass<'_> {
                 self.propose(Command::Gang(GangId { job, incarnation }, gang::Step::Cancel))
             }
             None => {
-                let job_record = self.known.scheduler.job_record(job).cloned();
+                let job_record = self.known.scheduler.job_record(job).map(record_for_the_log);
                 let progress = || self.known.unstarted_progress(entry);
                 let unstarted = || JobRecord { progress: progress(), ..JobRecord::default() };
                 let job_record = Arc::new(job_record.unwrap_or_else(unstarted));
@@ -494,6 +501,14 @@ impl Pass<'_> {
             return Step::End(Response::Rejected(format!(
                 "you have {MOST_OPEN_JOBS_A_USER} open jobs, which is the most for one user: wait \
                  for some to end, or make many small jobs the --tasks of one"
+            )));
+        }
+        if self.catalog().count_open_jobs() >= MOST_OPEN_JOBS
+            && self.catalog().count(Class::OpenOf(open.user)) > 0
+        {
+            return Step::End(Response::Rejected(format!(
+                "the consortium has {MOST_OPEN_JOBS} open jobs, which is the most that it takes: \
+                 wait for some to end, or make many small jobs the --tasks of one"
             )));
         }
         let view = self.environment.view(self.log).expect("a leader has caught up");
@@ -695,10 +710,10 @@ impl Pass<'_> {
         }
     }
 
-    fn watch(&self, job: JobId, next_update: Time) -> Step {
+    fn watch(&self, user: Peer, job: JobId, next_update: Time) -> Step {
         let status = || self.known.job(self.catalog(), job, false);
         if self.has_ended(job) {
-            Step::End(status())
+            Step::End(self.known.ended_job(self.catalog(), job, user))
         } else if self.now >= next_update {
             Step::Tell(status(), Stage::Watching { job, next_update: self.now + PROGRESS_EVERY })
         } else {

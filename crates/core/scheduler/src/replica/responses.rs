@@ -20,6 +20,9 @@ use crate::scheduler::{BEHIND_OTHERS, Scheduler};
 /// A screenful or two, and far below a frame's limit.
 const LISTED_JOBS: usize = 200;
 
+/// About 50 kB, which a thin link carries in less than the round trips that they save.
+const MOST_USES_UNASKED: usize = 512;
+
 /// What the leader knows besides the log, for answering requests.
 pub struct LeaderView<'a> {
     pub now: Time,
@@ -32,6 +35,7 @@ pub struct LeaderView<'a> {
     pub authority: Option<Peer>,
     pub membership: Option<&'a Membership>,
     pub(super) copies: &'a Copies,
+    pub(super) samples: &'a super::samples::KeptSamples,
     pub(super) seals: &'a Seals,
     pub(super) scrubber: &'a Scrubber,
 }
@@ -39,8 +43,11 @@ pub struct LeaderView<'a> {
 impl LeaderView<'_> {
     pub fn job(&self, catalog: &Catalog, job: JobId, whole_job_record: bool) -> Response {
         let Some(entry) = catalog.job(job) else { return Response::NoSuchJob };
-        let history =
+        let mut history =
             self.job_record(job, entry).filter(|_| whole_job_record).cloned().unwrap_or_default();
+        if let Some(samples) = whole_job_record.then(|| self.samples.of(job)).flatten() {
+            history.samples = samples.to_vec();
+        }
         let job_record = JobRecord { progress: self.progress(job, entry), ..history };
         let outcome = outcome(entry);
         let (spec, is_salvaging) = (entry.spec.clone(), entry.kept.is_salvaging);
@@ -68,6 +75,20 @@ impl LeaderView<'_> {
             is_result_lost: result.is_some_and(|blob| self.scrubber.is_lost(&blob)),
             reads: None,
         }))
+    }
+
+    /// For a user who has waited. Its owner would next ask for its reads, so those come along.
+    pub fn ended_job(&self, catalog: &Catalog, job: JobId, user: Peer) -> Response {
+        let mut response = self.job(catalog, job, false);
+        if let (Response::Job(status), Some(entry)) = (&mut response, catalog.job(job))
+            && status.has_compared_reads
+            && entry.belongs_to(user)
+        {
+            let reads = catalog.reads_of(&entry.kept);
+            let uses: usize = reads.sites.values().map(|table| table.len()).sum();
+            status.reads = (uses <= MOST_USES_UNASKED).then_some(reads);
+        }
+        response
     }
 
     pub fn cluster(&self, log: &Consensus<Catalog>, user: Peer) -> Response {

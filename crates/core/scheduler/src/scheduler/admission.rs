@@ -5,6 +5,8 @@
 //! their part of it if many users have jobs waiting. The jobs that an MPI job's ranks submit have a
 //! queue too, since the user's other jobs may be waiting for those ranks' slots.
 //!
+//! All queues together start only what the slots can run, and take [turns](super::turns) at that.
+//!
 //! Of the jobs that are only rows in the catalog, a round looks at the first of each line.
 
 use std::{
@@ -18,10 +20,15 @@ use gridspan_catalog::{
     shares::Demand,
     tuning::{NEXT_IN_LINE, ROUNDS_IN_HAND},
 };
-use gridspan_model::{Capacity, JobId, Needs, Site, User};
+use gridspan_model::{Capacity, JobId, Needs, Site, Time, User};
 use gridspan_protocol::message::Entitlement;
 
-use super::{fairness::OpenJob, gateway_room::GatewayRoom, loans::Lenders};
+use super::{
+    fairness::OpenJob,
+    gateway_room::GatewayRoom,
+    loans::Lenders,
+    turns::{InHand, RecentUse},
+};
 
 /// What a job that has not been admitted is waiting for.
 pub(crate) const BEHIND_OTHERS: &str = "earlier jobs are still running";
@@ -37,10 +44,12 @@ const LEAST_RUNNING: usize = 4;
 /// So many queues may each run enough small jobs to fill the consortium. More divide that among them.
 const FULL_QUEUES: f64 = 4.0;
 
-/// The queued jobs whose start has been proposed.
+/// What the choice of jobs remembers from one round to the next.
 #[derive(Default)]
 pub struct Admission {
+    /// The queued jobs whose start has been proposed, until they run.
     starting: BTreeSet<JobId>,
+    recent_use: RecentUse,
     /// The jobs whose turn has come and for which there is no room, each with the reason.
     short_of_room: BTreeMap<JobId, String>,
     /// Ranks wait for one of those.
@@ -87,16 +96,16 @@ impl Admission {
     /// the queued jobs whose turn has come.
     pub fn admit<'a>(
         &mut self,
+        now: Time,
         view: View<'a>,
         consortium: Consortium,
         started: impl Iterator<Item = OpenJob<'a>>,
         lenders: &Lenders,
     ) -> (Vec<(OpenJob<'a>, Demand)>, Option<Command>) {
-        let candidate = |job: OpenJob<'a>, line| ((Reverse(job.priority), job.job), (job, line));
         let queued = |job: JobId, line| {
             let open = queued_job(view, consortium, job);
             let parent = open.parent.or(lenders.get(&job).and_then(BTreeSet::first).copied());
-            candidate(OpenJob { parent, ..open }, Some(line))
+            (OpenJob { parent, ..open }, Some(line))
         };
         let first_of = |mut line: btree_set::Iter<'a, JobId>| Some(queued(*line.next()?, line));
         // The jobs ahead of these in their lines may be waiting for the ranks' slots.
@@ -104,8 +113,16 @@ impl Admission {
         let lent = lenders.keys().filter(|&&job| view.catalog.job(job).is_some_and(is_in_line));
         let lent = lent.map(|&job| queued(job, btree_set::Iter::default()));
         let firsts = view.catalog.lines().filter_map(|line| first_of(line.iter()));
+        let started = Vec::from_iter(started);
+        self.recent_use.revise(now, started.iter());
+        let unadmitted = started.iter().filter(|job| !job.admitted);
+        let unadmitted = BTreeSet::from_iter(unadmitted.map(|job| job.job));
+        self.starting.retain(|job| {
+            unadmitted.contains(job) || view.catalog.job(*job).is_some_and(|entry| entry.is_queued)
+        });
+        let all = started.into_iter().map(|job| (job, None)).chain(lent).chain(firsts);
         let mut candidates =
-            BTreeMap::from_iter(started.map(|job| candidate(job, None)).chain(lent).chain(firsts));
+            BTreeMap::from_iter(all.map(|(job, line)| (self.place_of(&job), (job, line))));
         let waiting = candidates.values().map(|(job, _)| job).filter(|job| !job.admitted);
         let contenders = BTreeSet::from_iter(waiting.map(|job| job.user)).len();
         let limits = Limits::new(consortium, contenders);
@@ -126,8 +143,18 @@ impl Admission {
         let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
         let mut admitted = Vec::new();
         let mut due = Vec::new();
-        self.starting.retain(|&job| view.catalog.job(job).is_some_and(|entry| entry.is_queued));
-        while let Some((_, (job, line))) = candidates.pop_first() {
+        let open = candidates.values().map(|(job, _)| job);
+        let mut in_hand = InHand::new(limits.all_cores, consortium.mean_node, open);
+        while let Some((place, (job, line))) = candidates.pop_first() {
+            // Another of its user's jobs has had the turn.
+            if self.place_of(&job) > place {
+                candidates.insert(self.place_of(&job), (job, line));
+                continue;
+            }
+            let is_new = !self.has_had_turn(&job);
+            if is_new && !in_hand.has_place_for(&job) {
+                continue;
+            }
             let queue = queues.entry((job.user, job.parent)).or_default();
             let reserve = || {
                 let shortage = spec_of(&job).and_then(|spec| {
@@ -143,15 +170,30 @@ impl Admission {
                 shortage.map(|why| self.short_of_room.insert(job.job, why)).is_none()
             };
             let Some(weight) = queue.admit(&job, &limits, reserve) else { continue };
+            in_hand.add(&job);
+            if is_new {
+                self.recent_use.note_start(job.user);
+            }
             if let Some(line) = line {
                 due.extend(self.starting.insert(job.job).then_some(job.job));
-                candidates.extend(first_of(line));
+                let next = first_of(line);
+                candidates.extend(next.map(|(job, line)| (self.place_of(&job), (job, line))));
             } else {
                 let demand = demand(&job, weight);
                 admitted.push((job, demand));
             }
         }
         (admitted, (!due.is_empty()).then_some(Command::Start(due)))
+    }
+
+    fn has_had_turn(&self, job: &OpenJob) -> bool {
+        job.admitted || self.starting.contains(&job.job)
+    }
+
+    /// The order in which a round looks at jobs. Within a priority, those that run come first.
+    fn place_of(&self, job: &OpenJob) -> (Reverse<i8>, u64, JobId) {
+        let turn = if self.has_had_turn(job) { 0 } else { self.recent_use.turn(job) };
+        (Reverse(job.priority), turn, job.job)
     }
 }
 

@@ -161,7 +161,8 @@ impl ScheduledJob {
         };
         self.update_history(now, view);
         let measurements = matches!(outcome, Outcome::Saved(_)).then(|| self.measurements());
-        let job_record = Arc::new(JobRecord { measurements, ..self.job_record().clone() });
+        let job_record =
+            Arc::new(JobRecord { measurements, ..super::record_for_the_log(self.job_record()) });
         Some(Command::End { job: self.job(), ending: Ending { outcome, job_record } })
     }
 }

@@ -15,7 +15,7 @@ use gridspan_protocol::{gang::Availability, message::JobReport};
 use super::{job::ScheduledJob, share::Share};
 use crate::stopwatch::Stopwatch;
 
-/// A job record goes into the log when its job ends, so it stays within about 100 kB.
+/// A job's samples go to every replica when it ends, so they stay within about 100 kB.
 const MOST_SAMPLES: usize = 160;
 /// Each sample has every link, so a consortium of very many links keeps fewer, down to a handful.
 const MOST_LINK_SAMPLES: usize = 16_384;
@@ -71,6 +71,10 @@ impl JobHistory {
 
     pub fn job_record(&self) -> &JobRecord {
         &self.job_record
+    }
+
+    pub fn into_samples(self) -> Vec<Sample> {
+        self.job_record.samples
     }
 
     /// The time before the first chunk started, and since the last one ended.
@@ -139,7 +143,8 @@ impl JobHistory {
             self.note(at_s, None, NoteKind::Fault, "a new scheduler has taken over".into());
         }
         let samples = &mut self.job_record.samples;
-        if samples.last().is_none_or(|last| at_s - last.at_s >= self.sample_interval_s) {
+        let is_due = samples.last().is_none_or(|last| at_s - last.at_s >= self.sample_interval_s);
+        if is_due && !progress.is_queued {
             samples.push(sample(view, &progress, &self.readings));
         }
         if samples.len() > most_samples(view.network.links.len()) {
@@ -148,6 +153,11 @@ impl JobHistory {
         }
         self.job_record.progress = progress;
     }
+}
+
+/// All but the samples, which the replicas keep beside the log.
+pub fn record_for_the_log(record: &JobRecord) -> JobRecord {
+    JobRecord { samples: Vec::new(), ..record.clone() }
 }
 
 fn most_samples(links: usize) -> usize {

@@ -37,6 +37,8 @@ mod small;
 mod stalls;
 mod stealing;
 mod thrashing;
+mod told;
+mod turns;
 mod verification;
 mod verify;
 mod warming;
@@ -54,8 +56,9 @@ use gridspan_catalog::{
     tuning::{REPORT_TIMEOUT, ROUND, SLOW_ROUND},
 };
 use gridspan_model::{
-    Capacity, JobId, Needs, Peer, Resources, Role, Site, Time, User, planted::Bug,
-    status::JobRecord,
+    Capacity, JobId, Needs, Peer, Resources, Role, Site, Time, User,
+    planted::Bug,
+    status::{JobRecord, Sample},
 };
 use gridspan_protocol::{
     carried::Carried,
@@ -65,6 +68,7 @@ use gridspan_protocol::{
 };
 use gridspan_reduce::reducer::Reducer;
 use job::ScheduledJob;
+pub(crate) use job_history::record_for_the_log;
 pub use planning::{Answers, Questions};
 use sites::Sites;
 
@@ -85,6 +89,8 @@ pub(crate) enum Effect {
     Send(Peer, Message),
     Propose(Command),
     Plan(Questions),
+    /// The log has the job's end, without these.
+    Ended(JobId, Vec<Sample>),
 }
 
 pub(crate) struct Scheduler {
@@ -210,7 +216,9 @@ impl Scheduler {
         if !is_from_leader {
             return;
         }
-        self.salvages.handle_report(now, from, &report.jobs);
+        if !report.is_partial {
+            self.salvages.handle_report(now, from, &report.jobs);
+        }
         for (job, report) in report.jobs {
             if let Some(run) = self.jobs.get_mut(&job)
                 && run.handle_report(now, view, from.site, report)
@@ -289,9 +297,10 @@ impl Scheduler {
         let open: BTreeMap<_, _> =
             view.catalog.divisible_jobs().map(|(id, s, w)| (id, (s, w))).collect();
         let jobs_changed = !open.keys().eq(self.jobs.keys());
-        let ended = self.jobs.extract_if(.., |job, _| !open.contains_key(job));
-        let waited = ended.filter(|(_, run)| run.failures.has_waited_in_vain);
-        self.waited_in_vain.extend(waited.map(|(job, _)| job));
+        for (job, run) in self.jobs.extract_if(.., |job, _| !open.contains_key(job)) {
+            self.waited_in_vain.extend(run.failures.has_waited_in_vain.then_some(job));
+            self.effects.push_back(Effect::Ended(job, run.job_history.into_samples()));
+        }
         for (job, (spec, work)) in open {
             self.jobs.entry(job).or_insert_with(|| {
                 let entry = view.catalog.job(job).expect("it is open");
@@ -340,7 +349,7 @@ impl Scheduler {
         let ranks = fairness::ranks(view.catalog, mean_node);
         let disks = &self.sites.disks();
         let consortium = admission::Consortium { site_cores: &site_cores, disks, mean_node };
-        let (admitted, start) = self.admission.admit(view, consortium, open_jobs, &lenders);
+        let (admitted, start) = self.admission.admit(now, view, consortium, open_jobs, &lenders);
         self.effects.extend(start.map(Effect::Propose));
         let fair_shares = self.fairness.apportion(now, admitted, &ranks, cores);
         self.choose_reducers(now, view, reducer, &site_cores);
@@ -348,7 +357,7 @@ impl Scheduler {
         let plan_pause = PLAN_PAUSE_EACH * fair_shares.len().saturating_sub(FEW_JOBS) as u32;
         let held_up = self.jobs.values().flat_map(|run| run.sites_held_up(view)).collect();
         let mut of_jobs = Vec::new();
-        let mut loads = small::Loads::of(self.jobs.values());
+        let mut loads = small::Loads::of(self.jobs.values(), cores);
         for (job, run) in &mut self.jobs {
             run.note_saved(now, &reducer.inventories(now, view, *job));
             if let Some(&fair_share) = fair_shares.get(job) {
@@ -445,10 +454,15 @@ impl Scheduler {
                 self.sites.needs_spec(now, gateway, job, spec).then(|| spec.clone())
             }));
         }
+        let policy_facts = self.policies.facts_for(view.catalog, gateway, &jobs);
+        let is_small =
+            |job| self.crowd() > 0 && self.jobs.get(&job).is_some_and(ScheduledJob::is_at_one_site);
+        let small = jobs.extract_if(.., |part| is_small(part.job)).collect();
+        jobs.extend(self.sites.unconfirmed(now, gateway, self.serial, small));
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {
             lineage: Vec::new(),
-            policy_facts: self.policies.facts_for(view.catalog, gateway, &jobs),
+            policy_facts,
             serial: self.serial,
             leadership,
             jobs,

@@ -13,9 +13,9 @@ use gridspan_catalog::{
 use gridspan_model::{
     Epoch, JobId, Needs, Peer, Rate, Resources, Role, Site, Time, codec, job::JobSpec, planted::Bug,
 };
-use gridspan_protocol::message::{Leadership, Report, Serial};
+use gridspan_protocol::message::{JobDirective, Leadership, Report, Serial};
 
-use super::census::Census;
+use super::{census::Census, told::Told};
 
 /// Larger descriptions are sent only so many bytes at a time, and again only once they could have
 /// crossed such a link. They would otherwise choke it, or make a directive too large to send.
@@ -56,6 +56,7 @@ struct Contact {
     hung_since: Option<Time>,
     jobs: BTreeSet<JobId>,
     descriptions: BTreeMap<JobId, Description>,
+    told: Told,
 }
 
 impl Sites {
@@ -230,10 +231,27 @@ impl Sites {
         }
         contact.disk_bytes = report.disk_bytes;
         contact.has_ranks = !report.gangs.gangs.is_empty();
-        contact.jobs = report.jobs.keys().copied().collect();
+        if !report.is_partial {
+            contact.jobs.clear();
+        }
+        contact.jobs.extend(report.jobs.keys());
         contact.hung_since = contact.hung_since.or(Some(now)).filter(|_| holds_up_job);
         contact.descriptions.retain(|_, it| now < it.answer_due);
         view.catalog.leadership(from.site).is_some_and(|leadership| leadership.gateway == from)
+    }
+
+    /// Those of the `parts` that the directive with this serial must bring to the gateway.
+    pub fn unconfirmed(
+        &mut self,
+        now: Time,
+        gateway: Peer,
+        serial: Serial,
+        parts: Vec<JobDirective>,
+    ) -> Vec<JobDirective> {
+        let contact = self.gateways.entry(gateway).or_default();
+        contact.told.unconfirmed(now, serial, parts, |job| {
+            contact.jobs.contains(&job).then_some(contact.serial)
+        })
     }
 
     /// Whether to send the gateway a job's description, which may be large.

@@ -1,20 +1,27 @@
 //! A small job goes whole to one site, without a plan, and the other sites do not hear of it.
 //!
 //! That is only a schedule. A job that meets any trouble there, or lasts, is from then on planned as
-//! every other is.
+//! every other is. Among more jobs than the slots can run, a plan seldom finds a better place, so long
+//! chunks count as small too, and a job is left where it is for longer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use gridspan_catalog::{View, tuning::SLOW_ROUND};
+use gridspan_catalog::{
+    View,
+    tuning::{DEFAULT_WAIT, LONG_WAIT, SLOW_ROUND},
+};
 use gridspan_model::{Site, Time};
 
 use super::{job::ScheduledJob, sites::Sites};
 
 /// More input than this is worth sending by the best routes, or taking from the caches.
 const MOST_INPUT_BYTES: u64 = 256 << 10;
+
+/// Sites whose queues of small jobs differ by less than this part of their slots count as equal.
+const STEPS_A_ROUND: u64 = 8;
 
 /// Whether a job is kept to one site.
 #[derive(PartialEq)]
@@ -33,6 +40,8 @@ pub enum Reach {
 #[derive(Default)]
 pub struct Loads {
     of_sites: BTreeMap<Site, Load>,
+    /// Many jobs have started, and more than there are cores.
+    is_crowded: bool,
     /// From each site at which a small job has been submitted.
     round_trips: BTreeMap<Site, BTreeMap<Site, Duration>>,
 }
@@ -44,8 +53,9 @@ struct Load {
 }
 
 impl Loads {
-    pub fn of<'a>(jobs: impl Iterator<Item = &'a ScheduledJob>) -> Self {
-        let mut loads = Self::default();
+    pub fn of<'a>(jobs: impl Iterator<Item = &'a ScheduledJob> + Clone, cores: u64) -> Self {
+        let is_crowded = jobs.clone().count() as u64 > cores.max(super::FEW_JOBS as u64);
+        let mut loads = Self { is_crowded, ..Self::default() };
         for run in jobs {
             for (site, _) in run.present() {
                 loads.add(run, site, run.ledger.share(site).without(&run.ledger.kept()).count());
@@ -62,6 +72,10 @@ impl Loads {
 }
 
 impl ScheduledJob {
+    pub(super) fn is_at_one_site(&self) -> bool {
+        matches!(self.reach, Reach::OneSite { .. })
+    }
+
     pub(super) fn is_known_at(&self, site: Site) -> bool {
         match &self.reach {
             Reach::OneSite { told, .. } => {
@@ -92,6 +106,11 @@ impl ScheduledJob {
             }
             Reach::OneSite { site, since, told } => {
                 let is_in_touch = told.iter().all(|site| site_cores.contains_key(site));
+                let patience = match (loads.is_crowded, self.ledger.unstarted().is_empty()) {
+                    (true, true) => LONG_WAIT,
+                    (true, false) => patience.max(DEFAULT_WAIT),
+                    (false, _) => patience,
+                };
                 if now - *since > patience || !is_in_touch || self.has_trouble_at(*site) {
                     self.reach = Reach::Planned;
                 }
@@ -114,8 +133,9 @@ impl ScheduledJob {
         inputs.map(|stretch| stretch.site).chain(files)
     }
 
-    fn is_small(&self) -> bool {
+    fn is_small(&self, is_crowded: bool) -> bool {
         let paces = self.earlier.iter().flat_map(|earlier| earlier.paces.values());
+        let quickest = paces.map(|pace| pace.mean).min();
         !self.learning
             && !self.spec.is_lease
             && self.work.survey.bytes() <= MOST_INPUT_BYTES
@@ -123,7 +143,7 @@ impl ScheduledJob {
             && self.spec.parent.is_none()
             && self.work.acceptance.verify.is_none()
             && self.work.needs.nodes.get() == 1
-            && paces.map(|pace| pace.mean).min().is_none_or(|quickest| quickest < SLOW_ROUND)
+            && (is_crowded || quickest.is_none_or(|quickest| quickest < SLOW_ROUND))
     }
 
     /// Of the sites that could start all its chunks at once, the nearest that has room. If none has,
@@ -135,7 +155,8 @@ impl ScheduledJob {
         loads: &mut Loads,
     ) -> Option<Site> {
         let is_served = self.serving_sites().all(|site| site_cores.contains_key(&site));
-        let home = self.sources.first().filter(|_| is_served && self.is_small())?.site;
+        let is_small = self.is_small(loads.is_crowded);
+        let home = self.sources.first().filter(|_| is_served && is_small)?.site;
         let round_trips =
             loads.round_trips.entry(home).or_insert_with(|| view.network.round_trips(home));
         let needs = &self.work.needs;
@@ -147,8 +168,8 @@ impl ScheduledJob {
             let is_fit =
                 chunks <= slots && needs.allows_site(site) && !view.draining.contains(&site);
             let load = is_fit.then(|| loads.of_sites.get(&site).copied().unwrap_or_default())?;
-            let rounds = (load.all + chunks > slots).then(|| load.small / slots);
-            Some((rounds, *round_trips.get(&site)?, site))
+            let wait = (load.all + chunks > slots).then(|| load.small * STEPS_A_ROUND / slots);
+            Some((wait, *round_trips.get(&site)?, site))
         };
         site_cores.iter().filter_map(rank).min().map(|(_, _, site)| site)
     }

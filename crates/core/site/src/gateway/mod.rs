@@ -47,6 +47,9 @@ pub const TICK: Duration = Duration::from_millis(50);
 /// Bounds a report. Cached chunks that it leaves out are still used if they are assigned here.
 const MOST_CACHED_RANGES: usize = 512;
 
+/// With no more jobs than this, every report is whole.
+const FEW_JOBS: usize = 4;
+
 /// A gateway's state machine.
 pub struct Gateway {
     site: SiteContext,
@@ -165,6 +168,8 @@ impl Gateway {
 
     pub fn handle(&mut self, now: Time, mut event: Event) {
         self.site.now = now;
+        // The jobs whose news should not wait for the next whole report.
+        let mut urgent = BTreeSet::new();
         match &mut event {
             Event::Tick(network) => {
                 self.site.network = network.clone();
@@ -207,7 +212,7 @@ impl Gateway {
             }
             Event::Cached { job, chunks } => {
                 let is_first = self.site.cached.insert(*job, std::mem::take(chunks)).is_none();
-                self.next_report = if is_first { now } else { self.next_report };
+                urgent.extend(is_first.then_some(*job));
             }
             Event::Fetched { job, chunk, outcome } => {
                 self.site.stripes.fetched(*job, *chunk, outcome.is_ok());
@@ -225,11 +230,15 @@ impl Gateway {
         }
         // A job's end waits for the report that counts its last chunks, so a report goes out with
         // each upload.
-        let uploading =
-            self.site.effects.iter().any(|effect| matches!(effect, Effect::Upload { .. }));
+        urgent.extend(self.site.effects.iter().filter_map(|effect| match effect {
+            Effect::Upload { job, .. } => Some(*job),
+            _ => None,
+        }));
         let early = if self.site.has_news { ROUND.saturating_sub(TICK) } else { Duration::ZERO };
-        if uploading || now + early >= self.next_report {
-            self.report();
+        if now + early >= self.next_report {
+            self.report(None);
+        } else if !urgent.is_empty() {
+            self.report((self.site.cached.len() > FEW_JOBS).then_some(&urgent));
         }
     }
 
@@ -278,16 +287,20 @@ impl Gateway {
         self.emit_for_gangs(effects);
     }
 
-    fn report(&mut self) {
+    /// On `only` these jobs, or on all.
+    fn report(&mut self, only: Option<&BTreeSet<JobId>>) {
         let Some(scheduler) = self.scheduler else { return };
-        (self.next_report, self.site.has_news) = (self.site.now + ROUND, false);
+        if only.is_none() {
+            (self.next_report, self.site.has_news) = (self.site.now + ROUND, false);
+        }
         let mut report =
             Report { serial: self.applied, disk_bytes: self.site.disk_bytes, ..Report::default() };
+        report.is_partial = only.is_some();
         report.policy_edition = self.own_terms.edition;
         report.ranks = self.ranks.iter().map(|(_, job)| (job.job, (job.user, job.holds))).collect();
         report.gangs.gangs = self.site_agent.report();
         if let Some(leader) = &mut self.leader {
-            leader.report(&self.site, &mut report);
+            leader.report(&self.site, &mut report, only);
         }
         // A job's first report decides its shares, so it waits to know what is cached.
         report.jobs.retain(|job, report| {

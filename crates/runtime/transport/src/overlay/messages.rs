@@ -44,7 +44,8 @@ impl Overlay {
     fn send_large(self: &Arc<Self>, to: Peer, message: Bytes) {
         let Ok(room) = self.large_messages.clone().try_acquire_many_owned(message.len() as u32)
         else {
-            return;
+            let bytes = message.len();
+            return tracing::warn!(%to, bytes, "dropped a large message, since too many are under way");
         };
         let Ok(mut stream) = self.open_on(to, LARGE_MESSAGE) else { return };
         self.spawn(async move {
@@ -54,7 +55,9 @@ impl Overlay {
                 // The receiver says nothing, and drops the stream when it has it all.
                 stream.read_u8().await
             };
-            let _ = timeout(LARGE_MESSAGE_TIMEOUT, deliver).await;
+            if timeout(LARGE_MESSAGE_TIMEOUT, deliver).await.is_err() {
+                tracing::warn!(%to, bytes = message.len(), "gave up a large message that was too slow");
+            }
             drop(room);
         });
     }
@@ -64,7 +67,10 @@ impl Overlay {
         let receive = async move {
             let bytes =
                 stream.read_u32_le().await.ok().filter(|&n| n as usize <= MAX_VALUE_BYTES)?;
-            let _room = overlay.large_messages.try_acquire_many(bytes).ok()?;
+            let Ok(_room) = overlay.large_messages.try_acquire_many(bytes) else {
+                tracing::warn!(%from, bytes, "dropped a large message, since too many are under way");
+                return None;
+            };
             let mut message = vec![0; bytes as usize];
             stream.read_exact(&mut message).await.ok()?;
             overlay.hand_over(Arrival::Message(from, message.into()));

@@ -5,7 +5,7 @@ use gridspan_model::{Extent, JobId, PartialId, codec};
 use gridspan_reduce::reducer;
 
 use super::*;
-use crate::replica::requests::{MOST_OPEN_JOBS_A_USER, STARTED_AT_ONCE};
+use crate::replica::requests::{MOST_OPEN_JOBS, MOST_OPEN_JOBS_A_USER, STARTED_AT_ONCE};
 
 fn with_queue(jobs: usize, accept: fn(Arc<JobSpec>) -> Command) -> Cluster {
     let mut cluster = Cluster::new();
@@ -31,7 +31,9 @@ fn a_burst_of_partials_is_announced_once_and_without_the_whole_queue() {
     replica.settle(cluster.now);
     let effects = std::iter::from_fn(|| replica.poll());
     let announced = Vec::from_iter(effects.filter_map(|effect| match effect {
-        Effect::Send(_, Message::Holdings(holdings)) => Some(holdings),
+        Effect::Send(_, Message::Holdings(holdings) | Message::ChangedHoldings(holdings)) => {
+            Some(holdings)
+        }
         _ => None,
     }));
     assert_eq!(announced.len(), 2, "one for each other replica");
@@ -50,6 +52,32 @@ fn a_user_with_the_most_open_jobs_is_refused_more_and_others_are_not() {
     for response in [again, cluster.call("bob", Request::Submit(others))] {
         assert!(matches!(response, Response::Job(_)), "{response:?}");
     }
+}
+
+#[test]
+fn a_full_consortium_refuses_all_but_a_newcomer_until_a_job_ends() {
+    let of_user = |name: &str, job: &str| {
+        Arc::new(JobSpec { owner: user(name), ..JobSpec::clone(&spec(job, |_| {})) })
+    };
+    let mut cluster = Cluster::new();
+    for number in 0..MOST_OPEN_JOBS {
+        let owner = ["ada", "bob", "eve"][number % 3];
+        let command = Command::Enqueue(of_user(owner, &format!("job{number}")));
+        while cluster.replicas[cluster.leader].log.propose(&command).is_none() {
+            cluster.run(TICK);
+        }
+    }
+    cluster.run(Duration::from_secs(1));
+    let response = cluster.call("ada", Request::Submit(of_user("ada", "more")));
+    assert!(matches!(&response, Response::Rejected(why) if why.contains("50000 open jobs")));
+    let response = cluster.call("ian", Request::Submit(of_user("ian", "first")));
+    assert!(matches!(response, Response::Job(_)), "{response:?}");
+
+    for job in ["job49995", "job49998"] {
+        cluster.call("ada", Request::Cancel(job.into()));
+    }
+    let response = cluster.call("ada", Request::Submit(of_user("ada", "more")));
+    assert!(matches!(response, Response::Job(_)), "{response:?}");
 }
 
 #[test]

@@ -205,13 +205,19 @@ impl Leader {
         if counts { self.node_table.count_unanswered() } else { 0 }
     }
 
-    pub fn report(&mut self, site: &SiteContext, report: &mut Report) {
+    pub fn report(
+        &mut self,
+        site: &SiteContext,
+        report: &mut Report,
+        only: Option<&BTreeSet<JobId>>,
+    ) {
         report.nodes = self.node_table.count() + self.count_late_nodes(site.now);
         if let Some(totals) = &self.totals {
             (report.cores, report.node_kinds) = (totals.cores, Some(totals.node_kinds.clone()));
             report.gangs.availability = Some(self.availability(site));
+            let is_wanted = |id: &JobId| !is_step(*id) && only.is_none_or(|only| only.contains(id));
             let jobs =
-                self.jobs.iter_mut().filter(|(id, job)| job.is_reviewed && !is_step(**id)).map(
+                self.jobs.iter_mut().filter(|(id, job)| job.is_reviewed && is_wanted(id)).map(
                     |(&id, job)| {
                         let leasable_slots = self.leases.leasable_slots(id);
                         (id, JobReport { leasable_slots, ..job.report(site.now) })
