@@ -110,11 +110,11 @@ pub fn generate(night: &Night, site: Site, part: Part, folder: &Path) -> Result<
     fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
     let mut files = Vec::new();
     if site == night.workload.model.at && part.index == 0 {
-        let whole = 0..night.workload.model.bytes();
-        files.push((Noise::model(night), whole, folder.join(MODEL_FILE)));
-        if night.workload.model.is_cropped() {
-            let boxes = night.workload.model.boxes(night.workload.survey.chunks());
-            fs::write(folder.join(BOXES_FILE), boxes).context("cannot write the boxes")?;
+        let model = night.workload.model_geometry();
+        files.push((Noise::model(night), 0..model.cells(), folder.join(MODEL_FILE)));
+        if model.is_cropped() {
+            fs::write(folder.join(BOXES_FILE), model.boxes_text())
+                .context("cannot write the boxes")?;
         }
     }
     for (share, (holder, chunks)) in night.workload.holdings().into_iter().enumerate() {

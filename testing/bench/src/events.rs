@@ -69,7 +69,7 @@ impl<'a> EventRunner<'a> {
     }
 
     fn fire_when_due(&self, progress: &mut Progress) -> Result<Vec<Firing>> {
-        let (events, chunks) = (&self.workload.events, self.workload.survey.chunks());
+        let (events, chunks) = (&self.workload.events, self.workload.survey.chunks_of_a_run());
         thread::scope(|scope| {
             let (mut threads, mut poller) = (Vec::from_iter(events.iter().map(|_| None)), None);
             for (handle, victims) in threads.iter_mut().zip(self.hit_before.clone()) {

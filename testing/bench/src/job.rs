@@ -70,17 +70,23 @@ impl Client<'_> {
             format!("--priority={priority}"),
             format!("--broadcast=model={}/{MODEL_FILE}", at(workload.model.at)),
             format!("--reduce=sum:{}", workload.image.dtype.as_str()),
-            format!("--cells={}", workload.image.cells()),
+            format!("--cells={}", workload.image_geometry().cells()),
         ]);
         let model = workload.model;
-        if model.is_cropped() {
-            words.push(format!("--crop=model=u8:{}:{}/{BOXES_FILE}", model.bytes(), at(model.at)));
+        if workload.model_geometry().is_cropped() {
+            let sides = workload.model_geometry().shape();
+            let shape = Vec::from_iter(sides.iter().map(u64::to_string)).join("x");
+            words.push(format!("--crop=model=u8:{shape}:{}/{BOXES_FILE}", at(model.at)));
+        }
+        if let Some(batch) = night.batch() {
+            let ranges = batch.ranges().map(|range| format!("{}-{}", range.start, range.end - 1));
+            words.push(format!("--chunks={}", Vec::from_iter(ranges).join(",")));
         }
         if model.edit.is_some() {
             words.push(format!("--incremental=bench-{}", night.seed));
             words.push(format!("--env={CHUNKS_VARIABLE}={}", workload.survey.chunks()));
         }
-        words.extend(arguments.writes_windows().then(|| "--windows".to_owned()));
+        words.extend(workload.image_geometry().is_cropped().then(|| "--windows".to_owned()));
         words.extend(["--".to_owned(), kernel()?.display().to_string()]);
         words.extend(arguments.to_words());
         self.call(&words).map(drop)

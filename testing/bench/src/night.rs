@@ -3,7 +3,7 @@
 use std::{fs, ops::Range, path::Path, str::FromStr};
 
 use anyhow::{Context, Result};
-use gridspan_model::{Site, workload::Workload};
+use gridspan_model::{ChunkSet, Site, workload::Workload};
 use gridspan_paced::Arguments;
 
 /// One run of a workload.
@@ -37,6 +37,11 @@ impl Night {
         [self.clone()].into_iter().chain(later)
     }
 
+    /// The chunks that this run computes, unless it computes all.
+    pub(crate) fn batch(&self) -> Option<ChunkSet> {
+        self.workload.survey.draw_batch(self.seed, self.run)
+    }
+
     /// Where these chunks lie in the survey.
     pub(crate) fn bytes_of(&self, chunks: Range<u64>) -> Range<u64> {
         let survey = &self.workload.survey;
@@ -60,8 +65,8 @@ impl Night {
     }
 
     pub(crate) fn kernel_arguments(&self, model: &str, records: Option<String>) -> Arguments {
-        let Workload { image, compute, .. } = &self.workload;
-        Arguments { model: model.to_owned(), image: *image, compute: compute.clone(), records }
+        let Workload { image, map, ref compute, .. } = self.workload;
+        Arguments { model: model.to_owned(), image, map, compute: compute.clone(), records }
     }
 }
 

@@ -4,7 +4,7 @@
 use std::{convert::Infallible, fmt, fs::File, ops::Range, os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use gridspan_model::workload::Dtype;
+use gridspan_model::workload::{Dtype, Windows};
 use gridspan_paced::{Cell, Key, blocks, fill, model_stretches};
 use multiversion::multiversion;
 use rayon::prelude::*;
@@ -14,6 +14,8 @@ use crate::{Night, Part, data::Noise};
 
 /// One block for each level of the tree fits in a core's cache.
 const BLOCK_CELLS: usize = 4096;
+/// The leaves are sifted once for so many cells, and what is left of them for each block.
+const SECTION_CELLS: usize = 256 * BLOCK_CELLS;
 /// A sixteenth is half of the least that a chunk adds to a cell, and far above any rounding.
 const TOLERANCES_IN_ONE: u8 = 16;
 
@@ -67,9 +69,10 @@ pub fn digest(path: &Path) -> Result<String> {
 pub fn check(night: &Night, result: &Path, part: Part, tolerance: Tolerance) -> Result<Verdict> {
     let (image, name) = (night.workload.image, result.display());
     let file = File::open(result).with_context(|| format!("cannot read {name}"))?;
-    let (found, due) = (file.metadata()?.len(), image.cells() * image.dtype.bytes());
+    let cells = night.workload.image_geometry().cells();
+    let (found, due) = (file.metadata()?.len(), cells * image.dtype.bytes());
     ensure!(found == due, "{name} has {found} bytes, and the result has {due}");
-    let cells = part.of(&(0..image.cells()));
+    let cells = part.of(&(0..cells));
     let reference = Reference::new(night, &cells);
     match image.dtype {
         Dtype::F32 => reference.compare::<f32>(&file, cells, tolerance),
@@ -80,26 +83,39 @@ pub fn check(night: &Night, result: &Path, part: Part, tolerance: Tolerance) -> 
 }
 
 struct Reference {
-    /// Both ends ascend.
-    windows: Vec<Range<u64>>,
-    /// Only for the chunks that add to the cells being checked.
-    keys: Vec<Option<Key>>,
+    /// The levels of the combine tree above its leaves.
+    levels: u32,
+    /// Only those that add to the cells being checked, in order.
+    leaves: Vec<Leaf>,
+}
+
+/// One chunk's output.
+#[derive(Clone, Copy)]
+struct Leaf {
+    /// Its place in the combine tree. In a batch, that is not the chunk's number.
+    index: usize,
+    windows: Windows,
+    key: Key,
 }
 
 impl Reference {
     fn new(night: &Night, cells: &Range<u64>) -> Self {
-        let chunks = night.workload.survey.chunks();
-        let windows = (0..chunks).map(|chunk| night.workload.image.window(chunk, chunks)).collect();
-        let mut reference = Self { windows, keys: Vec::new() };
-        let needed = reference.chunks_touching(cells);
-        let key = |chunk| needed.contains(&chunk).then(|| key(night, chunk as u64));
-        reference.keys = (0..chunks as usize).into_par_iter().map(key).collect();
-        reference
+        let image = night.workload.image_geometry();
+        let chunks = night.batch().unwrap_or((0..night.workload.survey.chunks()).into());
+        let chunks = Vec::from_iter(chunks.ranges().flatten());
+        let leaf = |(index, &chunk)| {
+            let windows = image.windows(chunk);
+            touches(windows, cells).then(|| Leaf { index, windows, key: key(night, chunk) })
+        };
+        Self {
+            levels: chunks.len().next_power_of_two().ilog2(),
+            leaves: chunks.par_iter().enumerate().filter_map(leaf).collect(),
+        }
     }
 
-    fn chunks_touching(&self, cells: &Range<u64>) -> Range<usize> {
-        self.windows.partition_point(|window| window.end <= cells.start)
-            ..self.windows.partition_point(|window| window.start < cells.end)
+    fn restricted_to(&self, cells: &Range<u64>) -> Self {
+        let leaves = self.leaves.iter().filter(|leaf| touches(leaf.windows, cells));
+        Self { levels: self.levels, leaves: leaves.copied().collect() }
     }
 
     fn compare<C: Sum>(
@@ -108,8 +124,8 @@ impl Reference {
         cells: Range<u64>,
         tolerance: Tolerance,
     ) -> Result<Verdict> {
-        let levels = self.windows.len().next_power_of_two().ilog2();
-        let compare_block = |scratch: &mut Vec<C>, block: Range<u64>| {
+        let levels = self.levels;
+        let compare_block = |section: &Self, scratch: &mut Vec<C>, block: Range<u64>| {
             let length = (block.end - block.start) as usize;
             scratch.resize(length * (levels as usize + 2), C::NOTHING);
             let (found, due) = scratch.split_at_mut(length);
@@ -117,7 +133,7 @@ impl Reference {
                 bytemuck::cast_slice_mut(found),
                 block.start * size_of::<C>() as u64,
             )?;
-            if !self.entry(levels, 0, &block, &self.chunks_touching(&block), due) {
+            if !entry(levels, &section.restricted_to(&block).leaves, &block, due) {
                 due.fill(C::NOTHING);
             }
             let pairs = block.clone().zip(found.iter().zip(due.iter()));
@@ -126,58 +142,70 @@ impl Reference {
             let wrong_cells = u64::from(first_wrong_cell.is_some()) + wrong.count() as u64;
             Ok(Verdict { cells: length as u64, wrong_cells, first_wrong_cell })
         };
-        let blocks = Vec::from_iter(blocks(cells, BLOCK_CELLS)).into_par_iter();
-        blocks.map_init(Vec::new, compare_block).try_reduce(Verdict::default, |a, b| Ok(a.then(b)))
+        let compare_section = |cells: Range<u64>| {
+            let section = self.restricted_to(&cells);
+            let blocks = Vec::from_iter(blocks(cells, BLOCK_CELLS)).into_par_iter();
+            let verdicts =
+                blocks.map_init(Vec::new, |scratch, block| compare_block(&section, scratch, block));
+            verdicts.try_reduce(Verdict::default, |a, b| Ok(a.then(b)))
+        };
+        let sections = Vec::from_iter(blocks(cells, SECTION_CELLS)).into_par_iter();
+        sections.map(compare_section).try_reduce(Verdict::default, |a, b| Ok(a.then(b)))
     }
+}
 
-    /// Puts entry `index` of `level` at the front of `stack`, and uses the rest of it as scratch.
-    /// False if none of the entry's chunks is among those `touching` the block.
-    fn entry<C: Sum>(
-        &self,
-        level: u32,
-        index: usize,
-        block: &Range<u64>,
-        touching: &Range<usize>,
-        stack: &mut [C],
-    ) -> bool {
-        if touching.end.min((index + 1) << level) <= touching.start.max(index << level) {
-            return false;
-        }
-        let length = (block.end - block.start) as usize;
-        if level == 0 {
-            self.leaf(index, block, &mut stack[..length]);
-        } else if self.entry(level - 1, 2 * index, block, touching, stack) {
+fn touches(windows: Windows, cells: &Range<u64>) -> bool {
+    let span = windows.span();
+    span.start < cells.end
+        && cells.start < span.end
+        && windows.within(cells.clone()).next().is_some()
+}
+
+/// Puts an entry of `level` at the front of `stack`, and uses the rest of it as scratch. `leaves`
+/// are those below the entry that touch the block. False if there are none.
+fn entry<C: Sum>(level: u32, leaves: &[Leaf], block: &Range<u64>, stack: &mut [C]) -> bool {
+    let length = (block.end - block.start) as usize;
+    if let [leaf] = leaves {
+        leaf.write(block, &mut stack[..length]);
+    } else if !leaves.is_empty() {
+        let middle = leaves.partition_point(|leaf| leaf.index >> (level - 1) & 1 == 0);
+        let (earlier, later) = leaves.split_at(middle);
+        if entry(level - 1, earlier, block, stack) {
             let (left, right) = stack.split_at_mut(length);
-            if self.entry(level - 1, 2 * index + 1, block, touching, right) {
+            if entry(level - 1, later, block, right) {
                 add(left, right);
             }
         } else {
-            self.entry(level - 1, 2 * index + 1, block, touching, stack);
+            entry(level - 1, later, block, stack);
         }
-        true
     }
+    !leaves.is_empty()
+}
 
-    fn leaf<C: Sum>(&self, chunk: usize, block: &Range<u64>, cells: &mut [C]) {
-        let window = &self.windows[chunk];
-        let (first, end) = (window.start.max(block.start), window.end.min(block.end));
-        let written = (first - block.start) as usize..(end - block.start) as usize;
-        cells[..written.start].fill(C::NOTHING);
-        cells[written.end..].fill(C::NOTHING);
-        fill(self.keys[chunk].expect("it touches these cells"), first, &mut cells[written]);
+impl Leaf {
+    fn write<C: Sum>(&self, block: &Range<u64>, cells: &mut [C]) {
+        let mut written = 0;
+        for window in self.windows.within(block.clone()) {
+            let own = (window.start - block.start) as usize..(window.end - block.start) as usize;
+            cells[written..own.start].fill(C::NOTHING);
+            written = own.end;
+            fill(self.key, window.start, &mut cells[own]);
+        }
+        cells[written..].fill(C::NOTHING);
     }
 }
 
 fn key(night: &Night, chunk: u64) -> Key {
-    let (chunks, model) = (night.workload.survey.chunks(), night.workload.model);
-    let window = model.window(chunk, chunks);
+    let (chunks, model) = (night.workload.survey.chunks(), night.workload.model_geometry());
+    let windows = model.windows(chunk);
     let mut hash = Xxh3::new();
     let mut take = |_, bytes: &[u8]| {
         hash.update(bytes);
         Ok::<_, Infallible>(())
     };
     let Ok(()) = Noise::survey(night).read(night.bytes_of(chunk..chunk + 1), &mut take);
-    for stretch in model_stretches(chunk, chunks, window.end - window.start, model.is_cropped()) {
-        let stretch = window.start + stretch.start..window.start + stretch.end;
+    let stretches = model_stretches(chunk, chunks, windows.cells(), model.is_cropped());
+    for stretch in stretches.flat_map(|stretch| windows.in_array(stretch)) {
         let Ok(()) = Noise::model(night).read(stretch, &mut take);
     }
     Key::new(hash.digest(), chunk)

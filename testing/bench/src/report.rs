@@ -164,7 +164,7 @@ impl Report {
             hosts: options.hosts,
             lab: lab.folder().root().to_owned(),
             lab_in_memory: is_in_memory(lab.folder().root()),
-            chunks: night.workload.survey.chunks(),
+            chunks: night.workload.survey.chunks_of_a_run(),
             chunks_computed_twice: (records.len() - seen.progress.computed.len()) as u64,
             node_utilisation: busy_s(&records) / (slots * makespan_s),
             kernel_time_over_cost: busy_s(&records)

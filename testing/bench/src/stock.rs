@@ -33,7 +33,9 @@ pub(crate) fn can_run(workload: &Workload) -> Result<()> {
         workload.topology.links.len() == sites * (sites - 1) / 2,
         "the stock MPI needs a link between every two sites"
     );
-    ensure!(!workload.model.is_cropped(), "the stock MPI's program reads the whole model");
+    let is_cropped = workload.model_geometry().is_cropped();
+    ensure!(!is_cropped, "the stock MPI's program reads the whole model");
+    ensure!(workload.survey.batch.is_none(), "the stock MPI's program computes the whole survey");
     let of_links =
         |action: &Action| matches!(action, Action::Link { .. } | Action::Partition { .. });
     ensure!(

@@ -35,9 +35,11 @@ pub fn random_league(seed: u64) -> Workload {
             at,
             compressible: false,
             staged: false,
+            batch: None,
         },
         model: Model { gb, at: weights[0].0, aperture: 0.01, edit: None },
         image: Image { gb, dtype: Dtype::F32, aperture },
+        map: None,
         compute: Compute {
             node_seconds_per_gb,
             spread: rounded(random.random_range(0.1..0.5)),

@@ -62,18 +62,18 @@ pub fn rough_floor(workload: &Workload) -> Result<Floor, Error> {
 }
 
 fn solve_floor(workload: &Workload) -> Result<Floor, Error> {
-    search(&Schedules::of_first_run(workload, Routes::Relayed)?)
+    search(&Schedules::of_first_run(&one_run(workload), Routes::Relayed)?)
 }
 
 /// If the survey could only travel over direct links from its holders.
 pub fn floor_without_relays(workload: &Workload) -> Result<Floor, Error> {
-    search(&Schedules::of_first_run(workload, Routes::Direct)?)
+    search(&Schedules::of_first_run(&one_run(workload), Routes::Direct)?)
 }
 
 /// The floor of a later run, for which the survey already lies wherever it is wanted. After an
 /// edit of the model, it computes only the chunks that read the edited stretch.
 pub fn warm_floor(workload: &Workload) -> Result<Floor, Error> {
-    let mut edited = workload.clone();
+    let mut edited = one_run(workload);
     let Model { edit, aperture, .. } = workload.model;
     if let Some(edit) = edit.filter(|_| aperture < 1.0) {
         let (first, last) = ((edit.from - aperture) / (1.0 - aperture), edit.to / (1.0 - aperture));
@@ -82,6 +82,11 @@ pub fn warm_floor(workload: &Workload) -> Result<Floor, Error> {
         edited.model.gb = 0.0;
     }
     search(&Schedules::new(&edited, Routes::Free, &[])?)
+}
+
+/// A random batch is taken to have its even share of each holder's chunks and each hot stretch.
+fn one_run(workload: &Workload) -> Workload {
+    Workload { survey: workload.survey.part_of_a_run(), ..workload.clone() }
 }
 
 fn search(schedules: &Schedules) -> Result<Floor, Error> {

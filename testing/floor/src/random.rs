@@ -104,6 +104,7 @@ fn job(topology: Topology, random: &mut impl Rng) -> Workload {
             at,
             compressible: false,
             staged: false,
+            batch: None,
         },
         model: Model {
             gb: rounded(random.random_range(0.5..2.0)),
@@ -116,6 +117,7 @@ fn job(topology: Topology, random: &mut impl Rng) -> Workload {
             dtype: *Dtype::ALL.choose(random).expect("not empty"),
             aperture: f64::from(random.random_range(5..=30)) / 1000.0,
         },
+        map: None,
         compute: Compute {
             node_seconds_per_gb: random.random_range(6000..=12_000).into(),
             spread: rounded(random.random_range(0.0..0.5)),

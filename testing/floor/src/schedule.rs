@@ -74,7 +74,10 @@ impl<'a> Schedules<'a> {
             supply.values_mut().for_each(|gb| *gb = (*gb / chunk_gb + 1e-6).floor() * chunk_gb);
         }
         let timeline = Timeline::new(events);
-        let (sliding_gb, margins) = (model.gb * (1.0 - model.aperture), BTreeMap::new());
+        // A site whose shots lie closest together needs the least of the model for each of them.
+        let density = workload.map.map_or(1.0, |map| map.peak_density());
+        let sliding_gb = model.gb * (1.0 - workload.model_geometry().least_aperture()) / density;
+        let margins = BTreeMap::new();
         let mut this = Self {
             workload,
             timeline,
@@ -93,7 +96,7 @@ impl<'a> Schedules<'a> {
 
     fn idle_margins(&self, site: Site) -> Result<(f64, f64), Error> {
         let Workload { topology, model, image, .. } = self.workload;
-        let window_gb = model.gb * model.aperture;
+        let window_gb = model.gb * self.workload.model_geometry().least_aperture();
         if window_gb == 0.0 && image.gb == 0.0 {
             return Ok((0.0, 0.0));
         }
@@ -103,7 +106,7 @@ impl<'a> Schedules<'a> {
         for other in topology.sites.iter().filter(|other| other.name != site) {
             widest = widest.max(self.max_flow(site, other.name)?);
         }
-        Ok((first, image.gb * image.aperture / widest))
+        Ok((first, image.gb * self.workload.image_geometry().least_aperture() / widest))
     }
 
     /// GB a second over all routes, with each link at its best.
@@ -250,8 +253,9 @@ impl<'a> Schedules<'a> {
 
 /// Whether the floor counts whole chunks.
 pub(crate) fn has_equal_chunks(workload: &Workload) -> bool {
-    let Workload { compute, model, events, .. } = workload;
-    compute.spread == 0.0 && compute.hot.is_empty() && events.is_empty() && model.aperture == 1.0
+    let Workload { compute, events, .. } = workload;
+    let is_cropped = workload.model_geometry().is_cropped();
+    compute.spread == 0.0 && compute.hot.is_empty() && events.is_empty() && !is_cropped
 }
 
 fn supply(workload: &Workload) -> (Vec<f64>, BTreeMap<Stock, f64>) {

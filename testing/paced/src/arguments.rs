@@ -1,13 +1,14 @@
 //! The kernel's command line:
-//! `MODEL DTYPE IMAGE_GB APERTURE SECONDS_PER_GB SPREAD RECORDS [FROM TO FACTOR]…`
+//! `MODEL DTYPE IMAGE_GB APERTURE|MAP SECONDS_PER_GB SPREAD RECORDS [FROM TO FACTOR]…`
 
-use gridspan_model::workload::{Compute, Dtype, Hot, Image};
+use gridspan_model::workload::{Compute, Dtype, Hot, Image, Map};
 
 /// The kernel's arguments.
 #[derive(Debug, PartialEq)]
 pub struct Arguments {
     pub model: String,
     pub image: Image,
+    pub map: Option<Map>,
     pub compute: Compute,
     /// The file to which each finished chunk adds a [`crate::Record`].
     pub records: Option<String>,
@@ -16,16 +17,12 @@ pub struct Arguments {
 const NO_RECORDS: &str = "-";
 
 impl Arguments {
-    /// Otherwise the kernel writes a whole array.
-    pub fn writes_windows(&self) -> bool {
-        self.image.aperture < 1.0
-    }
-
     pub fn to_words(&self) -> Vec<String> {
-        let Self { model, image, compute, records } = self;
-        let numbers = [image.gb, image.aperture, compute.node_seconds_per_gb, compute.spread];
+        let Self { model, image, map, compute, records } = self;
+        let boxes = map.map_or(image.aperture.to_string(), |map| map.to_string());
+        let numbers = [compute.node_seconds_per_gb, compute.spread];
         let hot = compute.hot.iter().flat_map(|hot| [hot.from, hot.to, hot.factor]);
-        [model.clone(), image.dtype.as_str().to_owned()]
+        [model.clone(), image.dtype.as_str().to_owned(), image.gb.to_string(), boxes]
             .into_iter()
             .chain(numbers.map(|number| number.to_string()))
             .chain([records.as_deref().unwrap_or(NO_RECORDS).to_owned()])
@@ -38,7 +35,7 @@ impl Arguments {
     }
 
     fn from_words(words: &[String]) -> Option<Self> {
-        let [model, dtype, gb, aperture, per_gb, spread, records, hot @ ..] = words else {
+        let [model, dtype, gb, boxes, per_gb, spread, records, hot @ ..] = words else {
             return None;
         };
         let number = |word: &String| word.parse().ok();
@@ -47,9 +44,14 @@ impl Arguments {
             let [from, to, factor] = words else { return None };
             Some(Hot { from: number(from)?, to: number(to)?, factor: number(factor)? })
         });
+        let (aperture, map) = match number(boxes) {
+            Some(aperture) => (aperture, None),
+            None => (1.0, Some(Map::parse(boxes).ok()?)),
+        };
         Some(Self {
             model: model.clone(),
-            image: Image { gb: number(gb)?, dtype, aperture: number(aperture)? },
+            image: Image { gb: number(gb)?, dtype, aperture },
+            map,
             compute: Compute {
                 node_seconds_per_gb: number(per_gb)?,
                 spread: number(spread)?,

@@ -1,4 +1,4 @@
-//! The benchmark's kernel. It reads every byte of its chunk, derives its window from those bytes and
+//! The benchmark's kernel. It reads every byte of its chunk, derives its windows from those bytes and
 //! from the model, and sleeps out the chunk's cost. To Gridspan it is an ordinary program.
 
 mod arguments;
@@ -10,7 +10,7 @@ use std::{
     env,
     error::Error,
     fs::File,
-    io::{self, Read, Write},
+    io::{self, BufWriter, Read, Write},
     ops::Range,
     os::{fd::AsFd, unix::fs::FileExt},
     str::FromStr,
@@ -18,7 +18,7 @@ use std::{
 
 pub use arguments::Arguments;
 pub use cells::{Cell, Key, fill, model_stretches};
-use gridspan_model::workload::Dtype;
+use gridspan_model::workload::{Dtype, Geometry};
 use pace::Pace;
 pub use record::{Record, SITE_PLACEHOLDER, now_s};
 use xxhash_rust::xxh3::Xxh3;
@@ -36,18 +36,13 @@ pub fn run() -> Result<(), Box<dyn Error>> {
     let chunks = variable("GRIDSPAN_CHUNKS").or_else(|_| variable(CHUNKS_VARIABLE))?;
     let (key, draw, bytes) = read_inputs(&arguments.model, chunk, chunks)?;
 
-    let mut output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    let window = arguments.image.window(chunk, chunks);
-    if arguments.writes_windows() {
-        output.write_all(
-            [window.start, window.end - window.start].map(u64::to_le_bytes).as_flattened(),
-        )?;
-    }
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let image = arguments.image.geometry(arguments.map, chunks);
     match arguments.image.dtype {
-        Dtype::F32 => write_cells::<f32>(key, window, output),
-        Dtype::F64 => write_cells::<f64>(key, window, output),
-        Dtype::I32 => write_cells::<i32>(key, window, output),
-        Dtype::I64 => write_cells::<i64>(key, window, output),
+        Dtype::F32 => write_cells::<f32>(key, image, chunk, output),
+        Dtype::F64 => write_cells::<f64>(key, image, chunk, output),
+        Dtype::I32 => write_cells::<i32>(key, image, chunk, output),
+        Dtype::I64 => write_cells::<i64>(key, image, chunk, output),
     }?;
 
     let speed = variable("GRIDSPAN_LAB_SPEED").unwrap_or(1.0);
@@ -84,14 +79,22 @@ fn read_inputs(model: &str, chunk: u64, chunks: u64) -> io::Result<(Key, f64, u6
     Ok((Key::new(hash.digest(), chunk), draw, bytes))
 }
 
-fn write_cells<C: Cell>(key: Key, window: Range<u64>, mut output: File) -> io::Result<()> {
+fn write_cells<C: Cell>(key: Key, image: Geometry, chunk: u64, output: File) -> io::Result<()> {
+    // Short windows share a system call, and whole blocks pass by the buffer.
+    let mut output = BufWriter::with_capacity(BLOCK_BYTES, output);
     let mut block = vec![C::NOTHING; BLOCK_BYTES / size_of::<C>()];
-    for part in blocks(window, block.len()) {
-        let block = &mut block[..(part.end - part.start) as usize];
-        fill(key, part.start, block);
-        output.write_all(bytemuck::cast_slice(block))?;
+    for window in image.windows(chunk).all() {
+        if image.is_cropped() {
+            let header = [window.start, window.end - window.start];
+            output.write_all(header.map(u64::to_le_bytes).as_flattened())?;
+        }
+        for part in blocks(window, block.len()) {
+            let block = &mut block[..(part.end - part.start) as usize];
+            fill(key, part.start, block);
+            output.write_all(bytemuck::cast_slice(block))?;
+        }
     }
-    Ok(())
+    output.flush()
 }
 
 /// Cuts `range` into parts of `size`, the last one shorter.

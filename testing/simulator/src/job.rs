@@ -6,7 +6,7 @@ use gridspan_model::{
     Chunk, ChunkSet, Digest, Extent, InputDigest, PartialId, Site, Tree,
     job::*,
     tiles::{PartialDigest, ResultTiles},
-    workload::{Compute, Image, Model},
+    workload::{Compute, Geometry, Image, Map},
 };
 use gridspan_protocol::message::CombineFault;
 
@@ -18,6 +18,8 @@ pub struct SimulatedJob {
     pub priority: i8,
     pub work: Arc<Divisible>,
     pub compute: Compute,
+    /// What each chunk reads of a cropped model.
+    pub crop: Option<Geometry>,
     pub outputs: Outputs,
     /// Its kernel fails on these chunks, everywhere.
     pub doomed: BTreeSet<Chunk>,
@@ -28,13 +30,17 @@ pub enum Outputs {
     /// Real values, each of whose cells stands for this many bytes on links and disks.
     Exact { job: gridspan_checkers::CheckedJob, cell_bytes: u64 },
     /// Sizes alone, which is all that a night's speed depends on.
-    Sized(Image),
+    Sized(Image, Option<Map>),
 }
 
-/// The contents of a file. Outputs of neighbouring chunks touch or overlap, so one stretch will do.
+/// The contents of a file.
 #[derive(Clone)]
 pub struct Partial {
+    /// From the first to the last.
     pub cells: Range<u64>,
+    /// The places of the map that it has written. Without a map it has all its `cells`, since the
+    /// outputs of neighbouring chunks touch or overlap.
+    pub places: Option<Rc<ChunkSet>>,
     /// Eight for each cell, or none at all.
     pub values: Rc<[u8]>,
     /// Whether it would pass its checksum.
@@ -90,17 +96,30 @@ pub fn describe(
     })
 }
 
-/// Lets each chunk read only its window of the job's model, of which `model` gives the aperture.
-pub fn crop(work: &mut Divisible, model: Model) {
-    let (chunks, array) = (work.chunks(), work.files[0].clone());
-    let tiling = Tiling::new(1, vec![array.origin.bytes()]);
-    let model = Model { gb: tiling.bytes() as f64 / 1e9, ..model };
-    let boxes = Boxes::parse(model.boxes(chunks).as_bytes(), &tiling.shape, chunks);
-    let crop = Crop::new(array.name, tiling, &boxes.expect("they fit"), &(0..chunks).into());
-    // The list of boxes is too small to matter. Its stamp is the windows' length, which says it all.
+/// Some of a survey's chunks, as `--chunks` gives them. Their own manifest is too long to ride in the
+/// description, which is the simulator's only way to the sites. So they have the whole survey's,
+/// under their own digest.
+pub fn batch_of(whole: &Survey, chosen: &ChunkSet) -> Survey {
+    let bytes = whole.manifest.inline.as_ref().expect("a simulated survey has few files");
+    let (listing, selection) = whole.manifest.parse(bytes).expect("it is sound");
+    let (batch, _) =
+        Survey::choosing(&listing, &selection, Some(chosen)).expect("it has these chunks");
+    let mut manifest = whole.manifest.clone();
+    manifest.blob.digest = batch.manifest.blob.digest;
+    Survey { manifest, ..batch }
+}
+
+/// Lets each chunk read only its box of the job's model.
+pub fn crop(work: &mut Divisible, model: Geometry) {
+    let array = work.files[0].clone();
+    let tiling = Tiling::new(1, model.shape());
+    let text = model.boxes_text();
+    let boxes = Boxes::parse(text.as_bytes(), &tiling.shape, work.survey.input_chunks());
+    let chosen = work.survey.numbers_of(&(0..work.chunks()).into());
+    let crop = Crop::new(array.name, tiling, &boxes.expect("they fit"), &chosen);
+    // The list of boxes is too small to matter. Its stamp changes when they do.
     let Origin::Exported(file) = array.origin else { panic!("simulated jobs upload nothing") };
-    let window = model.window(0, chunks);
-    let list = SiteFile { bytes: 1, stamp: window.end, ..file };
+    let list = SiteFile { bytes: 1, stamp: model.windows(0).cells(), ..file };
     work.files.push(NamedFile::new(Crop::boxes_file(&crop.name), Origin::Exported(list)));
     work.crops.push(crop);
 }
@@ -125,32 +144,43 @@ impl SimulatedJob {
     /// On a reference node. The same wherever and however often the chunk is computed, and
     /// for jobs whose names differ only after a slash.
     pub fn seconds(&self, chunk: Chunk) -> f64 {
+        let (chunk, chunks) = (self.work.survey.number_of(chunk), self.work.survey.input_chunks());
         let survey = self.name.split('/').next().unwrap_or_default();
         let hash =
             blake3::Hasher::new().update(survey.as_bytes()).update(&chunk.to_le_bytes()).finalize();
         let draw = f64::from(u32::from_le_bytes(hash.as_bytes().as_chunks().0[0])) / 2f64.powi(32);
-        self.compute.seconds(chunk, self.work.chunks(), self.work.mean_chunk_bytes(), draw)
+        self.compute.seconds(chunk, chunks, self.work.mean_chunk_bytes(), draw)
     }
 
-    /// The bytes of a cropped model that the chunk reads.
-    pub fn window(&self, chunk: Chunk) -> Option<Range<u64>> {
-        let [array, NamedFile { origin: Origin::Exported(list), .. }] = &self.work.files[..] else {
-            return None;
-        };
-        let bytes = array.origin.bytes() as f64;
-        let model = Model {
-            gb: bytes / 1e9,
-            at: list.site,
-            aperture: list.stamp as f64 / bytes,
-            edit: None,
-        };
-        Some(model.window(chunk, self.work.chunks()))
+    /// The box of a cropped model that the chunk reads.
+    pub fn region(&self, chunk: Chunk) -> Option<Vec<Range<u64>>> {
+        Some(self.crop?.region(self.work.survey.number_of(chunk)))
+    }
+
+    /// The image, if it lies on a map.
+    fn mapped_image(&self) -> Option<Geometry> {
+        let Outputs::Sized(image, map @ Some(_)) = self.outputs else { return None };
+        Some(image.geometry(map, self.work.survey.input_chunks()))
+    }
+
+    /// The stretches of these cells that a partial has written.
+    pub fn written(&self, partial: &Partial, cells: Range<u64>) -> Vec<Range<u64>> {
+        let cells = cells.start.max(partial.cells.start)..cells.end.min(partial.cells.end);
+        match self.mapped_image().zip(partial.places.as_ref()) {
+            _ if cells.is_empty() => Vec::new(),
+            Some((image, places)) => image.cells_of(places, cells),
+            None => vec![cells],
+        }
     }
 
     /// `run` differs each time that a chunk is computed.
     pub fn leaf(&self, chunk: Chunk, run: u64) -> Partial {
+        let number = self.work.survey.number_of(chunk);
         let (cells, values) = match &self.outputs {
-            Outputs::Sized(image) => (image.window(chunk, self.work.chunks()), Rc::default()),
+            Outputs::Sized(image, map) => {
+                let image = image.geometry(*map, self.work.survey.input_chunks());
+                (image.windows(number).span(), Rc::default())
+            }
             Outputs::Exact { job, .. } => {
                 let window = &job.outputs[chunk as usize];
                 let cells = window.first as u64..(window.first + window.bits.len()) as u64;
@@ -158,7 +188,9 @@ impl SimulatedJob {
                 (cells, window.bits.iter().flat_map(|bits| (bits ^ wobble).to_le_bytes()).collect())
             }
         };
-        Partial { cells, values, sound: true, inputs: InputDigest::of(chunk, self.input(chunk)) }
+        let places = self.mapped_image().map(|image| Rc::new(image.places(number)));
+        let inputs = InputDigest::of(chunk, self.input(chunk));
+        Partial { cells, places, values, sound: true, inputs }
     }
 
     /// The hash of a chunk's input, for which its output stands.
@@ -176,13 +208,17 @@ impl SimulatedJob {
     pub fn cell_bytes(&self) -> u64 {
         match &self.outputs {
             Outputs::Exact { cell_bytes, .. } => *cell_bytes,
-            Outputs::Sized(image) => image.dtype.bytes(),
+            Outputs::Sized(image, _) => image.dtype.bytes(),
         }
     }
 
     pub fn extent(&self, partial: &Partial) -> Extent {
         let cells = partial.cells.clone();
-        Extent { bytes: (cells.end - cells.start) * self.cell_bytes(), cells, ..Extent::default() }
+        let count = match self.mapped_image().zip(partial.places.as_ref()) {
+            Some((image, places)) => places.count() * image.place_cells(),
+            None => cells.end - cells.start,
+        };
+        Extent { bytes: count * self.cell_bytes(), cells, ..Extent::default() }
     }
 
     /// As a replica knows it: with its digests and its tiles.
@@ -191,8 +227,11 @@ impl SimulatedJob {
             Extent { digest: partial.digest(id), inputs: partial.inputs, ..self.extent(partial) };
         if let Some(sections) = self.work.output.sections() {
             let described = |cell| sections.cell_at(cell * self.saved_cell_bytes());
-            let cells = described(partial.cells.start)..described(partial.cells.end);
-            extent.tiles = ResultTiles::new(sections).touched_by(&cells).collect();
+            let written = self.written(partial, partial.cells.clone()).into_iter();
+            let written =
+                Vec::from_iter(written.map(|cells| described(cells.start)..described(cells.end)));
+            let tiles = ResultTiles::new(sections);
+            extent.tiles = written.iter().flat_map(|cells| tiles.touched_by(cells)).collect();
         }
         extent
     }
@@ -232,7 +271,7 @@ impl SimulatedJob {
         let blank = || {
             let Outputs::Exact { job, .. } = &self.outputs else { unreachable!("no night skips") };
             let (cells, values) = (0..job.cells as u64, vec![0; 8 * job.cells].into());
-            Partial { cells, values, sound: true, inputs: InputDigest::default() }
+            Partial { cells, places: None, values, sound: true, inputs: InputDigest::default() }
         };
         Ok(match folded {
             Some(whole) if left_out.is_empty() => whole,
@@ -245,8 +284,10 @@ impl SimulatedJob {
     fn add(&self, left: &Partial, right: &Partial) -> Partial {
         let cells = left.cells.start.min(right.cells.start)..left.cells.end.max(right.cells.end);
         let Outputs::Exact { job, .. } = &self.outputs else {
+            let both = left.places.as_deref().zip(right.places.as_deref());
             return Partial {
                 cells,
+                places: both.map(|(left, right)| Rc::new(left.clone().with(right))),
                 inputs: [left.inputs, right.inputs].into_iter().sum(),
                 ..left.clone()
             };
@@ -259,6 +300,7 @@ impl SimulatedJob {
         }
         Partial {
             cells,
+            places: None,
             values: values.into(),
             sound: true,
             inputs: [left.inputs, right.inputs].into_iter().sum(),
@@ -267,6 +309,10 @@ impl SimulatedJob {
 
     pub fn blob(&self, result: &Partial) -> Blob {
         let digest = Digest(blake3::hash(&result.values).into());
-        Blob { digest, bytes: self.extent(result).bytes }
+        let cells = self.mapped_image().map(|image| image.cells());
+        Blob {
+            digest,
+            bytes: cells.map_or(self.extent(result).bytes, |cells| cells * self.cell_bytes()),
+        }
     }
 }

@@ -16,14 +16,14 @@ use gridspan_model::{
     ChunkSet, Network, Priority, Role, Site,
     job::{self, Operator, Origin, Output},
     status::{Note, Outcome},
-    workload::{self, Event, Workload},
+    workload::{self, Event, Geometry, Workload},
 };
 use gridspan_nemesis::Phase;
 use gridspan_planner::InitialState;
 use gridspan_protocol::request::{Request, Response};
 
 use crate::{
-    job::{Outputs, SimulatedJob, crop, describe},
+    job::{Outputs, SimulatedJob, batch_of, crop, describe},
     timeline::Timeline,
     totals::{CpuTime, SiteTotals, Totals, Transfers},
     world::{Shape, Trace, World},
@@ -132,7 +132,8 @@ impl Night {
         world.run_for(WARM_UP);
         world.faults.backups.push(world.disks.clone());
         caching.give_caches(&mut world, workload)?;
-        let staging = caching.is_staged.then(|| world.stage(&Rc::new(job(workload, seed, 0))));
+        let staging =
+            caching.is_staged.then(|| world.stage(&Rc::new(job(workload, seed, 0, None))));
         for (fault, for_s) in from_start {
             if let Some(seconds) = for_s {
                 world.after(Duration::from_secs_f64(seconds), move |world| world.undo(fault));
@@ -153,7 +154,7 @@ impl Night {
             world.totals.cpu_time = times_decisions.then(Default::default);
             world.net.reset_counters();
             let is_first = run == 0;
-            let mut job = job(workload, seed, run);
+            let mut job = job(workload, seed, run, workload.survey.draw_batch(seed, run));
             if caching.knows_costs {
                 let costs_s = Vec::from_iter((0..job.work.chunks()).map(|it| job.seconds(it)));
                 Arc::make_mut(&mut job.work).costs =
@@ -178,7 +179,9 @@ impl Night {
     ) -> anyhow::Result<Self> {
         let (job, site, began) = (Rc::new(job), world.site_index(workload.model.at), world.now);
         let forecast_s = forecast_s(world, workload, &job);
-        world.jobs = vec![job.clone()];
+        // The caches may still be warming with an earlier batch, or with the whole survey.
+        world.jobs.retain(|earlier| earlier.work.survey != job.work.survey);
+        world.jobs.push(job.clone());
         world.submit_and_wait(site, job.clone());
         watch_unsaved(world, job.clone(), Duration::from_secs_f64(cold_floor.seconds / SAMPLES));
         let events = workload.events.iter().filter(|event| is_first && !is_from_start(event));
@@ -224,7 +227,7 @@ impl Night {
                 site: spec.name,
                 chunks,
                 repeated,
-                ideal_chunks: (share * workload.survey.chunks() as f64).round() as u64,
+                ideal_chunks: (share * workload.survey.chunks_of_a_run() as f64).round() as u64,
                 first_s: since_submit(first_start.unwrap_or_default()),
                 last_s: since_submit(last_end),
                 most_unsaved_s: makespan_s * most_unsaved as f64 / chunks.max(1) as f64,
@@ -372,24 +375,28 @@ fn forecast_s(world: &World, workload: &Workload, job: &SimulatedJob) -> Option<
 }
 
 /// Each run has a new model.
-fn job(workload: &Workload, seed: u64, run: u32) -> SimulatedJob {
+fn job(workload: &Workload, seed: u64, run: u32, batch: Option<ChunkSet>) -> SimulatedJob {
     let holdings =
         workload.holdings().into_iter().map(|(site, span)| (site, span.end - span.start));
-    let model = Some((workload.model.at, workload.model.bytes()));
+    let boxes = workload.model_geometry();
+    let model = Some((workload.model.at, boxes.cells()));
     let mut work = describe(0, holdings, workload.survey.chunk_bytes(), model, None);
     let own = Arc::make_mut(&mut work);
+    if let Some(chosen) = batch {
+        own.survey = batch_of(&own.survey, &chosen);
+    }
     if let Origin::Exported(model) = &mut own.files[0].origin {
         model.stamp = run.into();
     }
-    if workload.model.is_cropped() {
-        crop(own, workload.model);
+    if boxes.is_cropped() {
+        crop(own, boxes);
     }
     own.series = workload.model.edit.map(|_| format!("night-{seed}"));
     let cell = if workload.image.dtype.bytes() == 4 { job::Cell::F32 } else { job::Cell::F64 };
     own.output = Output::Cells {
         operator: Operator::Sum,
         cell,
-        cells: workload.image.cells(),
+        cells: workload.image_geometry().cells(),
         windows: true,
     };
     SimulatedJob {
@@ -397,7 +404,8 @@ fn job(workload: &Workload, seed: u64, run: u32) -> SimulatedJob {
         priority: 0,
         work,
         compute: workload.compute.clone(),
-        outputs: Outputs::Sized(workload.image),
+        crop: Some(boxes).filter(Geometry::is_cropped),
+        outputs: Outputs::Sized(workload.image, workload.map),
         doomed: BTreeSet::new(),
     }
 }

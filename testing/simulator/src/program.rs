@@ -64,7 +64,16 @@ impl RankProgram {
     pub fn file(&self, words: &[u64]) -> (Blob, Partial) {
         let values: Rc<[u8]> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         let blob = Blob { digest: Digest(blake3::hash(&values).into()), bytes: self.file_bytes };
-        (blob, Partial { cells: 0..0, values, sound: true, inputs: InputDigest::default() })
+        (
+            blob,
+            Partial {
+                cells: 0..0,
+                places: None,
+                values,
+                sound: true,
+                inputs: InputDigest::default(),
+            },
+        )
     }
 
     /// Its history on one machine, with no faults.

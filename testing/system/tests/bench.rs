@@ -86,6 +86,15 @@ fn a_run_in_which_an_event_never_fired_fails() {
 }
 
 #[test]
+fn random_batches_of_boxes_on_a_map_are_right_in_every_cell() {
+    let map = "map = { rows = 12, columns = 15, box = [4, 6], lines = 6, order = 'racetrack' }";
+    let night = NIGHT.replace(", aperture = 0.1", "").replace("0.05,", "0.05, batch = 0.4,");
+    let (code, report) = bench(&format!("runs = 2\n{map}{night}"), &["--shrink", "2"]);
+    assert_eq!((code, &report["correct"]), (Some(0), &Value::Bool(true)));
+    assert_eq!(report["chunks"], 48);
+}
+
+#[test]
 fn each_run_of_a_series_has_a_new_model_and_is_checked() {
     let (_, first) = bench(NIGHT, &["--shrink", "4"]);
     let (code, series) = bench(&format!("runs = 2\n{NIGHT}"), &["--shrink", "4"]);

@@ -15,7 +15,7 @@ type Output = Vec<Option<f32>>;
 
 fn outputs(night: &Night) -> Vec<Output> {
     let output = |chunk| {
-        let window = night.workload.image.window(chunk, 37);
+        let window = night.workload.image_geometry().windows(chunk).span();
         let mut cells = vec![0.0; 10_000];
         fill(key(night, chunk), 0, &mut cells);
         (0..).zip(cells).map(|(cell, value)| window.contains(&cell).then_some(value)).collect()

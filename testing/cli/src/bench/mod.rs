@@ -109,7 +109,8 @@ fn cache_quotas(
     let quota = |site| {
         let part = size.map_or(1.0, |size| size * shares.get(&site).unwrap_or(&0.0));
         let chunks = (part * workload.survey.chunks() as f64).ceil() as u64;
-        (chunks * charge(workload.survey.chunk_bytes()) + workload.model.bytes()).div_ceil(1 << 20)
+        let model_bytes = workload.model_geometry().cells();
+        (chunks * charge(workload.survey.chunk_bytes()) + model_bytes).div_ceil(1 << 20)
     };
     workload.topology.sites.iter().map(|site| (site.name, quota(site.name))).collect()
 }

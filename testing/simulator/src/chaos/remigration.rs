@@ -80,6 +80,7 @@ fn again(world: &mut World) -> SimulatedJob {
         priority: last.priority,
         work: Arc::new(Divisible { kernel, ..(*last.work).clone() }),
         compute: last.compute.clone(),
+        crop: last.crop,
         outputs: Outputs::Exact { job, cell_bytes: cell_bytes / 64 * 64 + index as u64 },
         doomed: BTreeSet::new(),
     }

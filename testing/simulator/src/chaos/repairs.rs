@@ -65,6 +65,7 @@ pub(super) fn repaired(world: &mut World, earlier: &SimulatedJob) -> SimulatedJo
         priority: earlier.priority,
         work: Arc::new(Divisible { survey, skip_failed, ..Divisible::clone(&earlier.work) }),
         compute: earlier.compute.clone(),
+        crop: earlier.crop,
         outputs: Outputs::Exact { job: truth, cell_bytes: *cell_bytes },
         doomed: &earlier.doomed - &changed,
     };

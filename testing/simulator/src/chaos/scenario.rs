@@ -191,6 +191,7 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
             spread: random.random_range(0.0..0.8),
             hot: Vec::new(),
         },
+        crop: None,
         outputs: Outputs::Exact {
             job,
             cell_bytes: large_cell_bytes

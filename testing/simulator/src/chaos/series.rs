@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use gridspan_checkers::CheckedJob;
-use gridspan_model::workload::Model;
+use gridspan_model::workload::Geometry;
 use gridspan_nemesis::{Generator, Step, Trigger, log_uniform};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -70,18 +70,21 @@ fn next_job(
     let job = CheckedJob { id: name.clone(), outputs, cells, may_fail: false, ..whole.clone() };
     world.history.jobs.push(job.clone());
     let at = world.topology.sites.choose(&mut world.random).expect("there are sites").name;
-    let model = Some((at, log_uniform(1e4..4e6, &mut world.random) as u64));
+    let model_bytes = log_uniform(1e4..4e6, &mut world.random) as u64;
+    let model = Some((at, model_bytes));
     let holding = [(earlier.survey.stretches[0].site, chunks as u64)];
     let mut work =
         describe(index, holding, earlier.mean_chunk_bytes(), model, earlier.kernel.timeout);
     let aperture = world.random.random_range(0.01..0.5);
-    crop(Arc::make_mut(&mut work), Model { gb: 0.0, at, aperture, edit: None });
+    let windows = Geometry::sliding(model_bytes, aperture, chunks as u64);
+    crop(Arc::make_mut(&mut work), windows);
     Arc::make_mut(&mut work).series = Some("line".into());
     SimulatedJob {
         name,
         priority: 0,
         work,
         compute: pattern.compute.clone(),
+        crop: Some(windows),
         outputs: Outputs::Exact { job, cell_bytes },
         doomed: BTreeSet::new(),
     }

@@ -93,6 +93,7 @@ pub(super) fn submit_timed(
             spread: 0.0,
             hot: Vec::new(),
         },
+        crop: None,
         outputs: Outputs::Exact {
             job: gridspan_checkers::CheckedJob::counting(name, chunks as usize),
             cell_bytes: 8,

@@ -45,6 +45,7 @@ fn begin(checked: CheckedJob) -> World {
         priority: 0,
         work,
         compute: Compute { node_seconds_per_gb: 4e6, spread: 0.0, hot: Vec::new() },
+        crop: None,
         outputs: Outputs::Exact { job: checked, cell_bytes: CELL_BYTES },
         doomed: <_>::default(),
     });

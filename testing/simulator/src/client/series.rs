@@ -54,7 +54,7 @@ impl World {
                 .iter()
                 .for_each(|it| _ = setting.update(&it.to_le_bytes()));
         } else if let Origin::Exported(model) = &job.work.files[0].origin {
-            let window = job.window(chunk).unwrap_or(0..model.bytes);
+            let window = job.region(chunk).map_or(0..model.bytes, |region| region[0].clone());
             let is_edited = window.start < self.edited.end && self.edited.start < window.end;
             setting.update(&(model.stamp * u64::from(is_edited)).to_le_bytes());
         }

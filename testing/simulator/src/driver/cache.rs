@@ -61,7 +61,10 @@ pub struct Ready {
 /// One job's view of the cache, at a site leader.
 pub struct View {
     pub(super) directory: Directory,
+    /// They list the whole survey, also for a batch.
     pages: Vec<(Chunk, Page)>,
+    /// The numbers of a batch's chunks in the whole survey.
+    batch: Option<Vec<Chunk>>,
 }
 
 impl View {
@@ -73,10 +76,20 @@ impl View {
         let page = |it: &gridspan_model::job::PageEntry| {
             (it.chunks.start, Page::decode(part(&it.bytes)).expect("it is sound"))
         };
-        Self { directory: Directory::default(), pages: table.pages().iter().map(page).collect() }
+        Self {
+            directory: Directory::default(),
+            pages: table.pages().iter().map(page).collect(),
+            batch: job
+                .work
+                .survey
+                .subset
+                .as_ref()
+                .map(|subset| subset.chosen.ranges().flatten().collect()),
+        }
     }
 
     fn locate(&self, chunk: Chunk) -> ChunkLocation {
+        let chunk = self.batch.as_ref().map_or(chunk, |numbers| numbers[chunk as usize]);
         let (first, page) = self.pages.iter().rfind(|it| it.0 <= chunk).expect("one begins at 0");
         page.locate(chunk - first).expect("only the job's chunks are fetched")
     }
@@ -97,8 +110,9 @@ pub(super) fn dataset(job: &SimulatedJob) -> Dataset {
 impl Caches {
     pub(super) fn digest(&self, job: &SimulatedJob, chunk: Chunk) -> Digest {
         let rewrites = self.rewrites.get(&job.name).and_then(|it| it.get(&chunk)).unwrap_or(&0);
-        let mut digest = job.work.survey.manifest.blob.digest;
-        digest.0[..8].copy_from_slice(&chunk.to_le_bytes());
+        // Every batch of a survey has a manifest of its own, and the same bytes in its chunks.
+        let mut digest = job.work.survey.manifest.selection;
+        digest.0[..8].copy_from_slice(&job.work.survey.number_of(chunk).to_le_bytes());
         digest.0[8..12].copy_from_slice(&rewrites.to_le_bytes());
         digest
     }

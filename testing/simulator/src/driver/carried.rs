@@ -26,7 +26,7 @@ impl World {
     ) -> Option<Partial> {
         let values = self.replica(incarnation).carried.get(&blob)?[..].into();
         let inputs = InputDigest::default();
-        Some(Partial { cells: 0..blob.bytes / 8, values, sound: true, inputs })
+        Some(Partial { cells: 0..blob.bytes / 8, places: None, values, sound: true, inputs })
     }
 
     pub(super) fn store_carried(&mut self, incarnation: Incarnation, all: Carried) {

@@ -67,7 +67,7 @@ pub struct Broadcasting {
     /// many sites had been heard.
     chosen_by: Option<(Arc<Network>, bool, usize)>,
     /// The chunks that have been fetched but for some of these tiles.
-    pub(super) awaiting: BTreeMap<Chunk, Range<Block>>,
+    pub(super) awaiting: BTreeMap<Chunk, Vec<Range<Block>>>,
 }
 
 /// One `Prepare`, which a later one replaces.
@@ -177,14 +177,15 @@ impl World {
         gateway: Incarnation,
         job: JobId,
         chunk: Chunk,
-    ) -> Range<Block> {
-        let Some(window) = self.open_job(gateway, job).job.window(chunk) else { return 0..0 };
+    ) -> Vec<Range<Block>> {
+        let simulated = &self.open_job(gateway, job).job;
+        let Some(region) = simulated.region(chunk) else { return Vec::new() };
+        let runs = simulated.work.crops[0].tiling.tiles_of(&region);
+        let tiles = Vec::from_iter(runs.map(|run| run.start as Block..run.end as Block));
         self.broadcast_files(gateway, job);
         let now = self.clock(gateway);
-        let Broadcasting { blocks, fetcher, .. } =
-            self.broadcasting(gateway, job).expect("it has begun");
-        let tiles = blocks.covering(&window).expect("a window is in its model");
-        fetcher.want(now, tiles.clone());
+        let Broadcasting { fetcher, .. } = self.broadcasting(gateway, job).expect("it has begun");
+        fetcher.want(now, tiles.iter().cloned().flatten());
         tiles
     }
 
@@ -208,9 +209,15 @@ impl World {
         let Some(Broadcasting { awaiting, fetcher, .. }) = self.broadcasting(gateway, job) else {
             return;
         };
-        let has_all = |_: &Chunk, tiles: &mut Range<Block>| {
-            tiles.start = tiles.clone().find(|&tile| !fetcher.has(tile)).unwrap_or(tiles.end);
-            tiles.start == tiles.end
+        let has_all = |_: &Chunk, runs: &mut Vec<Range<Block>>| {
+            while let Some(tiles) = runs.last_mut() {
+                tiles.start = tiles.clone().find(|&tile| !fetcher.has(tile)).unwrap_or(tiles.end);
+                if tiles.start < tiles.end {
+                    return false;
+                }
+                runs.pop();
+            }
+            true
         };
         for (chunk, _) in Vec::from_iter(awaiting.extract_if(.., has_all)) {
             self.tell_gateway(gateway, Fetched { job, chunk, outcome: Ok(()) });

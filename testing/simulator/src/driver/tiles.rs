@@ -3,7 +3,7 @@
 //! A slice costs its own bytes, but stands for its whole partial, and a tile for all the partials that
 //! it was made from. So the seal can check, without going by names, that all tiles agree.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use gridspan_model::{
     ChunkSet, InputDigest, JobId, PartialId, Peer, Priority,
@@ -96,8 +96,12 @@ impl World {
     fn bytes_in(&mut self, replica: Incarnation, job: JobId, tile: Tile, value: &Partial) -> u64 {
         let cell_bytes = self.replica(replica).jobs[&job].saved_cell_bytes();
         let bytes = self.layout(replica, job).bytes(tile);
-        let end = bytes.end.min(value.cells.end * cell_bytes);
-        end.saturating_sub(bytes.start.max(value.cells.start * cell_bytes))
+        let cells = bytes.start / cell_bytes..bytes.end.div_ceil(cell_bytes);
+        let written = self.replica(replica).jobs[&job].written(value, cells).into_iter();
+        let within = |cells: Range<u64>| {
+            bytes.end.min(cells.end * cell_bytes) - bytes.start.max(cells.start * cell_bytes)
+        };
+        written.map(within).sum()
     }
 
     fn fetch_for_tiles(

@@ -157,9 +157,9 @@ impl Submission {
         let counting = || CheckedJob::counting(&name, chunks as usize);
         let outputs = match exact.or_else(|| (skip_failed > 0).then(counting)) {
             Some(job) => Outputs::Exact { job, cell_bytes: 8 },
-            None => Outputs::Sized(image),
+            None => Outputs::Sized(image, None),
         };
-        let job = SimulatedJob { name, priority, work, compute, outputs, doomed };
+        let job = SimulatedJob { name, priority, work, compute, crop: None, outputs, doomed };
         world.jobs.push(Rc::new(job));
         world.jobs.last().unwrap().clone()
     }

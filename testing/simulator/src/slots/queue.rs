@@ -25,7 +25,8 @@ fn a_step_of_priority_doubles_a_share_in_a_queue_of_short_jobs() {
             priority: i8::from(user == 3),
             work: describe(number, [(site, chunks)], night.survey.chunk_bytes(), model, None),
             compute: night.compute.clone(),
-            outputs: Outputs::Sized(Image { gb: night.image.gb / 10.0, ..night.image }),
+            crop: None,
+            outputs: Outputs::Sized(Image { gb: night.image.gb / 10.0, ..night.image }, None),
             doomed: BTreeSet::new(),
         });
         world.jobs.push(job.clone());

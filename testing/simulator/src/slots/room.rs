@@ -22,7 +22,7 @@ fn enter_as_large(world: &mut World, job: Submission) -> Rc<SimulatedJob> {
     Arc::make_mut(&mut Rc::get_mut(entered).unwrap().work).output = Output::Cells {
         operator: Operator::Sum,
         cell: Cell::F32,
-        cells: image.cells(),
+        cells: image.geometry(None, 1).cells(),
         windows: true,
     };
     entered.clone()

@@ -73,6 +73,7 @@ fn is_workload(file: &Path) -> bool {
 
 /// The state at the start of a workload. The plan cannot know of the workload's later events.
 fn state_of_workload(workload: &Workload) -> InitialState {
+    let workload = &Workload { survey: workload.survey.part_of_a_run(), ..workload.clone() };
     let Workload { topology, survey, model, image, compute, .. } = workload;
     let links = topology.directed_links().map(|lane| Link {
         from: lane.from,
@@ -109,7 +110,7 @@ fn state_of_workload(workload: &Workload) -> InitialState {
             ..Network::default()
         },
         chunk_bytes: survey.chunk_bytes(),
-        output_bytes: (image.gb * image.aperture * 1e9) as u64,
+        output_bytes: workload.image_geometry().mean_box_cells() * image.dtype.bytes(),
         returned_bytes: (image.gb * 1e9) as u64 / chunks,
         sources: sources.into_iter().map(|(site, chunks)| Source { site, chunks }).collect(),
         costs: Costs::from_steps((0..chunks).map(heat)),

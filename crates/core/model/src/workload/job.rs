@@ -5,10 +5,11 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Topology,
+    Geometry, Map, Topology,
     invalid::{Invalid, positive, require, within},
+    map::shuffled,
 };
-use crate::Site;
+use crate::{ChunkSet, Site};
 
 const GB: f64 = 1e9;
 const MB: f64 = 1e6;
@@ -26,6 +27,9 @@ pub struct Survey {
     /// It is staged before the first run, untimed.
     #[serde(default)]
     pub staged: bool,
+    /// Each run computes only this share of the chunks, drawn anew.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<f64>,
 }
 
 /// A site that holds a share of the survey.
@@ -51,9 +55,31 @@ impl Survey {
         self.bytes().div_ceil(self.chunk_bytes())
     }
 
+    /// How many of them each run computes.
+    pub fn chunks_of_a_run(&self) -> u64 {
+        let chunks = self.chunks();
+        self.batch.map_or(chunks, |share| ((share * chunks as f64).ceil() as u64).min(chunks))
+    }
+
+    /// The chunks that one run computes, unless it computes all.
+    pub fn draw_batch(&self, seed: u64, run: u32) -> Option<ChunkSet> {
+        let seed = seed.rotate_left(32) ^ u64::from(run);
+        let drawn = (0..self.chunks_of_a_run()).map(|index| shuffled(index, self.chunks(), seed));
+        self.batch.map(|_| drawn.map(|chunk| chunk..chunk + 1).collect())
+    }
+
+    /// A survey as large as the part of this one that each run computes.
+    pub fn part_of_a_run(&self) -> Self {
+        Self { gb: self.gb * self.batch.unwrap_or(1.0), batch: None, ..self.clone() }
+    }
+
     pub(super) fn validate(&self, topology: &Topology) -> Result<(), Invalid> {
         positive("gb", self.gb)?;
         positive("chunk_mb", self.chunk_mb)?;
+        if let Some(share) = self.batch {
+            positive("batch", share)?;
+            within("batch", share, 1.0)?;
+        }
         for holder in &self.at {
             topology.knows("at.site", holder.site)?;
             within("at.share", holder.share, 1.0)?;
@@ -91,28 +117,22 @@ pub struct Edit {
 }
 
 impl Model {
+    /// On a map the file is a little larger: see [`Self::geometry`].
     pub fn bytes(&self) -> u64 {
         ((self.gb * GB).round() as u64).max(1)
     }
 
-    pub fn is_cropped(&self) -> bool {
-        self.aperture < 1.0
-    }
-
-    /// The bytes that `chunk` reads.
-    pub fn window(&self, chunk: u64, chunks: u64) -> Range<u64> {
-        sliding_window(self.bytes(), self.aperture, chunk, chunks)
-    }
-
-    /// The windows, as the file of `--crop`.
-    pub fn boxes(&self, chunks: u64) -> String {
-        let windows = (0..chunks).map(|chunk| self.window(chunk, chunks));
-        windows.map(|window| format!("{}:{}\n", window.start, window.end)).collect()
+    /// What each chunk reads. The cells are bytes.
+    pub fn geometry(&self, map: Option<Map>, chunks: u64) -> Geometry {
+        match map {
+            Some(map) => Geometry::mapped(self.bytes(), map, 1, chunks),
+            None => Geometry::sliding(self.bytes(), self.aperture, chunks),
+        }
     }
 
     /// The bytes that differ from one run to the next.
     pub fn changing(&self) -> Range<u64> {
-        let Edit { from, to } = self.edit.unwrap_or(Edit { from: 0.0, to: 1.0 });
+        let Some(Edit { from, to }) = self.edit else { return 0..u64::MAX };
         let at = |share: f64| (share * self.bytes() as f64).round() as u64;
         at(from)..at(to)
     }
@@ -137,6 +157,7 @@ pub struct Image {
     pub gb: f64,
     pub dtype: Dtype,
     /// The share of the image that one chunk adds to.
+    #[serde(default = "whole")]
     pub aperture: f64,
 }
 
@@ -171,13 +192,13 @@ impl Dtype {
 }
 
 impl Image {
-    pub fn cells(&self) -> u64 {
-        ((self.gb * GB).round() as u64 / self.dtype.bytes()).max(1)
-    }
-
-    /// The cells that `chunk` adds to: a window that slides from the image's start to its end.
-    pub fn window(&self, chunk: u64, chunks: u64) -> Range<u64> {
-        sliding_window(self.cells(), self.aperture, chunk, chunks)
+    /// What each chunk adds to.
+    pub fn geometry(&self, map: Option<Map>, chunks: u64) -> Geometry {
+        let cells = ((self.gb * GB).round() as u64 / self.dtype.bytes()).max(1);
+        match map {
+            Some(map) => Geometry::mapped(cells, map, map.offsets, chunks),
+            None => Geometry::sliding(cells, self.aperture, chunks),
+        }
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {
@@ -185,13 +206,6 @@ impl Image {
         positive("aperture", self.aperture)?;
         within("aperture", self.aperture, 1.0)
     }
-}
-
-fn sliding_window(length: u64, aperture: f64, chunk: u64, chunks: u64) -> Range<u64> {
-    let count = ((length as f64 * aperture).round() as u64).clamp(1, length);
-    let travel = u128::from(length - count) * u128::from(chunk);
-    let first = (travel / u128::from(chunks.max(2) - 1)) as u64;
-    first..first + count
 }
 
 /// What the chunks cost to compute.

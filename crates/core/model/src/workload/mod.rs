@@ -3,8 +3,10 @@
 //! These figures configure emulated and simulated worlds. No daemon is ever told them.
 
 mod event;
+mod geometry;
 mod invalid;
 mod job;
+mod map;
 #[cfg(test)]
 mod tests;
 mod topology;
@@ -12,9 +14,11 @@ mod topology;
 use std::{fmt::Display, ops::Range};
 
 pub use event::*;
+pub use geometry::*;
 pub use invalid::Invalid;
 use invalid::{from_toml, require};
 pub use job::*;
+pub use map::{Map, ShotOrder};
 use serde::{Deserialize, Serialize};
 pub use topology::*;
 
@@ -32,6 +36,9 @@ pub struct Workload<T = Topology> {
     pub survey: Survey,
     pub model: Model,
     pub image: Image,
+    /// Without one, each chunk has a window that slides along the model and the image.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub map: Option<Map>,
     pub compute: Compute,
     #[serde(default, rename = "event", skip_serializing_if = "Vec::is_empty")]
     pub events: Vec<Event>,
@@ -43,8 +50,8 @@ fn one() -> u32 {
 
 impl<T> Workload<T> {
     pub fn with_topology<U>(self, topology: U) -> Workload<U> {
-        let Self { runs, survey, model, image, compute, events, .. } = self;
-        Workload { topology, runs, survey, model, image, compute, events }
+        let Self { runs, survey, model, image, map, compute, events, .. } = self;
+        Workload { topology, runs, survey, model, image, map, compute, events }
     }
 }
 
@@ -75,6 +82,21 @@ impl Workload {
         self.compute.validate().map_err(|error| error.under("compute"))?;
         let is_uniform = self.model.edit.is_none() || self.compute.hot.is_empty();
         require(is_uniform, "model.edit", "a workload cannot have both an edit and hot stretches")?;
+        if let Some(map) = self.map {
+            map.validate().map_err(|error| error.under("map"))?;
+            for (key, aperture) in
+                [("model.aperture", self.model.aperture), ("image.aperture", self.image.aperture)]
+            {
+                require(
+                    aperture == 1.0,
+                    key,
+                    "leave it out, since the map gives each chunk a box",
+                )?;
+            }
+        }
+        let is_plain =
+            self.model.edit.is_none() || self.map.is_none() && self.survey.batch.is_none();
+        require(is_plain, "model.edit", "a workload with a map or batches cannot have an edit")?;
         for (index, event) in self.events.iter().enumerate() {
             let timed = event.at_s.is_some() != event.when.is_some();
             require(timed, "at_s", "give either `at_s` or `when`")
@@ -82,6 +104,16 @@ impl Workload {
                 .map_err(|error| error.under(format_args!("event[{index}]")))?;
         }
         Ok(())
+    }
+
+    /// What each chunk reads of the model. The cells are bytes.
+    pub fn model_geometry(&self) -> Geometry {
+        self.model.geometry(self.map, self.survey.chunks())
+    }
+
+    /// What each chunk adds to.
+    pub fn image_geometry(&self) -> Geometry {
+        self.image.geometry(self.map, self.survey.chunks())
     }
 
     /// Divides every size and every time by `factor`. The number of chunks stays.
