@@ -209,6 +209,17 @@ fn a_short_dense_job_sends_one_partial_a_site_and_copies_none() {
     }
 }
 
+/// Beside a corner's output, a quarter of the size, any other looks like a sum worth sending early.
+#[test]
+fn small_outputs_at_a_surveys_edges_do_not_break_up_the_sites_sums() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/seabed.toml");
+    let workload = load_workload(&file).unwrap().shrink(20.0).thin(10);
+    (0..2).into_par_iter().for_each(|seed| {
+        let night = Night::simulate(&workload, seed, Trace::Off, false).unwrap();
+        assert!(night.uploads.count <= 70, "seed {seed}: {night}");
+    });
+}
+
 #[test]
 fn a_site_that_is_down_from_the_start_computes_nothing_until_it_comes_up() {
     let down = "when = 'start', do = 'kill', what = 'site'";

@@ -19,7 +19,7 @@ use super::{
     UploadFault,
     context::Context,
     slices::{Budget, Walk},
-    uploading::{UploadPolicy, upload_targets},
+    uploading::{OutputSize, UploadPolicy, upload_targets},
 };
 
 /// A mirror's node is sought among the holders of so many partials.
@@ -32,8 +32,7 @@ pub struct Partials {
     tree: Tree,
     /// `None` unless the result is cells.
     result_bytes: Option<u64>,
-    /// The size of the smallest partial so far, which is about that of a chunk's output.
-    least_bytes: u64,
+    output_size: OutputSize,
     growth: Growth,
     /// By first chunk.
     held: BTreeMap<Chunk, Held>,
@@ -104,7 +103,7 @@ impl Partials {
             handover_time: LEAST_HANDOVER,
             tree,
             result_bytes,
-            least_bytes: u64::MAX,
+            output_size: OutputSize::default(),
             growth,
             held,
             bytes: 0,
@@ -156,7 +155,7 @@ impl Partials {
             },
         );
         self.bytes += u128::from(bytes);
-        self.least_bytes = self.least_bytes.min(bytes);
+        self.output_size.note(id.level, bytes);
         self.changed.push(span.start);
         self.by_node.insert((node, span.start));
         self.covered.insert(span);
@@ -290,7 +289,8 @@ impl Partials {
         let rate = Some(cx.site.network.outbound(cx.site.me.site)).filter(|it| it.mbit() > 0.0);
         let sending = rate.map_or(Duration::ZERO, |rate| rate.time_for(bytes));
         self.handover_time = LEAST_HANDOVER.saturating_add(sending.saturating_mul(HANDOVER_MARGIN));
-        let reducers = upload_targets(cx.site, is_tiled(self.least_bytes, self.result_bytes));
+        let reducers =
+            upload_targets(cx.site, is_tiled(self.output_size.bytes(), self.result_bytes));
         for (&at, held) in self.held.range_mut(slice) {
             let idle = match held.state {
                 State::Idle => true,
@@ -330,7 +330,7 @@ impl Partials {
                         wait_s + age.as_secs_f64(),
                     ));
             let is_due = held.uploads > 0
-                || policy.shortens_end(held.bytes, self.least_bytes, wait_s)
+                || policy.shortens_end(held.bytes, self.output_size.bytes(), wait_s)
                 || policy.is_due(span, held.bytes, age, wait_s);
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {
                 let sibling = self.tree.span(sibling);
@@ -411,7 +411,8 @@ impl Partials {
 
     /// Each new attempt tries the next reducer.
     fn upload(&mut self, cx: &mut Context, at: Chunk) {
-        let reducers = upload_targets(cx.site, is_tiled(self.least_bytes, self.result_bytes));
+        let reducers =
+            upload_targets(cx.site, is_tiled(self.output_size.bytes(), self.result_bytes));
         let held = self.held.get_mut(&at).expect("only held partials are uploaded");
         let Some(node) = cx.node_table.get(held.node).filter(|_| !reducers.is_empty()) else {
             return;

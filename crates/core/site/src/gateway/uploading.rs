@@ -11,6 +11,33 @@ use super::context::SiteContext;
 /// What copying a partial to another node is taken to cost, in a slot's time.
 const MIRRORING_RATE: Rate = Rate { bytes_per_second: 2e9 };
 
+/// The mean size of a job's outputs at one site. The least would not do: a survey's edges clip a few
+/// outputs, and beside those every other one would look like a long sum.
+#[derive(Default)]
+pub struct OutputSize {
+    /// Only the partials of this level count, which is the lowest seen. A new leader finds sums at
+    /// first, and learns the leaves' size from the next chunk.
+    level: u8,
+    count: u64,
+    total_bytes: u128,
+}
+
+impl OutputSize {
+    pub fn note(&mut self, level: u8, bytes: u64) {
+        if self.count == 0 || level < self.level {
+            *self = Self { level, ..Self::default() };
+        }
+        if level == self.level {
+            self.count += 1;
+            self.total_bytes += u128::from(bytes);
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.total_bytes / u128::from(self.count.max(1))) as u64
+    }
+}
+
 /// What a site stands to lose by keeping a partial, against the cost of saving it.
 pub struct UploadPolicy<'a> {
     /// The whole site's seconds for an ordinary chunk, once they are known.
