@@ -38,6 +38,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A site that does nothing, and does it fastest](a-site-that-does-nothing.md)
 - [One ledger, one estimate of time left, one table of blame](three-ideas.md)
 - [Few large blocks](few-large-blocks.md)
+- [A survey's geometry, and the smallest output](a-surveys-geometry.md)
 - [Handing over a chunk that moves](handing-over-a-chunk.md)
 - [Partials behind thin links, and costs that spread](partials-behind-thin-links.md)
 - [The fixed tree, or an exact sum](the-fixed-tree-or-an-exact-sum.md)
