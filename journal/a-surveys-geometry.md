@@ -56,6 +56,18 @@ The mean also decides whether a site takes the job for tiled. By itself that mad
 Seed 0 of the first row hardly shows the fault, and for a while suggested that the guess was wrong. Coarser thinning hides it too: at `--thin 50 --shrink 4`, `racetrack`
 takes 1.83 floors with either judge.
 
+## On real processes
+
+With the settings in `workloads/README.md`, every cell was right. The programs were of the `fast` profile, and the machine had several times more work than cores, so the times say little.
+
+| last run, in floors | real | simulated with the same settings |
+| --- | ---: | ---: |
+| `racetrack`, twice | 4.4 and 6.6, with 1.3 and 1.4 GB on the links | 1.9, with 0.8 GB |
+| `seabed` | 1.67 | 1.73 |
+| `batches` | 4.2 | 3.1 |
+
+The gap in `racetrack`'s bytes has not been traced. `league-gathers --thin 400 --shrink 20 --scale 200` was given up at 3.4 floors, with 84% computed and five sites that had computed nothing.
+
 ## What is left
 
 `racetrack` still uploads ten images where a window of its boxes' size takes two and a half, because the tree joins shots that lie far apart. Ordering the leaves by place is the cure for that.
