@@ -120,6 +120,19 @@ impl Download {
         });
     }
 
+    /// Fetches those of these blocks that are not here, ahead of all that is wanted already.
+    pub fn want_first(&self, blocks: impl IntoIterator<Item = Block>) {
+        for block in blocks.into_iter().filter(|&block| !self.blob.has(block)) {
+            self.tell(|fetcher, now| {
+                // It may have arrived while this waited for the lock.
+                if !self.blob.has(block) {
+                    fetcher.lose(block);
+                    fetcher.want_first(now, block);
+                }
+            });
+        }
+    }
+
     /// Waits for a block. One that has rotted is fetched again.
     pub async fn read(&self, block: Block) -> Bytes {
         loop {
@@ -140,8 +153,7 @@ impl Download {
         if let Ok(bytes) = self.blob.read(block).await {
             return bytes;
         }
-        self.want([block]);
-        self.tell(|fetcher, now| fetcher.want_first(now, block));
+        self.want_first([block]);
         self.read(block).await
     }
 
@@ -154,15 +166,7 @@ impl Download {
     /// Answers a request, after fetching first whatever it needs that is not here.
     pub async fn fetch_and_send(&self, get: &Get, stream: &mut Stream) -> io::Result<()> {
         let blocks = self.blob.blocks().covering(&get.range).unwrap_or_default();
-        for block in blocks.clone().filter(|&block| !self.blob.has(block)) {
-            self.tell(|fetcher, now| {
-                // It may have arrived while this waited for the lock.
-                if !self.blob.has(block) {
-                    fetcher.lose(block);
-                    fetcher.want_first(now, block);
-                }
-            });
-        }
+        self.want_first(blocks.clone());
         self.until_closed(async {
             for block in blocks {
                 tokio::time::timeout(PATIENCE, self.blob.arrival(block)).await?;

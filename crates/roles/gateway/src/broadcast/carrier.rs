@@ -2,7 +2,7 @@
 //!
 //! It decides nothing. It brings in the blocks that the leader asks for on its rail, and keeps them,
 //! so that other sites can have them without loading the leader. What it is asked for and lacks, it
-//! gets from the leader.
+//! gets from the leader. At a cropped file's origin it cuts tiles instead, as the leader does.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -24,7 +24,7 @@ use gridspan_store::download::{Download, Providers, Stop};
 use gridspan_transport::wire;
 use tokio::{io::AsyncReadExt, sync::OnceCell};
 
-use super::{Context, SharedFile, create};
+use super::{Array, Context, SharedFile, create, providers::SOURCE, room};
 
 type Key = (Peer, JobId, FileId);
 
@@ -32,10 +32,10 @@ type Key = (Peer, JobId, FileId);
 #[derive(Default)]
 pub struct Carried(Mutex<HashMap<Key, Arc<OnceCell<SharedFile>>>>);
 
-struct FromLeader<'a> {
+struct CarrierProviders<'a> {
     context: &'a Context,
     leader: Peer,
-    download: &'a Download,
+    copy: &'a SharedFile,
 }
 
 /// This gateway's copy, which the first request begins.
@@ -62,26 +62,47 @@ async fn begin(context: &Arc<Context>, key: Key) -> io::Result<SharedFile> {
     let blob = create(context, context.store.disk.allot(0), carriage.blocks).await?;
     let download = Download::new(job, file, blob);
     download.assume_whole(Holder::Leader);
-    let copy = SharedFile { download: download.clone(), carriage: Arc::new(carriage) };
-    let context = context.clone();
+    let mut array = None;
+    if let Some(source) = carriage.array.clone() {
+        let blocks = Array::blocks(&source.tiling);
+        let blob = create(context, context.store.disk.allot(0), blocks).await?;
+        array = Some(Array::new(context, key, source, blob));
+    }
+    let copy = SharedFile { download, carriage: Arc::new(carriage), source: None, array };
+    let (context, carried) = (context.clone(), copy.clone());
     tokio::spawn(async move {
-        let providers = FromLeader { context: &context, leader, download: &download };
-        tokio::select! {
-            Stop::Disk(error) = download.run(&providers) => {
-                tracing::warn!(%job, %error, "cannot carry a file for the leader");
+        let providers = CarrierProviders { context: &context, leader, copy: &carried };
+        let reading_array = async {
+            match &carried.array {
+                Some(array) => keep_fetching(&carried, &array.download, &**array).await,
+                None => std::future::pending().await,
             }
+        };
+        tokio::select! {
+            () = keep_fetching(&carried, &carried.download, &providers) => {}
+            () = reading_array => {}
             _ = stream.read_u8() => {}
             () = context.deposed(leader) => {}
         }
         context.carried.0.lock().unwrap().remove(&key);
-        download.closed.cancel();
+        carried.download.closed.cancel();
     });
     Ok(copy)
 }
 
+/// Ends if the file has changed, which the leader knows, or if the disk fails.
+async fn keep_fetching(copy: &SharedFile, download: &Download, providers: &impl Providers) {
+    while let Stop::Disk(error) = download.run(providers).await {
+        let is_full = error.kind() == io::ErrorKind::StorageFull;
+        if !(is_full && room::evict_older_half(&copy.download.blob).await) {
+            return tracing::warn!(job = %download.job, %error, "cannot carry a file for the leader");
+        }
+    }
+}
+
 /// Fetches the blocks of a request from another site.
 pub async fn bring(context: &Context, copy: &SharedFile, get: &Get, from: Peer) -> io::Result<()> {
-    let SharedFile { download, carriage } = copy;
+    let SharedFile { download, carriage, .. } = copy;
     for block in carriage.blocks.covering(&get.range).ok_or(io::ErrorKind::InvalidInput)? {
         if !download.blob.has(block) {
             let get = download.request(block, None);
@@ -93,13 +114,17 @@ pub async fn bring(context: &Context, copy: &SharedFile, get: &Get, from: Peer) 
     Ok(())
 }
 
-impl Providers for FromLeader<'_> {
+impl Providers for CarrierProviders<'_> {
     fn list(&self, _: Time, _: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        [(Holder::Leader.into(), Expectation::SOURCE)].into()
+        let expected = if self.copy.array.is_some() { SOURCE } else { Expectation::SOURCE };
+        [(Holder::Leader.into(), expected)].into()
     }
 
     async fn get(&self, _: Provider, block: Block) -> Result<Bytes, SourceFault> {
-        let get = self.download.request(block, None);
+        if let Some(array) = &self.copy.array {
+            return Ok(array.tile(&self.copy.download, block).await);
+        }
+        let get = self.copy.download.request(block, None);
         self.context.connections.get_all(Machine::Gateway(self.leader), Priority::Urgent, get).await
     }
 }

@@ -1,6 +1,7 @@
 //! A job's files between sites. Each site's leader pulls their blocks from the other leaders, through
 //! all the site's gateways, and the site's hosts pull them from it.
 
+mod array;
 mod cached;
 mod carrier;
 mod providers;
@@ -15,23 +16,22 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 use gridspan_blob::{Allotment, Blob, Medium};
 use gridspan_catalog::files::NO_ROOM;
 pub use gridspan_catalog::files::origin;
-use gridspan_fetch::Holder;
 use gridspan_io::tasks::SMALL_BYTES;
 use gridspan_model::{FileId, Route, Site, blocks::Blocks, job::Divisible};
-use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN};
+use gridspan_protocol::{call::Carriage, recovery::CHANGED_UNSEEN, tiles::ArraySource};
 use gridspan_site::gateway::SourceFault;
 use gridspan_store::download::{Download, Providers, Stop};
 use tokio::time::sleep;
 
+use self::{array::Array, providers::LeaderProviders, source::Source};
 pub use self::{
     cached::{digest_here, run},
     carrier::Carried,
     room::Allotments,
-    serve::{give, give_tiles, serve_carrier, serve_holdings},
+    serve::{give, give_tiles, serve_carrier, serve_holdings, supervise_reading},
     tile_sources::{LatestTrees, tile_sources},
     tiles::fetch_tiles,
 };
-use self::{providers::LeaderProviders, tiles::Array};
 use super::{Context, job::GatewayJob, notification::Notification};
 
 /// The pause before a full disk is tried again.
@@ -42,6 +42,10 @@ const RETRY: Duration = Duration::from_secs(1);
 pub struct SharedFile {
     pub download: Arc<Download>,
     carriage: Arc<Carriage>,
+    /// On the leader.
+    source: Option<Arc<Source>>,
+    /// What a cropped file's tiles are cut from: on every leader, and on every gateway of its origin.
+    array: Option<Arc<Array>>,
 }
 
 /// Those that may have the file.
@@ -73,41 +77,54 @@ async fn join(
         (None, Some(tiling)) => create(context.store.disk.allot(0), tiling.blocks()).await,
         (None, None) => create(allotment.clone(), whole).await,
     };
+    let (me, site) = (context.fabric.peer(), origin(&job.work, file_id));
+    let array_source = tiling.map(|tiling| ArraySource {
+        tiling: tiling.clone(),
+        origin: job.work.file(file_id).origin.clone(),
+        site,
+        access: job.manifest.access.clone(),
+    });
     let mut array = None;
-    if let Some(tiling) = tiling {
-        let blob = create(allotment, Array::blocks(tiling)).await;
-        let download = Download::new(job.id, file_id, blob);
-        download.assume_whole(Holder::Source);
-        array = Some(Array { context, job, tiling, download, source: <_>::default() });
+    if let Some(source) = array_source.clone() {
+        let blob = create(allotment, Array::blocks(&source.tiling)).await;
+        array = Some(Array::new(context, (me, job.id, file_id), source, blob));
     }
+    let source = Arc::new(Source::new(file_id, tiling.map_or(whole, Array::blocks)));
     // Sites pass a whole file on to each other. Tiles go to one site each, by every route.
     let route = if tiling.is_some() { Route::Any } else { Route::Direct };
     let carriage = Carriage {
         blocks: blob.blocks(),
         sites: allowed_sites(&job.work, file_id),
         route: job.manifest.access.route(route),
-        array: None,
+        array: array_source.filter(|_| site == me.site),
     };
     let download = Download::new(job.id, file_id, blob);
     let _closer = download.closed.clone().drop_guard();
-    let file = SharedFile { download, carriage: Arc::new(carriage) };
-    let providers = LeaderProviders::new(context, job, &file, array.as_ref());
+    let file = SharedFile {
+        download,
+        carriage: Arc::new(carriage),
+        source: Some(source.clone()),
+        array: array.clone(),
+    };
+    let providers = LeaderProviders::new(context, job, &file, &source);
     let fetching_array = async {
         match &array {
-            Some(array) => keep_fetching(context, job, &array.download, array).await,
+            Some(array) => keep_fetching(context, job, &array.download, &**array).await,
             None => std::future::pending().await,
         }
     };
     let publish = || job.files.send_modify(|files| drop(files.insert(file_id, file.clone())));
     let sharing = async {
-        if origin(&job.work, file_id) == context.fabric.peer().site {
-            let (download, source) = match &array {
-                Some(array) => (&array.download, &array.source),
-                None => (&file.download, &providers.source),
+        if site == me.site {
+            let read_all = async {
+                match &array {
+                    Some(array) => array.read_everywhere(&source).await,
+                    None => source::read_whole(&file.download).await,
+                }
             };
             tokio::try_join!(
-                source::read(context, job, download, source, publish),
-                source::recheck_if_touched(context, job, download, source),
+                source.share(context, job, publish, read_all),
+                source.recheck_if_touched(context, job),
             )?;
         } else {
             file.download.want(file.download.blob.blocks().all().filter(|_| tiling.is_none()));

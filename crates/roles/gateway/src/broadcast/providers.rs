@@ -23,14 +23,15 @@ use gridspan_site::gateway::SourceFault;
 use gridspan_store::download::Providers;
 use tokio::time::{sleep, timeout};
 
-use super::{Array, Context, GatewayJob, SharedFile, origin, report_obstacle, source};
+use super::{Context, GatewayJob, SharedFile, Source, origin, report_obstacle};
 
 /// With no block for this long, the job says what it is waiting for.
 const LONG_STARVED: Duration = Duration::from_secs(5);
 
 /// A read from a compute host waits in the queues of this gateway's interface, which the file itself
 /// fills. Taking that wait for a slow source would shrink the window, and hold up every site.
-const SOURCE_ROUND_TRIP: Duration = Duration::from_millis(100);
+pub const SOURCE: Expectation =
+    Expectation { round_trip: Duration::from_millis(100), ..Expectation::SOURCE };
 
 /// The pause before a site is asked again what it holds.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -40,10 +41,8 @@ pub struct LeaderProviders<'a> {
     context: &'a Context,
     job: &'a GatewayJob,
     file: &'a SharedFile,
-    /// If the file is cropped: what its tiles are cut from.
-    array: Option<&'a Array<'a>>,
     swarm: Swarm,
-    pub source: source::Source,
+    source: &'a Source,
     bytes_from: Mutex<BTreeMap<Holder, u64>>,
 }
 
@@ -52,26 +51,18 @@ impl<'a> LeaderProviders<'a> {
         context: &'a Context,
         job: &'a GatewayJob,
         file: &'a SharedFile,
-        array: Option<&'a Array<'a>>,
+        source: &'a Source,
     ) -> Self {
         let swarm = Swarm {
             me: context.fabric.peer().site,
             origin: origin(&job.work, file.download.file),
             sites: super::sites(context, &job.work, file.download.file),
             bytes: file.carriage.blocks.bytes(),
-            is_wanted_whole: array.is_none(),
+            is_wanted_whole: file.array.is_none(),
         };
         file.download.assume_whole(Holder::Source);
         file.download.assume_whole(Holder::Site(swarm.origin));
-        Self {
-            context,
-            job,
-            file,
-            array,
-            swarm,
-            source: source::Source::default(),
-            bytes_from: Mutex::default(),
-        }
+        Self { context, job, file, swarm, source, bytes_from: Mutex::default() }
     }
 
     /// Follows what the other sites hold for as long as this one lacks something.
@@ -144,20 +135,19 @@ impl Providers for LeaderProviders<'_> {
         let stands_in = matches!(named.origin, Origin::Uploaded(_))
             && (has_stood_in || fetcher.starved_for(now) >= STARVED);
         if self.swarm.me == self.swarm.origin || stands_in {
-            let source = Expectation { round_trip: SOURCE_ROUND_TRIP, ..Expectation::SOURCE };
-            providers.insert(Holder::Source.into(), source);
+            providers.insert(Holder::Source.into(), SOURCE);
         }
         providers
     }
 
     async fn get(&self, provider: Provider, block: Block) -> Result<Bytes, SourceFault> {
-        let Self { context, job, file: SharedFile { download, carriage }, .. } = *self;
+        let Self { context, job, file: SharedFile { download, carriage, array, .. }, .. } = *self;
         let get = download.request(block, None);
         let length = get.range.end - get.range.start;
         let bytes = match provider.holder {
-            Holder::Source => match self.array {
-                Some(array) => array.tile(block).await,
-                None => source::get(context, job, download.file, get.range, &self.source).await?,
+            Holder::Source => match array {
+                Some(array) => array.tile(download, block).await,
+                None => self.source.get(context, job, block).await?,
             },
             Holder::Host(address) => {
                 context.connections.get_all(Machine::Node(address), Priority::Urgent, get).await?
@@ -165,12 +155,20 @@ impl Providers for LeaderProviders<'_> {
             Holder::Site(site) => {
                 let ends = self.ends(site, provider.rail);
                 let (via, from) = ends.ok_or_else(|| out_of_reach(&get.name, "no gateway"))?;
+                let bands =
+                    array.as_ref().filter(|_| site == self.swarm.origin).map(|array| &array.bands);
+                let cutter = bands.map(|bands| bands.cutter(context, download, block));
+                let from =
+                    cutter.and_then(|cutter| cutter.or(context.leader_of(site))).unwrap_or(from);
                 let (to, get) = match via == context.fabric.peer() {
                     true => (from, get),
                     false => (via, download.request(block, Some(from))),
                 };
                 let stream = context.fabric.open(to, Priority::Urgent, carriage.route);
-                let bytes = Answer::ask(stream, get).await?.take(length).await?;
+                let asking = async { Answer::ask(stream, get).await?.take(length).await };
+                let bytes = asking.await.inspect_err(|_| {
+                    bands.inspect(|bands| bands.note_failure(from));
+                })?;
                 context.metrics.imported_bytes.inc_by(length);
                 context.accounts.count_wide_area(job.owner.user(), length);
                 bytes

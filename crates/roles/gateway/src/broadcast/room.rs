@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridspan_blob::Allotment;
+use gridspan_blob::{Allotment, Blob};
 use gridspan_catalog::files::WholeFiles;
 use gridspan_io::tasks::SMALL_BYTES;
 use gridspan_model::{FileId, job::Divisible};
@@ -50,9 +50,14 @@ pub async fn evict_tiles(job: &GatewayJob) -> bool {
     for file in job.work.crops.iter().filter_map(|crop| job.work.file_named(&crop.name)) {
         let tiles = job.files.borrow().get(&file).map(|it| it.download.blob.clone());
         if let Some(tiles) = tiles {
-            sleep(PAUSE_BEFORE_EVICTING).await;
-            has_evicted |= tiles.evict_older_half().await;
+            has_evicted |= evict_older_half(&tiles).await;
         }
     }
     has_evicted
+}
+
+/// Returns whether the copy had any blocks on the disk.
+pub async fn evict_older_half(copy: &Blob) -> bool {
+    sleep(PAUSE_BEFORE_EVICTING).await;
+    copy.evict_older_half().await
 }

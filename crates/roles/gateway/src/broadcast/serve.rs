@@ -84,9 +84,11 @@ pub async fn give(
     copy.download.fetch_and_send(get, stream).await
 }
 
-/// Answers a host's request for tiles.
+/// Answers a request for tiles from within the site. By asking for none, the leader of a cropped file's
+/// origin has this gateway read its bands.
 pub async fn give_tiles(
     context: &Arc<Context>,
+    caller: Peer,
     TileList { job, file, tiles }: TileList,
     stream: &mut Stream,
 ) -> io::Result<()> {
@@ -95,11 +97,28 @@ pub async fn give_tiles(
         Some(leader) => carrier::find(context, leader, job, file).await?,
         None => demand_file(context, job, file).await?,
     };
-    admit(&copy, me)?;
+    admit(&copy, caller)?;
+    if let Some(array) = copy.array.as_ref().filter(|_| tiles.is_empty()) {
+        array.read_own_bands();
+    }
     copy.download.fetch_and_send_each(&tiles, stream).await?;
-    let sent_bytes = tiles.len() as u64 * copy.carriage.blocks.block_bytes();
-    context.metrics.tile_bytes_sent.inc_by(sent_bytes);
+    if caller.role == Role::Node {
+        let sent_bytes = tiles.len() as u64 * copy.carriage.blocks.block_bytes();
+        context.metrics.tile_bytes_sent.inc_by(sent_bytes);
+    }
     Ok(())
+}
+
+/// Answers [`Call::ReadBlock`](gridspan_protocol::call::Call::ReadBlock).
+pub async fn supervise_reading(
+    context: &Context,
+    (job, file): (JobId, FileId),
+    block: Block,
+    stream: Stream,
+) -> io::Result<()> {
+    let job = context.job(job).ok_or(io::ErrorKind::NotFound)?;
+    let source = job.files.borrow().get(&file).and_then(|copy| copy.source.clone());
+    source.ok_or(io::ErrorKind::NotFound)?.supervise(context, &job, block, stream).await
 }
 
 /// Answers [`Call::Carry`](gridspan_protocol::call::Call::Carry).

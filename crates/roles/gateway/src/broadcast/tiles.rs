@@ -1,73 +1,15 @@
 //! Cropped files. A site fetches a chunk's tiles along with the chunk, and no others.
-//!
-//! The site that has the file reads it as it does any other, so that its digest is known and all
-//! tiles are of one version. It cuts each tile from that copy when the tile is first asked for.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use gridspan_fetch::{Expectation, Fetcher, Holder, Provider};
 use gridspan_model::{
-    Chunk, FileId, Time,
-    blocks::{Block, Blocks},
-    job::{Boxes, Crop, Tiling},
+    Chunk, FileId,
+    job::{Boxes, Crop},
 };
 use gridspan_site::gateway::SourceFault;
-use gridspan_store::download::{Download, Providers};
+use gridspan_store::download::Download;
 
-use super::{Context, GatewayJob, source};
-
-/// A block is read whole for each tile that has a row in it, so they are as small as a fetcher allows.
-const ARRAY_BLOCKS: u64 = 16_384;
-const LEAST_BLOCK_BYTES: u64 = 64 << 10;
-
-/// A cropped file as the user has it, row by row. Only its source gives its blocks.
-pub struct Array<'a> {
-    pub context: &'a Context,
-    pub job: &'a GatewayJob,
-    pub tiling: &'a Tiling,
-    pub download: Arc<Download>,
-    pub source: source::Source,
-}
-
-impl Array<'_> {
-    pub fn blocks(tiling: &Tiling) -> Blocks {
-        Blocks::new(tiling.bytes(), tiling.bytes().div_ceil(ARRAY_BLOCKS).max(LEAST_BLOCK_BYTES))
-    }
-
-    pub async fn tile(&self, tile: Block) -> Bytes {
-        let (tiling, blocks) = (self.tiling, self.download.blob.blocks());
-        let mut bytes = vec![0; tiling.tile_bytes() as usize];
-        let mut latest: Option<(Block, Bytes)> = None;
-        for row in tiling.rows_of(tile as u64) {
-            let wanted = row.from..row.from + row.bytes;
-            for block in blocks.covering(&wanted).expect("a tile's rows are in its array") {
-                let held = match latest.take().filter(|(number, _)| *number == block) {
-                    Some((_, held)) => held,
-                    None => self.download.read_first(block).await,
-                };
-                let start = blocks.range(block).start;
-                let part = wanted.start.max(start)..wanted.end.min(start + held.len() as u64);
-                let from = &held[(part.start - start) as usize..(part.end - start) as usize];
-                bytes[(row.to + part.start - row.from) as usize..][..from.len()]
-                    .copy_from_slice(from);
-                latest = Some((block, held));
-            }
-        }
-        bytes.into()
-    }
-}
-
-impl Providers for Array<'_> {
-    fn list(&self, _: Time, _: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        BTreeMap::from([(Holder::Source.into(), Expectation::SOURCE)])
-    }
-
-    async fn get(&self, _: Provider, block: Block) -> Result<Bytes, SourceFault> {
-        let range = self.download.blob.blocks().range(block);
-        source::get(self.context, self.job, self.download.file, range, &self.source).await
-    }
-}
+use super::GatewayJob;
 
 /// Returns once this gateway has had all the tiles that the chunk reads. If it is short of room it
 /// may have evicted some, which a node's request then fetches again.

@@ -18,6 +18,7 @@ use futures::{
 use gridspan_inputs::reading::fatal;
 use gridspan_model::{
     Chunk, ChunkSet, Digest, InputDigest,
+    blocks::Blocks,
     export::{Access, OnTouch},
     job::{ChunkLocation, Input, Run, Segment, SiteFile, Split},
 };
@@ -66,14 +67,15 @@ pub async fn verify_input(context: Arc<Context>, job: Arc<GatewayJob>) {
     }
 }
 
-/// The digest of a file that is about to be broadcast.
-pub async fn hash_file(
+/// The hash of each block of a file that is about to be broadcast.
+pub async fn hash_blocks(
     context: &Context,
     job: &GatewayJob,
     file: &SiteFile,
-) -> Result<Digest, String> {
-    let own = || context.file_lister.hash(file.clone());
-    Verifier { context, job }.ask(file, HostQuery::Hash(file.clone()), own).await
+    blocks: Blocks,
+) -> Result<Vec<Digest>, String> {
+    let own = || context.file_lister.hash_blocks(file.clone(), blocks);
+    Verifier { context, job }.ask(file, HostQuery::HashBlocks(file.clone(), blocks), own).await
 }
 
 impl<'a> Verifier<'a> {
