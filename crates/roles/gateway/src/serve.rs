@@ -39,6 +39,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
                 let sources = broadcast::tile_sources(&context, job, host).await;
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &sources)).await?
             }
+            Call::PlaceOutput(output) => {
+                let gateway = held::place_output(&context, output);
+                within(INTRA_SITE_STALL, wire::write(&mut stream, &gateway)).await?
+            }
             Call::KeepLog { job, chunk, log } => {
                 chunk_logs::keep(&context, (job, chunk), log).await;
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &())).await?
@@ -128,6 +132,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Keep { job, chunk, output } => {
             held::keep(&context, (job, chunk), output, stream).await
         }
+        Call::KeepingOrder { job, chunk } => {
+            calls::reply_after(stream, held::keeping_order(&context, job, chunk)).await
+        }
         Call::KeepCopy { user, keeping, output } => {
             held::keep_copy(&context, (user, &keeping), output, stream).await
         }
@@ -157,6 +164,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Echo => transfer::echo(stream).await,
         Call::Holdings { job, file, host } => {
             broadcast::serve_holdings(&context, caller, (job, file), host, stream).await
+        }
+        Call::ReadBlock { job, file, block } => {
+            broadcast::supervise_reading(&context, (job, file), block, stream).await
         }
         Call::Carry { job, file } => broadcast::serve_carrier(&context, (job, file), stream).await,
         Call::Gang(gang, call) => context.site_proxies.serve(caller, gang, call, stream).await,
@@ -197,7 +207,7 @@ async fn give(
         BlobName::File { job, file, from } => {
             broadcast::give(context, caller, (job, file, from), &get, stream).await
         }
-        BlobName::Tiles(list) => broadcast::give_tiles(context, list, stream).await,
+        BlobName::Tiles(list) => broadcast::give_tiles(context, caller, list, stream).await,
         BlobName::Cached(digest) => context.cache.here.send(digest, stream).await,
         _ => Err(io::ErrorKind::Unsupported.into()),
     }

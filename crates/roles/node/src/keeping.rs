@@ -9,10 +9,10 @@ use std::{
 use gridspan_daemon::{backoff::Backoff, calls};
 use gridspan_io::{
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, send_range},
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, send_range},
 };
 use gridspan_model::{
-    Chunk, Digest, Priority,
+    Chunk, Digest, Peer, Priority,
     job::{Blob, Keeping, MAX_CHUNK_BYTES, Receipt, TraceFormat},
 };
 use gridspan_protocol::{
@@ -38,10 +38,13 @@ pub async fn hand_over(
     let traces = keeping.traces;
     let output = blocking(move || examine(&copy, traces)).await?;
     let call = Call::Keep { job: job.id, chunk, output };
+    if let Some(receipt) = offer_beside_leader(context, &call, file, output).await {
+        return Ok(receipt);
+    }
     let mut backoff = Backoff::default();
     let began = Instant::now();
     loop {
-        let why = match send(context, &call, file, output.bytes).await {
+        let why = match send_to_leader(context, &call, file, output.bytes).await {
             Ok(Ok(receipt)) => return Ok(receipt),
             // Another site may have room.
             Ok(Err(SourceFault::Fatal(why) | SourceFault::TooLarge(why))) => {
@@ -85,15 +88,40 @@ fn examine(mut file: &File, traces: Option<TraceFormat>) -> Result<Blob, ChunkFa
     }
 }
 
-async fn send(
+/// Hands the output to the gateway that the leader names. `None` if that is the leader itself, or if
+/// anything fails.
+async fn offer_beside_leader(
+    context: &Context,
+    call: &Call,
+    file: &File,
+    output: Blob,
+) -> Option<Receipt> {
+    let leader = (*context.leader.lock().unwrap())?;
+    let question = Call::PlaceOutput(output);
+    let placing = context.connections.ask::<Peer>(Machine::Gateway(leader), &question);
+    let gateway = placing.await.ok().filter(|&gateway| gateway != leader)?;
+    send(context, (gateway, INTRA_SITE_STALL), call, file, output.bytes).await.ok()?.ok()
+}
+
+async fn send_to_leader(
     context: &Context,
     call: &Call,
     file: &File,
     bytes: u64,
 ) -> io::Result<Result<Receipt, SourceFault>> {
     let leader = (*context.leader.lock().unwrap()).ok_or(io::ErrorKind::NotConnected)?;
-    let stream = context.connections.dial(Machine::Gateway(leader), Priority::Normal).await?;
+    send(context, (leader, INTER_SITE_STALL), call, file, bytes).await
+}
+
+async fn send(
+    context: &Context,
+    (gateway, stall): (Peer, Duration),
+    call: &Call,
+    file: &File,
+    bytes: u64,
+) -> io::Result<Result<Receipt, SourceFault>> {
+    let stream = context.connections.dial(Machine::Gateway(gateway), Priority::Normal).await?;
     let mut stream = calls::make(stream, call).await?;
-    send_range(&mut stream, file, 0..bytes, INTER_SITE_STALL).await?;
+    send_range(&mut stream, file, 0..bytes, stall).await?;
     heartbeat::listen(&mut stream).await
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use gridspan_daemon::get::Answer;
 use gridspan_model::{
-    User,
+    Peer, Site, User,
     job::{Blob, Keeping},
 };
 use gridspan_protocol::cache::{
@@ -46,9 +46,19 @@ pub(super) fn key(user: User, dataset: u64, output: Blob) -> Key {
 }
 
 pub(super) fn rank(hosts: &mut [Host], output: Blob) {
-    hosts.sort_by_cached_key(|host| {
-        *blake3::keyed_hash(&output.digest.0, format!("{host:?}").as_bytes()).as_bytes()
-    });
+    hosts.sort_by_cached_key(|&host| rank_of(host, output));
+}
+
+fn rank_of(host: Host, output: Blob) -> [u8; 32] {
+    *blake3::keyed_hash(&output.digest.0, format!("{host:?}").as_bytes()).as_bytes()
+}
+
+/// Of a site's gateways that are in service, the one that ranks first for the output.
+pub fn first_gateway(context: &Context, site: Site, output: Blob) -> Option<Peer> {
+    let network = context.fabric.network();
+    let rails = network.rails.get(&site)?;
+    let gateways = (0..rails.count()).filter_map(|rail| rails.gateway(rail));
+    gateways.min_by_key(|&gateway| rank_of(Host::Gateway(gateway), output))
 }
 
 fn hosts_for(context: &Context, output: Blob) -> Vec<Host> {

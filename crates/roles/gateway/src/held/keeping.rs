@@ -1,4 +1,7 @@
 //! Takes the outputs that this site's nodes have made for later jobs, and a stage's copies.
+//!
+//! An output is first offered to the gateway that will most likely keep it, at this site and at each other
+//! that holds the stage. If that fails for any reason it goes through the leaders, whose word is final.
 
 use std::io;
 
@@ -12,7 +15,7 @@ use gridspan_model::{
     blocks::Blocks,
     job::{Blob, Divisible, Keeping, MAX_CHUNK_BYTES, Receipt},
 };
-use gridspan_protocol::call::Call;
+use gridspan_protocol::call::{Call, KeepingOrder};
 use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,6 +25,36 @@ use crate::{Context, buffer, cache::kept, job::GatewayJob, peers::gateway_of};
 /// An output that waits in this gateway's store until it is kept.
 type Buffered = std::sync::Arc<gridspan_blob::Blob>;
 
+/// Answers [`Call::PlaceOutput`].
+pub fn place_output(context: &Context, output: Blob) -> Peer {
+    let me = context.fabric.peer();
+    kept::first_gateway(context, me.site, output).unwrap_or(me)
+}
+
+/// Answers [`Call::KeepingOrder`]. `None` unless this gateway leads such a job.
+pub async fn keeping_order(
+    context: &Context,
+    job: JobId,
+    chunk: Chunk,
+) -> Option<Result<KeepingOrder, SourceFault>> {
+    let job = context.job(job).filter(|job| chunk < job.work.chunks())?;
+    let keeping = job.work.chain.keeping.clone()?;
+    let path = match keeping.stage {
+        None => Ok(keeping.job.clone()),
+        Some(_) => {
+            let read = job.manifest.locate(&context.fabric, chunk).await;
+            read.map(|read| read.file.path.to_string_lossy().into())
+        }
+    };
+    Some(path.map(|path| KeepingOrder {
+        user: job.owner.user(),
+        keeping,
+        route: job.manifest.access.route(Route::Any),
+        number: job.work.survey.number_of(chunk),
+        path,
+    }))
+}
+
 /// Answers [`Call::Keep`].
 pub async fn keep(
     context: &Context,
@@ -29,33 +62,41 @@ pub async fn keep(
     output: Blob,
     mut stream: Stream,
 ) -> io::Result<()> {
-    let job = context.job(job).ok_or(io::ErrorKind::NotFound)?;
-    let keeping = job.work.chain.keeping.as_ref().ok_or(io::ErrorKind::InvalidInput)?;
-    // Nodes hand their outputs only to the leader.
-    let buffered = receive(context, (Some(&job.work), &[]), output, &mut stream).await?;
+    let led = context.job(job);
+    let work = led.as_ref().map(|led| &*led.work);
+    let buffered = receive(context, (work, &[]), output, &mut stream).await?;
     let site = context.fabric.peer().site;
     let keep_everywhere = async {
         let buffered = buffered?;
-        let (holders, path) = match &keeping.stage {
-            None => ([site].into(), keeping.job.clone()),
-            Some(stage) => {
-                let read = job.manifest.locate(&context.fabric, chunk).await?;
-                (stage.holders.clone(), read.file.path.to_string_lossy().into())
-            }
+        let order = match led {
+            Some(_) => keeping_order(context, job, chunk).await,
+            None => ask_leader(context, job, chunk).await,
+        };
+        let order = order
+            .ok_or_else(|| SourceFault::OutOfReach(format!("no leader of {site} has the job")))??;
+        let holders = match &order.keeping.stage {
+            None => [site].into(),
+            Some(stage) => stage.holders.clone(),
         };
         let keep_at = async |holder| match holder == site {
-            true => kept::put(context, job.owner.user(), keeping, output, &buffered).await,
-            false => send_copy(context, &job, holder, (keeping, output), &buffered).await,
+            true => kept::put(context, order.user, &order.keeping, output, &buffered).await,
+            false => copy_to(context, holder, (&order, output), &buffered).await,
         };
         try_join_all(Vec::from_iter(holders.into_iter().map(keep_at))).await?;
-        Ok::<_, SourceFault>(Receipt {
-            number: job.work.survey.number_of(chunk),
-            output,
-            site,
-            path,
-        })
+        Ok::<_, SourceFault>(Receipt { number: order.number, output, site, path: order.path })
     };
     calls::reply_after(stream, keep_everywhere).await
+}
+
+async fn ask_leader(
+    context: &Context,
+    job: JobId,
+    chunk: Chunk,
+) -> Option<Result<KeepingOrder, SourceFault>> {
+    let leader = context.leader_of(context.fabric.peer().site)?;
+    let call = Call::KeepingOrder { job, chunk };
+    let stream = calls::call_member(&context.fabric, leader, Priority::Interactive, &call);
+    heartbeat::listen(&mut stream.await.ok()?).await.ok()?
 }
 
 /// Answers [`Call::KeepCopy`].
@@ -126,20 +167,34 @@ fn gateway_of_holder(context: &Context, holder: Site) -> Result<Peer, SourceFaul
     })
 }
 
-async fn send_copy(
+async fn copy_to(
     context: &Context,
-    job: &GatewayJob,
     holder: Site,
-    (keeping, output): (&Keeping, Blob),
+    (order, output): (&KeepingOrder, Blob),
     buffered: &Buffered,
 ) -> Result<(), SourceFault> {
+    let leader = gateway_of_holder(context, holder)?;
+    let first = kept::first_gateway(context, holder, output).filter(|&first| first != leader);
+    if let Some(first) = first
+        && send_copy(context, first, (order, output), buffered).await.is_ok()
+    {
+        return Ok(());
+    }
+    send_copy(context, leader, (order, output), buffered).await
+}
+
+async fn send_copy(
+    context: &Context,
+    gateway: Peer,
+    (order, output): (&KeepingOrder, Blob),
+    buffered: &Buffered,
+) -> Result<(), SourceFault> {
+    let holder = gateway.site;
     let silent = |why: &dyn std::fmt::Display| SourceFault::OutOfReach(format!("{holder}: {why}"));
-    let gateway = gateway_of_holder(context, holder)?;
     let sending = async {
-        let route = job.manifest.access.route(Route::Any);
-        let mut stream = context.fabric.open(gateway, Priority::Normal, route)?;
+        let mut stream = context.fabric.open(gateway, Priority::Normal, order.route)?;
         let call =
-            Call::KeepCopy { user: job.owner.user(), keeping: keeping.clone().into(), output };
+            Call::KeepCopy { user: order.user, keeping: order.keeping.clone().into(), output };
         gridspan_daemon::calls::send(&mut stream, &call).await?;
         for block in buffered.blocks().all() {
             within(PATIENCE, stream.write_all(&buffered.read(block).await?)).await?;
