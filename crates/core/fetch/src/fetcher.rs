@@ -16,6 +16,9 @@ use crate::{Expectation, Holder, Provider, pipe::Pipe};
 /// The longest that [`Fetcher::advance`] should go uncalled while blocks are wanted.
 pub const TICK: Duration = Duration::from_millis(10);
 
+/// The turns below this are those of [`Fetcher::want_early`].
+const EARLY_TURNS: u32 = 1 << 31;
+
 /// What a [`Fetcher`] wants its driver to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effect {
@@ -37,6 +40,7 @@ pub struct Fetcher {
     /// For each wanted block, the number of the `want` that it belongs to. The lowest goes first.
     turns: Vec<u32>,
     last_turn: u32,
+    last_early_turn: u32,
     holdings: BTreeMap<Holder, FixedBitSet>,
     /// For each block, how many holders have it.
     copies: Vec<u16>,
@@ -56,7 +60,8 @@ impl Fetcher {
             wanted: none.clone(),
             unrequested: none,
             turns: vec![0; blocks.count()],
-            last_turn: 0,
+            last_turn: EARLY_TURNS,
+            last_early_turn: 0,
             holdings: BTreeMap::new(),
             copies: vec![0; blocks.count()],
             pipes: BTreeMap::new(),
@@ -88,6 +93,17 @@ impl Fetcher {
         for block in blocks {
             if self.add_wanted(now, block) {
                 self.turns[block] = self.last_turn;
+            }
+        }
+    }
+
+    /// Somebody is waiting for these blocks. They go after those that were awaited before, and before all
+    /// that are only read ahead.
+    pub fn want_early(&mut self, now: Time, blocks: impl IntoIterator<Item = Block>) {
+        self.last_early_turn = (self.last_early_turn + 1).min(EARLY_TURNS);
+        for block in blocks {
+            if self.add_wanted(now, block) || self.turns[block] > self.last_early_turn {
+                self.turns[block] = self.last_early_turn;
             }
         }
     }
@@ -279,4 +295,23 @@ pub(crate) fn mix(mut number: u64) -> u64 {
     number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     number ^ number >> 31
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn awaited_blocks_go_in_the_order_of_need_and_before_those_that_are_read_ahead() {
+        let now = Time::default();
+        let mut fetcher = Fetcher::new(Blocks::new(6, 1), 1);
+        fetcher.announced(Holder::Source, 0..6);
+        fetcher.set_providers(&[(Holder::Source.into(), Expectation::SOURCE)].into());
+        (0..4).for_each(|block| fetcher.want(now, [block]));
+        [5, 2, 4, 5].into_iter().for_each(|block| fetcher.want_early(now, [block]));
+        fetcher.advance(now);
+        let requests =
+            [5, 2, 4, 0, 1, 3].map(|block| Effect::Request(Holder::Source.into(), block));
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| fetcher.poll())), requests);
+    }
 }

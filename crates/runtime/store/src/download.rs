@@ -114,23 +114,29 @@ impl Download {
     /// Fetches these blocks after those that were wanted before, whether or not anybody waits.
     pub fn want(&self, blocks: impl IntoIterator<Item = Block>) {
         self.tell(|fetcher, now| {
-            let lacking = Vec::from_iter(blocks.into_iter().filter(|&block| !self.blob.has(block)));
-            lacking.iter().for_each(|&block| fetcher.lose(block));
+            let lacking = self.note_lacking(fetcher, blocks);
             fetcher.want(now, lacking);
         });
     }
 
-    /// Fetches those of these blocks that are not here, ahead of all that is wanted already.
-    pub fn want_first(&self, blocks: impl IntoIterator<Item = Block>) {
-        for block in blocks.into_iter().filter(|&block| !self.blob.has(block)) {
-            self.tell(|fetcher, now| {
-                // It may have arrived while this waited for the lock.
-                if !self.blob.has(block) {
-                    fetcher.lose(block);
-                    fetcher.want_first(now, block);
-                }
-            });
-        }
+    /// As [`want`](Self::want), for blocks that somebody is waiting for. They go in the order in which
+    /// they were first awaited, ahead of all others.
+    pub fn want_early(&self, blocks: impl IntoIterator<Item = Block>) {
+        self.tell(|fetcher, now| {
+            let lacking = self.note_lacking(fetcher, blocks);
+            fetcher.want_early(now, lacking);
+        });
+    }
+
+    /// The fetcher may not know that a block has been evicted or damaged.
+    fn note_lacking(
+        &self,
+        fetcher: &mut Fetcher,
+        blocks: impl IntoIterator<Item = Block>,
+    ) -> Vec<Block> {
+        let lacking = Vec::from_iter(blocks.into_iter().filter(|&block| !self.blob.has(block)));
+        lacking.iter().for_each(|&block| fetcher.lose(block));
+        lacking
     }
 
     /// Waits for a block. One that has rotted is fetched again.
@@ -148,12 +154,12 @@ impl Download {
         }
     }
 
-    /// As [`read`](Self::read), ahead of all that is wanted already.
+    /// As [`read`](Self::read), ahead of all that nobody is waiting for.
     pub async fn read_first(&self, block: Block) -> Bytes {
         if let Ok(bytes) = self.blob.read(block).await {
             return bytes;
         }
-        self.want_first([block]);
+        self.want_early([block]);
         self.read(block).await
     }
 
@@ -166,7 +172,9 @@ impl Download {
     /// Answers a request, after fetching first whatever it needs that is not here.
     pub async fn fetch_and_send(&self, get: &Get, stream: &mut Stream) -> io::Result<()> {
         let blocks = self.blob.blocks().covering(&get.range).unwrap_or_default();
-        self.want_first(blocks.clone());
+        if blocks.clone().any(|block| !self.blob.has(block)) {
+            self.want_early(blocks.clone());
+        }
         self.until_closed(async {
             for block in blocks {
                 tokio::time::timeout(PATIENCE, self.blob.arrival(block)).await?;
@@ -186,7 +194,7 @@ impl Download {
         if wanted.iter().any(|&block| block >= blocks.count()) {
             return Err(io::ErrorKind::InvalidInput.into());
         }
-        self.want(wanted.iter().copied());
+        self.want_early(wanted.iter().copied());
         let ranges = wanted.iter().map(|&block| blocks.range(block));
         get::accept(stream, ranges.map(|range| range.end - range.start).sum(), None).await?;
         self.until_closed(async {

@@ -27,8 +27,9 @@ use gridspan_protocol::{
 use gridspan_site::gateway::SourceFault;
 use gridspan_store::download::{Download, Providers};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
-use super::{Context, providers::SOURCE, source, source::Source};
+use super::{Context, providers::source_of, source, source::Source};
 
 /// A block is read whole for each tile that has a row in it, so they are as small as a fetcher allows.
 const ARRAY_BLOCKS: u64 = 16_384;
@@ -57,6 +58,7 @@ pub struct Array {
     source: ArraySource,
     pub bands: Bands,
     pub download: Arc<Download>,
+    is_to_be_read: CancellationToken,
 }
 
 impl Bands {
@@ -108,7 +110,8 @@ impl Array {
         let download = Download::new(job, file, blob);
         download.assume_whole(Holder::Source);
         let bands = Bands::new(source.site, source.tiling.clone());
-        Arc::new(Self { context: context.clone(), leader, source, bands, download })
+        let is_to_be_read = CancellationToken::new();
+        Arc::new(Self { context: context.clone(), leader, source, bands, download, is_to_be_read })
     }
 
     /// One of the `tiles`, from the gateway whose band it is in, or else cut here.
@@ -138,7 +141,7 @@ impl Array {
         };
         let rows = || tiling.rows_of(tile as u64);
         let needed = BTreeSet::from_iter(rows().flat_map(|row| covering(row.from, row.bytes)));
-        self.download.want_first(needed);
+        self.download.want_early(needed);
         let mut bytes = vec![0; tiling.tile_bytes() as usize];
         let mut latest: Option<(Block, Bytes)> = None;
         for row in rows() {
@@ -159,13 +162,30 @@ impl Array {
         bytes.into()
     }
 
-    /// Reads this gateway's bands in order, behind whatever a tile needs.
-    pub fn read_own_bands(&self) {
+    /// Has this gateway read its bands, as [`Self::read_own_bands`] does.
+    pub fn begin_reading(&self) {
+        self.is_to_be_read.cancel();
+    }
+
+    /// Reads this gateway's bands in order once it has been told to, and then waits for ever.
+    pub async fn read_own_bands(&self) {
+        self.is_to_be_read.cancelled().await;
         let (me, blocks) = (self.context.fabric.peer(), self.download.blob.blocks());
-        for block in blocks.all() {
+        let is_own = |&block: &Block| {
             let gateway = self.bands.gateway_at(&self.context, blocks.range(block).start);
-            if gateway.is_none_or(|gateway| gateway == me) {
-                self.download.want([block]);
+            gateway.is_none_or(|gateway| gateway == me)
+        };
+        self.read_ahead(&Vec::from_iter(blocks.all().filter(is_own))).await;
+        std::future::pending().await
+    }
+
+    /// A few at a time, so that a block which a tile needs finds little under way before it.
+    async fn read_ahead(&self, blocks: &[Block]) {
+        let window = source_of(self.download.blob.blocks()).most_requests;
+        for some in blocks.chunks(window / 2) {
+            self.download.want(some.iter().copied());
+            for &block in some {
+                self.download.blob.first_arrival(block).await;
             }
         }
     }
@@ -178,7 +198,7 @@ impl Array {
             // The replicas keep it, so it is read only as far as it is needed.
             Origin::Uploaded(blob) => return blob.digest,
         };
-        self.read_own_bands();
+        self.begin_reading();
         let partners = self.context.partners().into_iter();
         let starting = join_all(partners.map(|partner| self.ask(partner, Vec::new())));
         let standing_in = async {
@@ -186,7 +206,7 @@ impl Array {
             loop {
                 let unread = source.unread();
                 if std::mem::replace(&mut before, unread.len()) == unread.len() {
-                    unread.into_iter().for_each(|block| self.download.want([block]));
+                    self.read_ahead(&unread).await;
                 }
                 sleep(PATIENCE).await;
             }
@@ -200,7 +220,7 @@ impl Array {
 
 impl Providers for Array {
     fn list(&self, _: Time, _: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        BTreeMap::from([(Holder::Source.into(), SOURCE)])
+        BTreeMap::from([(Holder::Source.into(), source_of(self.download.blob.blocks()))])
     }
 
     async fn get(&self, _: Provider, block: Block) -> Result<Bytes, SourceFault> {

@@ -24,7 +24,7 @@ use gridspan_store::download::{Download, Providers, Stop};
 use gridspan_transport::wire;
 use tokio::{io::AsyncReadExt, sync::OnceCell};
 
-use super::{Array, Context, SharedFile, create, providers::SOURCE, room};
+use super::{Array, Context, SharedFile, create, providers::source_of, room};
 
 type Key = (Peer, JobId, FileId);
 
@@ -74,7 +74,10 @@ async fn begin(context: &Arc<Context>, key: Key) -> io::Result<SharedFile> {
         let providers = CarrierProviders { context: &context, leader, copy: &carried };
         let reading_array = async {
             match &carried.array {
-                Some(array) => keep_fetching(&carried, &array.download, &**array).await,
+                Some(array) => tokio::select! {
+                    () = keep_fetching(&carried, &array.download, &**array) => {}
+                    () = array.read_own_bands() => {}
+                },
                 None => std::future::pending().await,
             }
         };
@@ -116,7 +119,10 @@ pub async fn bring(context: &Context, copy: &SharedFile, get: &Get, from: Peer) 
 
 impl Providers for CarrierProviders<'_> {
     fn list(&self, _: Time, _: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        let expected = if self.copy.array.is_some() { SOURCE } else { Expectation::SOURCE };
+        let expected = match self.copy.array {
+            Some(_) => source_of(self.copy.carriage.blocks),
+            None => Expectation::SOURCE,
+        };
         [(Holder::Leader.into(), expected)].into()
     }
 

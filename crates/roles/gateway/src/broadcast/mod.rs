@@ -109,7 +109,10 @@ async fn join(
     let providers = LeaderProviders::new(context, job, &file, &source);
     let fetching_array = async {
         match &array {
-            Some(array) => keep_fetching(context, job, &array.download, &**array).await,
+            Some(array) => tokio::select! {
+                fault = keep_fetching(context, job, &array.download, &**array) => fault,
+                () = array.read_own_bands() => unreachable!("it waits for ever"),
+            },
             None => std::future::pending().await,
         }
     };

@@ -17,7 +17,11 @@ use gridspan_fetch::{
     Expectation, Fetcher, Holder, Provider,
     providers::{STARVED, Swarm},
 };
-use gridspan_model::{Peer, Priority, Site, Time, blocks::Block, job::Origin};
+use gridspan_model::{
+    Peer, Priority, Site, Time,
+    blocks::{Block, Blocks},
+    job::Origin,
+};
 use gridspan_protocol::call::{Call, Machine};
 use gridspan_site::gateway::SourceFault;
 use gridspan_store::download::Providers;
@@ -30,8 +34,10 @@ const LONG_STARVED: Duration = Duration::from_secs(5);
 
 /// A read from a compute host waits in the queues of this gateway's interface, which the file itself
 /// fills. Taking that wait for a slow source would shrink the window, and hold up every site.
-pub const SOURCE: Expectation =
-    Expectation { round_trip: Duration::from_millis(100), ..Expectation::SOURCE };
+const SOURCE_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// So that those queues do not bound the rate either, this much may be under way even in small blocks.
+const SOURCE_WINDOW_BYTES: u64 = 4 << 20;
 
 /// The pause before a site is asked again what it holds.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -44,6 +50,13 @@ pub struct LeaderProviders<'a> {
     swarm: Swarm,
     source: &'a Source,
     bytes_from: Mutex<BTreeMap<Holder, u64>>,
+}
+
+/// What to expect of a file's source, or of the cutting of its tiles.
+pub fn source_of(blocks: Blocks) -> Expectation {
+    let small_blocks = (SOURCE_WINDOW_BYTES / blocks.block_bytes()).min(64) as usize;
+    let most_requests = Expectation::SOURCE.most_requests.max(small_blocks);
+    Expectation { round_trip: SOURCE_ROUND_TRIP, most_requests, ..Expectation::SOURCE }
 }
 
 impl<'a> LeaderProviders<'a> {
@@ -135,7 +148,7 @@ impl Providers for LeaderProviders<'_> {
         let stands_in = matches!(named.origin, Origin::Uploaded(_))
             && (has_stood_in || fetcher.starved_for(now) >= STARVED);
         if self.swarm.me == self.swarm.origin || stands_in {
-            providers.insert(Holder::Source.into(), SOURCE);
+            providers.insert(Holder::Source.into(), source_of(self.file.carriage.blocks));
         }
         providers
     }

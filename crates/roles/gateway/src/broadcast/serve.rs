@@ -99,7 +99,7 @@ pub async fn give_tiles(
     };
     admit(&copy, caller)?;
     if let Some(array) = copy.array.as_ref().filter(|_| tiles.is_empty()) {
-        array.read_own_bands();
+        array.begin_reading();
     }
     copy.download.fetch_and_send_each(&tiles, stream).await?;
     if caller.role == Role::Node {

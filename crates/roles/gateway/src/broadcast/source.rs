@@ -241,6 +241,7 @@ impl Source {
             // No block leaves before this, so that the log shows if a later leader finds other bytes.
             record_digest(context.clone(), job.id, self.file, digest).await;
         }
+        tracing::debug!(job = %job.id, file = named.name, "a file may be served");
         publish();
         let digest = read_all.await;
         if expected.is_some_and(|expected| expected != digest) {

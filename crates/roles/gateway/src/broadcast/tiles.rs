@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridspan_model::{
-    Chunk, FileId,
+    Chunk, FileId, Priority,
     job::{Boxes, Crop},
 };
 use gridspan_site::gateway::SourceFault;
@@ -27,12 +27,31 @@ pub async fn fetch_tiles(job: &GatewayJob, chunk: Chunk) -> Result<(), SourceFau
         tiles.want(lacking.iter().copied());
         wanted.push((tiles, lacking));
     }
-    for (tiles, lacking) in wanted {
-        for tile in lacking {
-            tiles.blob.first_arrival(tile).await;
+    let arriving = async {
+        for (tiles, lacking) in &wanted {
+            for &tile in lacking {
+                tiles.blob.first_arrival(tile).await;
+            }
         }
+    };
+    let hurrying = async {
+        until_needed(job, chunk).await;
+        wanted.iter().for_each(|(tiles, lacking)| tiles.want_early(lacking.iter().copied()));
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        () = arriving => Ok(()),
+        never = hurrying => never,
     }
-    Ok(())
+}
+
+/// Returns once the chunk is no longer only being read ahead.
+async fn until_needed(job: &GatewayJob, chunk: Chunk) {
+    let priority = job.chunks.lock().unwrap().get(&chunk).map(|chunk| chunk.priority.subscribe());
+    if let Some(mut priority) = priority {
+        let _ = priority.wait_for(|&priority| priority != Priority::Background).await;
+    }
 }
 
 async fn read_boxes(job: &GatewayJob) -> Result<Vec<Boxes>, SourceFault> {
