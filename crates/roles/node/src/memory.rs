@@ -18,7 +18,9 @@ pub async fn give_back(context: Arc<Context>) {
         let has_jobs = !context.jobs.lock().unwrap().is_empty();
         if std::mem::replace(&mut had_jobs, has_jobs) || has_jobs {
             let pool = context.pool.clone();
+            let jobs = Vec::from_iter(context.jobs.lock().unwrap().values().cloned());
             blocking(move || {
+                jobs.iter().for_each(|job| job.tiles.drop_spare_boxes());
                 pool.trim_idle();
                 trim_heap();
             })

@@ -52,7 +52,7 @@ pub use self::{
     site_variables::site_variables,
     slots::{Slot, Slots},
     stopwatch::{Lap, Stopwatch},
-    task::{Standing, Task},
+    task::{SpareBox, Standing, Task},
 };
 pub use gridspan_collect::Harvest;
 

@@ -1,7 +1,7 @@
 //! What a kernel is given for one chunk besides its bytes: its number, variables and boxes.
 
 use std::{
-    fs::{File, Permissions},
+    fs::{self, File, Permissions},
     io::{self, BufRead, BufReader, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -32,6 +32,8 @@ pub struct Task {
     /// What its kernel has left in its working folder.
     pub(crate) harvest: Arc<Mutex<Harvest>>,
     boxes: Vec<Arc<BoxFile>>,
+    /// An earlier chunk's, which the next box is written over.
+    spare_box: Option<Arc<BoxFile>>,
 }
 
 /// Whether later kernels may use what an attempt has left in its cache. They may once it has
@@ -62,6 +64,10 @@ struct BoxFile {
     checksum: u32,
 }
 
+/// The file of a box that is no longer read. Filling its pages again takes under half the time that new
+/// ones do.
+pub struct SpareBox(BoxFile);
+
 impl From<u64> for Task {
     fn from(number: u64) -> Self {
         Self { number, ..Self::default() }
@@ -79,6 +85,13 @@ impl Task {
         mut tile: impl FnMut(u64) -> io::Result<Tile>,
     ) -> io::Result<()> {
         let mut file = NamedTempFile::with_suffix_in(format!("-{}", crop.name), folder)?;
+        // It takes the new name, in case a kernel remembers what it has read under the old one.
+        if let Some(spare) = self.spare_box.take()
+            && fs::rename(&spare.path, file.path()).is_ok()
+        {
+            *file.as_file_mut() = File::options().write(true).open(file.path())?;
+            file.as_file().set_len(crop.tiling.bytes_of(region))?;
+        }
         let mut checksum = crc32fast::Hasher::new();
         let mut bytes = Vec::new();
         for slab in crop.tiling.slabs(region) {
@@ -94,6 +107,16 @@ impl Task {
         self.boxes.push(Arc::new(BoxFile { name, path, checksum: checksum.finalize() }));
         self.variables.extend(crop.variables(region));
         Ok(())
+    }
+
+    /// The files of its boxes, for other chunks. Its kernel must have exited.
+    pub fn into_spare_boxes(self) -> impl Iterator<Item = SpareBox> {
+        self.boxes.into_iter().filter_map(Arc::into_inner).map(SpareBox)
+    }
+
+    /// Has the next box written over this one.
+    pub fn reuse(&mut self, SpareBox(spare): SpareBox) {
+        self.spare_box = Some(Arc::new(spare));
     }
 
     /// Whether the boxes still read as they were written. It blocks.

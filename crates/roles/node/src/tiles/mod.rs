@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use gridspan_executor::Task;
+use gridspan_executor::{SpareBox, Task};
 use gridspan_io::tasks::blocking;
 use gridspan_model::{
     Chunk,
@@ -40,6 +40,8 @@ pub struct Tiles {
     /// For each crop, once the host has the job's other files.
     boxes: OnceCell<Vec<Boxes>>,
     folder: Mutex<Option<SharedFolder>>,
+    /// `None` unless every kernel of the job exits after its chunk, and none can change its box.
+    spare_boxes: Mutex<Option<Vec<SpareBox>>>,
     closed: CancellationToken,
 }
 
@@ -53,10 +55,26 @@ impl Tiles {
         self.folder.lock().unwrap().as_ref().filter(|it| it.is_in_place()).map(|it| it.path.clone())
     }
 
+    /// Gives their memory back. It blocks.
+    pub fn drop_spare_boxes(&self) {
+        let spare_boxes = self.spare_boxes.lock().unwrap().as_mut().map(std::mem::take);
+        drop(spare_boxes);
+    }
+
+    fn spare_box(&self) -> Option<SpareBox> {
+        self.spare_boxes.lock().unwrap().get_or_insert_default().pop()
+    }
+
     /// Whether the boxes that a kernel has just read were as they had been cut. Memory does not rot.
     pub async fn has_stayed_intact(&self, task: Task) -> bool {
         match self.folder().is_none_or(|folder| is_in_memory(&folder)) {
-            true => has_boxes(&task),
+            true if !has_boxes(&task) => false,
+            true => {
+                if let Some(spare_boxes) = &mut *self.spare_boxes.lock().unwrap() {
+                    spare_boxes.extend(task.into_spare_boxes());
+                }
+                true
+            }
             false => blocking(move || task.is_intact()).await,
         }
     }
@@ -114,6 +132,10 @@ pub async fn task(
     for (place, supply) in supplies.iter().enumerate() {
         let region = boxes[place].of(task.number).to_vec();
         supply.obtain(context, job.work.crops[place].tiling.blocks_of(&region).collect()).await?;
+        let may_reuse = !job.work.kernel.long_lived && context.isolation.isolates_users();
+        if let Some(spare) = may_reuse.then(|| job.tiles.spare_box()).flatten() {
+            task.reuse(spare);
+        }
         let (context, job) = (context.clone(), job.clone());
         let (supply, folder) = (supply.clone(), folder.clone());
         let cut = move || {
