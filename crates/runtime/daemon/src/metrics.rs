@@ -34,6 +34,8 @@ pub struct GatewayMetrics {
     pub cached_bytes: IntCounter,
     pub refetched_bytes: IntCounter,
     pub tile_bytes_sent: IntCounter,
+    pub file_bytes_read: IntCounter,
+    pub output_bytes_taken: IntCounter,
     nodes: IntGauge,
     fetches: IntCounterVec,
     uploads: IntCounterVec,
@@ -85,6 +87,14 @@ impl GatewayMetrics {
             tile_bytes_sent: bytes(
                 "tile_bytes_sent_to_hosts_total",
                 "Of cropped files, to this site's hosts",
+            )?,
+            file_bytes_read: bytes(
+                "file_bytes_read_total",
+                "Of jobs' files, from this site's exports or from the replicas",
+            )?,
+            output_bytes_taken: bytes(
+                "kept_output_bytes_taken_total",
+                "Of outputs to be kept, from nodes and from other sites",
             )?,
             cached_bytes: bytes(
                 "cache_hit_bytes_total",

@@ -325,7 +325,10 @@ async fn read_block(
         }
     };
     match outcome {
-        Ok((bytes, found)) => (bytes, Ok(found)),
+        Ok((bytes, found)) => {
+            context.metrics.file_bytes_read.inc_by(bytes.len() as u64);
+            (bytes, Ok(found))
+        }
         Err(fault) => (Bytes::new(), Err(fault)),
     }
 }

@@ -144,6 +144,7 @@ async fn receive(
         hasher.update(&bytes);
         buffered.write(block, bytes.freeze()).await?;
     }
+    context.metrics.output_bytes_taken.inc_by(output.bytes);
     (hasher.finalize() == output.digest.0)
         .then_some(Ok(buffered))
         .ok_or(io::ErrorKind::InvalidData.into())

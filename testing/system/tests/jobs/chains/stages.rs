@@ -209,3 +209,22 @@ fn loosened_rules_open_a_stage_whose_folders_have_gone_and_change_no_jobs_identi
         workstation.expect(&job, b"ABCDEFGH");
     }
 }
+
+#[test]
+fn a_stages_bytes_come_in_through_every_gateway_of_its_holder() {
+    let workstation = Workstation::new();
+    let letters = String::from_iter((0..48).map(|number| format!("{number:02}x")));
+    workstation.write("letters", &letters);
+    workstation.run("gridspan stage -i letters --split bytes:3 --name s --sites east --copies 1");
+    for gateway in ["gateway0", "gateway1"] {
+        let gateway = workstation
+            .lab
+            .options()
+            .host(gridspan_lab::testing::site("east"), gateway.parse().ok())
+            .unwrap()
+            .peer();
+        let taken = workstation.lab.metric_of(gateway, "gridspan_kept_output_bytes_taken_total");
+        assert!(taken > 0, "{gateway} took nothing");
+    }
+    workstation.expect(&format!("-i stage:s {UPPER}"), letters.to_uppercase().as_bytes());
+}
