@@ -193,6 +193,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Seismic files that were wrong with exit 0](wrong-seismic-files.md)
 - [A box of the model for each shot](a-box-for-each-shot.md)
 - [Tiles down trees of hosts](tiles-down-trees.md)
+- [Every gateway reads the model](every-gateway-reads-the-model.md)
 - [Computing only what has changed](computing-only-what-changed.md)
 - [Following one shot](following-one-shot.md)
 
