@@ -112,7 +112,7 @@ impl Vitals {
         ))
     }
 
-    /// The sick parts, and whether each is hung. It takes a [`TRIAL`] only if there is one.
+    /// The sick parts, and whether each is hung. It takes a `TRIAL` only if there is one.
     pub async fn examine(&self) -> Vec<(HostPart, bool)> {
         let verdicts = futures::future::join_all(self.0.iter().map(Probe::trial)).await;
         let mut sick: Vec<_> = verdicts.into_iter().flatten().collect();
