@@ -117,6 +117,10 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Three missed heartbeats.
 pub const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
 
+/// Of the time from one of a site leader's ticks to the next, only this much counts against its nodes.
+/// So none is silent before the leader has caught up with its messages twenty times.
+pub const LONGEST_COUNTED_TICK: Duration = Duration::from_millis(200);
+
 /// Between a failed transfer and the next.
 pub const RETRY_DELAY: Duration = Duration::from_millis(250);
 

@@ -73,14 +73,39 @@ impl Driver {
         let (mut ticks, cleared) = (ticks(TICK), self.context.cache.here.cleared.clone());
         self.follow_terms();
         loop {
+            let mut is_tick_due = false;
             tokio::select! {
                 Some(event) = self.tasks.next() => self.handle(event),
                 Some(event) = self.warming.next() => self.handle(event),
                 () = cleared.notified() => self.handle(Event::CacheCleared),
                 Some(notifications) = notifications.recv() => self.hear(notifications),
                 Some((from, bytes)) = messages.recv() => self.receive(from, &bytes),
-                _ = ticks.tick() => self.tick(),
+                _ = ticks.tick() => is_tick_due = true,
             }
+            self.catch_up(&mut notifications, &mut messages);
+            if is_tick_due {
+                self.tick();
+            }
+        }
+    }
+
+    /// Takes all that waits. Tokio would end the driver's turn after 128 events, and its next turn
+    /// comes after that of every other task. On a busy gateway each node's session adds a message
+    /// meanwhile, so the driver of a large site would fall ever further behind.
+    fn catch_up(
+        &mut self,
+        notifications: &mut mpsc::Receiver<Notification>,
+        messages: &mut mpsc::Receiver<(Peer, Bytes)>,
+    ) {
+        for (from, bytes) in take_waiting(messages) {
+            self.receive(from, &bytes);
+        }
+        for notification in take_waiting(notifications) {
+            self.hear(notification);
+        }
+        for _ in 0..self.tasks.count() {
+            let Some(event) = self.tasks.try_next() else { break };
+            self.handle(event);
         }
     }
 
@@ -320,6 +345,11 @@ async fn follow_cache(context: Arc<Context>, job: Arc<GatewayJob>) -> Event {
         cache::confirm_ahead(&context, &job)
     )
     .0
+}
+
+/// What is in the queue now, but not what is added meanwhile.
+fn take_waiting<T>(queue: &mut mpsc::Receiver<T>) -> impl Iterator<Item = T> {
+    (0..queue.len()).map_while(|_| queue.try_recv().ok())
 }
 
 fn publish<T: PartialEq>(sender: &watch::Sender<T>, value: T) {

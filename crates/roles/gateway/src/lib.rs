@@ -66,8 +66,8 @@ pub use self::{process::main, site::NODES_SCRIPT};
 /// budget is for jobs' files and uploads.
 const BUFFER_SHARE: f64 = 0.6;
 
-/// The driver never waits, so this only evens out bursts.
-const QUEUED_NOTIFICATIONS: usize = 1024;
+/// The driver takes all of them in one turn. Some seconds of a large site's messages fit.
+const QUEUED_NOTIFICATIONS: usize = 8192;
 
 /// What all of a gateway's tasks share.
 pub struct Context {

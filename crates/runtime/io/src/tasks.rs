@@ -5,7 +5,7 @@ use std::{collections::HashMap, hash::Hash, io, ops::Deref, thread::JoinHandle, 
 use tokio::{
     runtime::{Builder, Handle, RuntimeFlavor},
     sync::oneshot,
-    task::{AbortHandle, JoinSet},
+    task::{AbortHandle, Id, JoinSet},
     time::{Interval, MissedTickBehavior, interval},
 };
 
@@ -42,16 +42,38 @@ impl<Name: Copy + Eq + Hash + Send + 'static, Outcome: Send + 'static> Tasks<Nam
         self.latest.extract_if(|name, _| unwanted(name)).for_each(|(_, task)| task.abort());
     }
 
+    /// How many have yet to yield their outcome.
+    pub fn count(&self) -> usize {
+        self.latest.len()
+    }
+
     /// `None` at once if nothing runs. Cancel safe.
     pub async fn next(&mut self) -> Option<Outcome> {
         loop {
-            if let Ok((id, (name, outcome))) = self.running.join_next_with_id().await?
-                && self.latest.get(&name).is_some_and(|task| task.id() == id)
-            {
-                self.latest.remove(&name);
+            let ended = self.running.join_next_with_id().await?;
+            if let Some(outcome) = ended.ok().and_then(|ended| self.outcome_if_latest(ended)) {
                 return Some(outcome);
             }
         }
+    }
+
+    /// The outcome of one that has already ended.
+    pub fn try_next(&mut self) -> Option<Outcome> {
+        loop {
+            let ended = self.running.try_join_next_with_id()?;
+            if let Some(outcome) = ended.ok().and_then(|ended| self.outcome_if_latest(ended)) {
+                return Some(outcome);
+            }
+        }
+    }
+
+    fn outcome_if_latest(
+        &mut self,
+        (id, (name, outcome)): (Id, (Name, Outcome)),
+    ) -> Option<Outcome> {
+        self.latest.get(&name).filter(|task| task.id() == id)?;
+        self.latest.remove(&name);
+        Some(outcome)
     }
 }
 

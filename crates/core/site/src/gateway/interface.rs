@@ -18,7 +18,8 @@ use crate::gang::GangEffect;
 /// What a gateway's driver tells it.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// Due every [`TICK`](super::TICK), with the fabric's latest view.
+    /// Due every [`TICK`](super::TICK), with the fabric's latest view. The driver first hands over
+    /// all that waits for it, so that a late leader does not take its nodes for silent.
     Tick(Arc<Network>),
     Message {
         from: Peer,

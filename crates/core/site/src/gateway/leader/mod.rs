@@ -40,13 +40,12 @@ use super::{
     node_table::{NodeTable, Ranks},
     slices::{Budget, Walk},
 };
-use crate::worker;
 
 /// The decisions of the gateway that leads a site.
 pub struct Leader {
     epoch: Epoch,
     settling_until: Option<Time>,
-    last_event: Time,
+    last_tick: Time,
     last_review: Time,
     /// The least time from one review to the next.
     review_pause: Duration,
@@ -87,7 +86,7 @@ impl Leader {
         let mut leader = Self {
             epoch,
             settling_until: Some(site.now + ANSWER_TIME),
-            last_event: site.now,
+            last_tick: site.now,
             last_review: site.now,
             review_pause: Duration::ZERO,
             is_review_wanted: true,
@@ -143,9 +142,9 @@ impl Leader {
     }
 
     pub fn handle(&mut self, site: &mut SiteContext, event: Event) {
-        // A leader that was itself held up must not take its nodes for silent.
-        let elapsed = site.now - std::mem::replace(&mut self.last_event, site.now);
-        self.node_table.pass_time(elapsed.min(worker::TICK));
+        if matches!(event, Event::Tick(_)) {
+            self.node_table.pass_time(site.now - std::mem::replace(&mut self.last_tick, site.now));
+        }
         self.node_table.quotas.tenancy.clone_from(&site.tenancy);
         let is_periodic = matches!(event, Event::Tick(_) | Event::Message { .. });
         let finished = match event {

@@ -39,10 +39,13 @@ pub struct Review {
 
 impl Totals {
     fn add(&mut self, node: &Node) {
-        let (capacity, resources) = (node.capacity(), &node.hello.resources);
+        let capacity = node.capacity();
         let held = node.ranks.map(|ranks| ranks.holds).unwrap_or_default();
         self.cores += u64::from(capacity.cores);
         self.cores_for_chunks += u64::from((capacity - held).cores);
+    }
+
+    fn add_kind(&mut self, resources: &Arc<Resources>) {
         if !self.node_kinds.iter().any(|kind| kind.can_stand_in_for(resources)) {
             self.node_kinds.retain(|kind| !resources.can_stand_in_for(kind));
             self.node_kinds.push(resources.clone());
@@ -76,6 +79,9 @@ impl Leader {
         let buffer_bytes = site.buffer_bytes / self.jobs.len().max(1) as u64;
         while budget.0 > 0 {
             let Some((&id, _)) = self.jobs.range(review.next_job..).next() else {
+                for group in self.node_table.groups() {
+                    review.totals.add_kind(&group.resources);
+                }
                 self.totals = Some(review.totals);
                 self.conclude_review(site, review.elapsed);
                 return None;

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_catalog::tuning::HEARTBEAT_TIMEOUT;
+use gridspan_catalog::tuning::{HEARTBEAT_TIMEOUT, LONGEST_COUNTED_TICK};
 use gridspan_model::{Chunk, HostId, JobId, NodeId, Time, User};
 use gridspan_protocol::{gang::NodeGroup, message::Hello};
 pub use node::*;
@@ -34,7 +34,8 @@ pub struct NodeTable {
     pub quotas: quotas::Quotas,
     /// Tasks that have started, of which their jobs have yet to be told.
     started: Vec<(NodeId, Task)>,
-    /// For how long this leader has been listening. It stands still while the leader does.
+    /// For how long this leader has been listening. It stands still while the leader does, and runs
+    /// slowly while the leader is behind with its nodes' messages.
     awake: Duration,
     /// How many nodes of each kind each MPI job keeps from the others. None is empty.
     groups: Vec<NodeGroup>,
@@ -120,10 +121,13 @@ impl NodeTable {
         self.co_located(node).find_map(|it| Some(it.ranks?.gang.job))
     }
 
-    /// Takes the host's nodes out of their groups before a change, or puts them back after it.
-    fn count_groups(&mut self, host: HostId, change: i32) {
+    /// Takes a node out of its group before it changes, or puts it back afterwards. So it does with
+    /// the nodes of its host that cannot isolate users, whose holder may change with it.
+    fn count_groups(&mut self, id: NodeId, host: HostId, change: i32) {
         let mut groups = std::mem::take(&mut self.groups);
-        for node in self.on_host(host) {
+        let is_affected =
+            |node: &&Node| node.hello.node == id || !node.hello.resources.isolates_users;
+        for node in self.on_host(host).filter(is_affected) {
             let (resources, held_by) = (&node.hello.resources, self.holder(node));
             let is_alike = |group: &&mut NodeGroup| {
                 group.held_by == held_by
@@ -170,11 +174,11 @@ impl NodeTable {
 
     pub fn admit(&mut self, hello: Hello, jobs: BTreeSet<JobId>) {
         let (id, host) = (hello.node, hello.host);
-        self.count_groups(host, -1);
+        self.count_groups(id, host, -1);
         self.hosts.entry(hello.host).or_default().insert(id);
         let earlier = self.nodes.insert(id, Node::new(hello, jobs, self.awake));
         assert!(earlier.is_none(), "a node is removed before it is admitted again");
-        self.count_groups(host, 1);
+        self.count_groups(id, host, 1);
         self.announce(id);
     }
 
@@ -184,7 +188,7 @@ impl NodeTable {
         let Some(host) = self.get(id).map(|node| node.hello.host) else {
             return self.unanswered.remove(&id).map(|hello| (hello, Vec::new()));
         };
-        self.count_groups(host, -1);
+        self.count_groups(id, host, -1);
         let node = self.nodes.remove(&id)?;
         node.vacancy.inspect(|key| _ = self.vacancies.remove(key));
         for task in &node.running {
@@ -193,13 +197,19 @@ impl NodeTable {
         }
 
         self.hosts.extract_if(host..=host, |_, it| it.remove(&id) && it.is_empty()).for_each(drop);
-        self.count_groups(host, 1);
+        self.count_groups(id, host, 1);
         self.announce_host(host);
         Some((node.hello, [node.running, node.queued].concat()))
     }
 
+    /// To be called at each tick, with the time since the last.
     pub fn pass_time(&mut self, elapsed: Duration) {
-        self.awake += elapsed;
+        self.awake += elapsed.min(LONGEST_COUNTED_TICK);
+    }
+
+    /// The clock by which nodes are judged to be late.
+    pub fn awake(&self) -> Duration {
+        self.awake
     }
 
     /// Notes that the node is alive. Returns false if it has not been admitted, so that its message
@@ -240,9 +250,9 @@ impl NodeTable {
     pub fn set_ranks(&mut self, id: NodeId, ranks: Option<Ranks>) {
         self.unreserve(id);
         let Some(host) = self.get(id).map(|node| node.hello.host) else { return };
-        self.count_groups(host, -1);
+        self.count_groups(id, host, -1);
         self.node_mut(id).ranks = ranks;
-        self.count_groups(host, 1);
+        self.count_groups(id, host, 1);
         self.announce_co_located(id);
     }
 
