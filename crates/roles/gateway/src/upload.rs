@@ -55,6 +55,7 @@ async fn upload_here(context: &Context, upload: Upload) -> Result<(), UploadFaul
     carry(context, upload).await.unwrap_or_else(|broken| {
         tracing::info!(%job, %partial, %from, %to, ?broken, "cannot upload a partial");
         Err(match broken {
+            TransferError::Source(error) if transfer::is_lateness(&error) => UploadFault::Late,
             TransferError::Source(_) => UploadFault::Unreadable,
             TransferError::Sink(_) => UploadFault::Undelivered,
         })

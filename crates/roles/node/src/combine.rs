@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_daemon::calls;
 use gridspan_io::{
     tasks::blocking,
-    transfer::{TransferError, combine_fault},
+    transfer::{TransferError, combine_fault, is_lateness},
 };
 use gridspan_model::{Extent, PartialId};
 use gridspan_protocol::{
@@ -55,7 +55,10 @@ async fn obtain(
         Err(TransferError::Sink(error)) => Err(disk_fault(error)),
         Err(TransferError::Source(error)) => {
             tracing::info!(job = %job.id, %partial, %address, %error, "cannot fetch a part");
-            Err(CombineFault::Unreadable(partial))
+            Err(match is_lateness(&error) {
+                true => CombineFault::Late(partial),
+                false => CombineFault::Unreadable(partial),
+            })
         }
     }
 }

@@ -29,11 +29,31 @@ pub const INTER_SITE_STALL: Duration = Duration::from_secs(60);
 /// Moved in one step: few system calls, and still within a core's cache.
 pub const STEP_BYTES: u64 = 256 << 10;
 
+/// A limit is waited out in so many parts. More would wake a gateway's thousands of tasks too often.
+const PARTS_OF_A_LIMIT: u32 = 10;
+
+/// Fails if the peer has not done its part within the limit. Each part of the limit begins only once
+/// this task has run again. So a process that is itself paused or overloaded does not blame its peers.
 pub async fn within<T>(
     limit: Duration,
     step: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    tokio::time::timeout(limit, step).await?
+    let until_late = async {
+        for _ in 0..PARTS_OF_A_LIMIT {
+            tokio::time::sleep(limit / PARTS_OF_A_LIMIT).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = step => outcome,
+        () = until_late => Err(io::Error::new(io::ErrorKind::TimedOut, "deadline has elapsed")),
+    }
+}
+
+/// Whether the error shows only that one end was slow: this one gave up, or the other gave up on the
+/// handshake. It then says nothing of what was asked for.
+pub fn is_lateness(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::ConnectionAborted)
 }
 
 /// Does what must come before a transfer, which may take any time. The receiver, in
@@ -196,6 +216,19 @@ mod tests {
         let slow = get_ready(&mut sender, sleep(INTRA_SITE_STALL.mul_f64(1.2)), pending());
         let (sent, heard) = join!(slow, wait_until_ready(&mut receiver, INTRA_SITE_STALL));
         sent.and(heard).unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_pause_of_this_process_is_not_counted_against_its_peer() {
+        let limit = Duration::from_secs(1);
+        let answer_after_a_pause = async {
+            sleep(limit / 20).await;
+            std::thread::sleep(2 * limit);
+            sleep(limit / 20).await;
+            Ok(())
+        };
+        within(limit, answer_after_a_pause).await.unwrap();
+        assert!(is_lateness(&within::<()>(limit / 20, pending()).await.unwrap_err()));
     }
 
     #[tokio::test]

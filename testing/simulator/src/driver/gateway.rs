@@ -248,6 +248,9 @@ impl World {
             read,
             move |world, found| match found {
                 Some((bytes, value)) => world.upload(upload, to, bytes, value),
+                None if world.is_silent_to(via, node) => {
+                    world.uploaded(upload, Err(UploadFault::Late))
+                }
                 None => world.uploaded(upload, Err(UploadFault::Unreadable)),
             },
         );

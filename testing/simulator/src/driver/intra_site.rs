@@ -170,6 +170,13 @@ impl World {
         }
     }
 
+    /// Whether a neighbour lives, and does not answer.
+    pub(super) fn is_silent_to(&self, me: Incarnation, from: Incarnation) -> bool {
+        self.is_alive(from)
+            && (!self.processes[from.pid].is_running()
+                || self.is_cut_inside_site([me.pid, from.pid]))
+    }
+
     /// Brings what `read` finds at a neighbour, with its size. `done` runs in `me`.
     pub(super) fn copy_intra_site<T: 'static>(
         &mut self,
@@ -177,9 +184,7 @@ impl World {
         read: impl FnOnce(&mut Self) -> Option<(u64, T)> + 'static,
         done: impl FnOnce(&mut Self, Option<T>) + 'static,
     ) {
-        let answers = self.is_alive(from)
-            && self.processes[from.pid].is_running()
-            && !self.is_cut_inside_site([me.pid, from.pid]);
+        let answers = self.is_alive(from) && !self.is_silent_to(me, from);
         if self.is_alive(from) && !answers && self.now < deadline {
             return self
                 .later(me, RETRY, move |w| w.copy_intra_site((me, from, deadline), read, done));

@@ -399,6 +399,11 @@ impl World {
             (node, holder, self.now + INTRA_SITE_STALL),
             read,
             move |world, found| {
+                if found.is_none() && world.is_silent_to(node, holder) {
+                    let outcome = Err(CombineFault::Late(partial));
+                    let target = combine.target;
+                    return world.tell_worker(node, Event::Combined { job, target, outcome });
+                }
                 let (bytes, value) = found.unzip();
                 combine.bytes += bytes.unwrap_or(0);
                 combine.found.insert(0, (partial, value));

@@ -93,8 +93,10 @@ impl From<SourceFault> for std::io::Error {
 /// Why a partial did not reach a replica.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum UploadFault {
-    /// The node did not hand it over, or it failed its checksum.
+    /// The node does not have it or has gone, or it failed its checksum.
     Unreadable,
+    /// The node did not hand it over in time. Nothing shows that it is lost.
+    Late,
     /// The replica did not take it.
     Undelivered,
 }

@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
-use gridspan_catalog::tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, RETRY_DELAY};
+use gridspan_catalog::tuning::{
+    DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, LONG_WAIT, MAX_FAILURES, RETRY_DELAY,
+};
 use gridspan_model::{
     Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree, job::Growth, planted::Bug,
 };
@@ -61,6 +63,10 @@ struct Held {
     uploads: u32,
     /// Those of them that a reducer took. Only these lengthen the wait before the next.
     deliveries: u32,
+    /// How many combines it has come too late for.
+    late_combines: usize,
+    /// Since when its node has been too late for every upload, by the node table's clock.
+    late_since: Option<Duration>,
     state: State,
     mirror: Option<Mirror>,
 }
@@ -150,6 +156,8 @@ impl Partials {
                 since,
                 uploads: 0,
                 deliveries: 0,
+                late_combines: 0,
+                late_since: None,
                 state: State::Idle,
                 mirror: None,
             },
@@ -184,6 +192,7 @@ impl Partials {
             Some(mirror) if mirror.node == node => held.mirror = None,
             Some(mirror) if mirror.is_made => {
                 held.node = mirror.node;
+                held.late_since = None;
                 held.mirror = None;
                 let state = held.state;
                 self.give_up_combine(state);
@@ -257,11 +266,30 @@ impl Partials {
         }
     }
 
+    /// A part has come too late for a combine, which is tried again after the next review. If that
+    /// keeps happening, the two nodes may be cut off from each other, so the part is uploaded instead.
+    pub fn postpone(&mut self, at: NodeId, target: PartialId, late: PartialId) {
+        if !self.tree.has(target) {
+            return;
+        }
+        let state = State::Combining { at, target };
+        let parts = self.held.range_mut(self.tree.span(target)).map(|(_, part)| part);
+        for part in parts.filter(|part| part.state == state) {
+            part.late_combines += usize::from(part.id == late);
+            part.state = State::Idle;
+        }
+    }
+
     pub fn uploaded(&mut self, cx: &mut Context, id: PartialId, outcome: Result<(), UploadFault>) {
         let Some(held) = self.held.get_mut(&id.first_chunk()).filter(|held| held.id == id) else {
             return;
         };
         let State::Uploading { from, to } = held.state else { return };
+        let awake = cx.node_table.awake();
+        let is_late = outcome == Err(UploadFault::Late) && from == held.node;
+        held.late_since = held.late_since.or(Some(awake)).filter(|_| is_late);
+        // A node that has died or stopped is lost much sooner. This one answers, and hands nothing over.
+        let is_withheld = held.late_since.is_some_and(|since| awake - since > LONG_WAIT);
         let wait = match outcome {
             Ok(()) => {
                 held.deliveries += 1;
@@ -270,12 +298,12 @@ impl Partials {
                 }
                 DEFAULT_WAIT.saturating_mul(held.deliveries)
             }
-            Err(UploadFault::Unreadable) if from == held.node => {
+            Err(fault) if is_withheld || fault == UploadFault::Unreadable && from == held.node => {
                 // If it has a mirror, that is sent in its place.
                 held.state = State::Idle;
                 return self.discard_copy(cx, id.first_chunk());
             }
-            Err(UploadFault::Undelivered | UploadFault::Unreadable) => RETRY_DELAY,
+            Err(_) => RETRY_DELAY,
         };
         held.state = State::Sent { to, until: cx.site.now + wait };
     }
@@ -331,6 +359,7 @@ impl Partials {
                     ));
             let is_due = held.uploads > 0
                 || policy.shortens_end(held.bytes, self.output_size.bytes(), wait_s)
+                || held.late_combines >= MAX_FAILURES
                 || policy.is_due(span, held.bytes, age, wait_s);
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {
                 let sibling = self.tree.span(sibling);
@@ -381,6 +410,7 @@ impl Partials {
         while let Some((sibling, parent)) = self.tree.sibling_and_parent(target)
             && let Some(held) = self.held.get(&sibling.first_chunk())
             && (held.id, held.state, held.uploads) == (sibling, State::Idle, 0)
+            && held.late_combines < MAX_FAILURES
             && self
                 .growth
                 .allows(parent, parts.iter().map(|part| part.bytes).fold(held.bytes, u64::max))

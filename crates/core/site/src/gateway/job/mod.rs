@@ -551,7 +551,8 @@ impl SiteJob {
         match outcome {
             Ok(extent) => self.hold(cx, node, target, extent),
             Err(CombineFault::Mismatch(why)) => self.status.fail(why),
-            Err(CombineFault::Unreadable(part) | CombineFault::Late(part)) => {
+            Err(CombineFault::Late(part)) => self.partials.postpone(node, target, part),
+            Err(CombineFault::Unreadable(part)) => {
                 self.partials.abort(cx, node, target, Some(part))
             }
             Err(CombineFault::Disk(why)) => {
