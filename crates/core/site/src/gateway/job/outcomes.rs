@@ -70,6 +70,7 @@ impl SiteJob {
     /// The gateway keeps the input of a queued attempt, which may yet be recalled.
     pub fn loaded(&mut self, cx: &mut Context, node: NodeId, chunk: Chunk) {
         let Some(attempt) = self.attempts.get(chunk, node) else { return };
+        cx.node_table.loads.complete(cx.site.now, node, cx.job, chunk);
         if attempt.state == State::Running {
             let took = cx.site.now - attempt.since;
             self.loading_time = took.min(self.loading_time + took / LOADING_INERTIA);

@@ -279,6 +279,7 @@ impl SiteJob {
         self.describe_job(cx, id);
         self.prefetcher.draw(chunk);
         self.begin_attempt(cx, id, chunk);
+        cx.node_table.loads.begin(id, cx.job, chunk);
         cx.tell(id, ToNode::Compute { job: cx.job, chunk });
         true
     }

@@ -19,6 +19,7 @@ impl Leader {
         // One event dispatches a bounded number of chunks. The nodes' answers are further events,
         // which dispatch the rest.
         while served.len() < SLICE
+            && self.node_table.loads.have_room(site.now)
             && let Some(id) = self.best_of(&contenders)
         {
             if self.would_take_held_cores(&self.jobs[&id]) {

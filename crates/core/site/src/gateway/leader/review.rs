@@ -114,7 +114,8 @@ impl Leader {
         let short =
             self.jobs.iter().filter(|(_, job)| self.ranking.is_short(job, &self.node_table));
         self.starvation.review(elapsed, short.map(|(&id, job)| (id, job.has_unstarted_ready())));
-        if self.jobs.len() > 1 {
+        // While loads are behind, a slot that was freed could not be filled.
+        if self.jobs.len() > 1 && self.node_table.loads.have_room(site.now) {
             self.begin_preemption();
         }
 

@@ -2,6 +2,7 @@
 //!
 //! Nothing that follows a node's message looks at any host but that node's.
 
+mod loads;
 mod node;
 mod quotas;
 #[cfg(test)]
@@ -32,6 +33,7 @@ pub struct NodeTable {
     reservations: BTreeSet<(JobId, NodeId)>,
     usage: UsageTable,
     pub quotas: quotas::Quotas,
+    pub loads: loads::Loads,
     /// Tasks that have started, of which their jobs have yet to be told.
     started: Vec<(NodeId, Task)>,
     /// For how long this leader has been listening. It stands still while the leader does, and runs
@@ -190,6 +192,7 @@ impl NodeTable {
         };
         self.count_groups(id, host, -1);
         let node = self.nodes.remove(&id)?;
+        self.loads.forget(id, |_| true);
         node.vacancy.inspect(|key| _ = self.vacancies.remove(key));
         for task in &node.running {
             self.usage.amend(task.job, task.user, |usage| usage.running -= task.charge);
@@ -238,6 +241,7 @@ impl NodeTable {
     pub fn forget(&mut self, id: NodeId, has_ended: impl Fn(JobId) -> bool) -> Vec<JobId> {
         let Some(node) = self.nodes.get_mut(&id) else { return Vec::new() };
         let known = node.jobs.extract_if(.., |&job| has_ended(job)).collect();
+        self.loads.forget(id, &has_ended);
         node.queued.retain(|task| !has_ended(task.job));
         let stale: Vec<Task> = node.tasks().filter(|task| has_ended(task.job)).copied().collect();
         if node.reservation.is_some_and(|it| has_ended(it.job)) {
@@ -402,6 +406,7 @@ impl NodeTable {
 
     /// Frees what an attempt held.
     pub fn end(&mut self, id: NodeId, job: JobId, chunk: Chunk) {
+        self.loads.end(id, job, chunk);
         let node = self.node_mut(id);
         let is_it = |task: &Task| (task.job, task.chunk) == (job, chunk);
         node.queued.retain(|task| !is_it(task));
