@@ -4,17 +4,15 @@
 use std::{
     collections::HashMap,
     io,
-    net::IpAddr,
-    path::PathBuf,
     sync::Mutex,
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::ready, stream};
 use gridspan_daemon::get::{self, Answer, Refusal};
 use gridspan_inputs::reading::{self, Hashed, OpenRange, fatal, out_of_reach};
-use gridspan_io::transfer::INTRA_SITE_STALL;
-use gridspan_model::{Peer, Priority, Rate, Role, Site, job::SiteFile};
+use gridspan_io::transfer::{INTRA_SITE_STALL, within};
+use gridspan_model::{Peer, Priority, Rate, Role, Site};
 use gridspan_protocol::{
     cache::Version,
     call::{Call, Machine, Read},
@@ -23,15 +21,15 @@ use gridspan_protocol::{
 };
 use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, heartbeat};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
-use super::Context;
+use super::{Context, readers::Reader};
 
 /// A site of a thousand hosts is searched in a second or so.
 const CONCURRENT_QUESTIONS: usize = 64;
 
-/// Forgetting costs only another search.
-const MAX_REMEMBERED_FILES: usize = 100_000;
+/// Once one machine has been found to see a file, others have this long to say that they do too.
+const GATHERING_TIME: Duration = Duration::from_millis(100);
 
 /// A site's links count as full once the reads under way will take them this long.
 const LONG_BACKLOG: Duration = Duration::from_millis(500);
@@ -47,43 +45,6 @@ impl Backlogs {
         let wait = all.get(&to).map_or(Duration::ZERO, |free_at| *free_at - now);
         all.insert(to, now + (wait + sending).min(LONG_BACKLOG * 2));
         wait
-    }
-}
-
-/// A cache of which machine of this site can read each exported file.
-#[derive(Default)]
-pub struct ReaderCache {
-    /// Who last read each version of a file.
-    readers: Mutex<HashMap<(PathBuf, u64), Reader>>,
-    /// Hundreds of reads of a new file arrive at once, and one search serves them all.
-    searching: tokio::sync::Mutex<()>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Reader {
-    Here,
-    Other(Machine),
-}
-
-impl ReaderCache {
-    fn known_reader(&self, request: &Read) -> Option<Reader> {
-        self.readers.lock().unwrap().get(&(request.file.path.clone(), request.file.stamp)).copied()
-    }
-
-    /// `None` unless a node last read the file.
-    pub fn host_that_reads(&self, file: &SiteFile) -> Option<IpAddr> {
-        match self.readers.lock().unwrap().get(&(file.path.clone(), file.stamp))? {
-            Reader::Other(Machine::Node(address)) => Some(address.ip()),
-            _ => None,
-        }
-    }
-
-    fn remember(&self, request: &Read, reader: Reader) {
-        let mut readers = self.readers.lock().unwrap();
-        if readers.len() >= MAX_REMEMBERED_FILES {
-            readers.clear();
-        }
-        readers.insert((request.file.path.clone(), request.file.stamp), reader);
     }
 }
 
@@ -106,7 +67,7 @@ pub async fn serve(
     is_packed |= will_queue(context, caller.site, request.bytes());
     let here = match OpenRange::open(&context.home, &request).await {
         Ok(opened) => {
-            context.readers.remember(&request, Reader::Here);
+            context.readers.remember_here(&request.file);
             return opened.serve(is_packed, stream).await;
         }
         Err(refusal) => refusal,
@@ -124,7 +85,7 @@ pub async fn hash(context: &Context, caller: Peer, request: Read, cached: Versio
         Err(refusal) if !is_searching(context, caller) => refusal,
         Err(refusal) => return Err(refusal),
         Ok(hashed) => {
-            context.readers.remember(&request, Reader::Here);
+            context.readers.remember_here(&request.file);
             return Ok(hashed);
         }
     };
@@ -158,6 +119,18 @@ fn will_queue(context: &Context, to: Site, bytes: u64) -> bool {
     wait >= LONG_BACKLOG || network.is_congested(here, to)
 }
 
+/// As [`find_reader`], without opening a file again that this gateway has read before. If it has
+/// changed since, the node that is sent for it finds that out.
+pub async fn reader_for_node(
+    context: &Context,
+    request: &Read,
+) -> Result<Option<Machine>, SourceFault> {
+    match context.readers.is_read_here(&request.file) {
+        true => Ok(None),
+        false => find_reader(context, request).await,
+    }
+}
+
 /// Which of the site's other machines can read the file, unless this one can.
 pub async fn find_reader(
     context: &Context,
@@ -165,7 +138,7 @@ pub async fn find_reader(
 ) -> Result<Option<Machine>, SourceFault> {
     let nothing = request.with_range(0..0);
     let Err(here) = OpenRange::open(&context.home, &nothing).await else {
-        context.readers.remember(request, Reader::Here);
+        context.readers.remember_here(&request.file);
         return Ok(None);
     };
     let get = Get::from(nothing);
@@ -180,14 +153,16 @@ async fn elsewhere<T, F: Future<Output = Result<T, Refusal>>>(
     here: Refusal,
     ask: impl Fn(Machine) -> F,
 ) -> Result<(Machine, T), Refusal> {
-    let known = context.readers.known_reader(request);
-    let refusal = match known {
-        None | Some(Reader::Here) => here,
-        Some(Reader::Other(machine)) => match ask(machine).await {
+    let mut known = context.readers.next_reader(&request.file);
+    let mut refusal = here;
+    while let Some(Reader::Other(machine)) = known {
+        match ask(machine).await {
             Ok(answer) => return Ok((machine, answer)),
-            Err(refusal) => refusal,
-        },
-    };
+            Err(theirs) => refusal = theirs,
+        }
+        let Some(other) = context.readers.replace_failed(&request.file, machine) else { break };
+        known = Some(Reader::Other(other));
+    }
     match (search(context, request, known).await, refusal) {
         (Some(machine), _) => Ok((machine, ask(machine).await?)),
         (None, Refusal::Missing) if known.is_some() => {
@@ -200,7 +175,7 @@ async fn elsewhere<T, F: Future<Output = Result<T, Refusal>>>(
 /// Prefers a machine that sees this version of the file to one that sees another.
 async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Option<Machine> {
     let _alone = context.readers.searching.lock().await;
-    if let known @ Some(Reader::Other(machine)) = context.readers.known_reader(request)
+    if let known @ Some(Reader::Other(machine)) = context.readers.next_reader(&request.file)
         && known != failed
     {
         return Some(machine);
@@ -214,7 +189,13 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
     while let Some((machine, answer)) = answers.next().await {
         match answer {
             Ok(_) => {
-                context.readers.remember(request, Reader::Other(machine));
+                // A file of one chunk is read only once.
+                let more =
+                    if request.file.bytes > request.bytes() { CONCURRENT_QUESTIONS } else { 0 };
+                let others = answers.take(more).take_until(sleep(GATHERING_TIME));
+                let others = others.filter_map(|(other, answer)| ready(answer.ok().map(|_| other)));
+                let readers = stream::iter([machine]).chain(others).collect().await;
+                context.readers.remember_others(&request.file, readers);
                 return Some(machine);
             }
             Err(Refusal::Fault(SourceFault::Fatal(_))) => refuser = Some(machine),
@@ -230,5 +211,7 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
 async fn ask(context: &Context, machine: Machine, get: Get) -> Result<Answer, Refusal> {
     let name = get.name.clone();
     let asking = context.connections.try_get(machine, Priority::Normal, get);
-    timeout(INTRA_SITE_STALL, asking).await.map_err(|late| get::out_of_reach(&name, late))?
+    within(INTRA_SITE_STALL, async { Ok(asking.await) })
+        .await
+        .map_err(|late| get::out_of_reach(&name, late))?
 }

@@ -104,7 +104,7 @@ pub fn fetch(
                 job.cache.host_of(chunk).map(|host| tracked.cached_at.set(host));
             }
             let place = if stays_in_file {
-                let reader = exports::find_reader(context, &read).await?;
+                let reader = exports::reader_for_node(context, &read).await?;
                 let holder = reader.unwrap_or(Machine::Gateway(via));
                 ChunkPlace { location: Location { get: read.into(), holder, path }, _pin: None }
             } else if let Some(Found { host, digest }) =

@@ -26,6 +26,7 @@ mod process;
 mod programs;
 mod proxy_services;
 mod read_limit;
+mod readers;
 mod relay;
 #[cfg(test)]
 mod schemas;
@@ -57,8 +58,8 @@ use gridspan_transport::{Fabric, Home, Stream};
 use tokio::sync::{mpsc, watch};
 
 use self::{
-    cache::SiteCache, driver::Driver, exports::ReaderCache, holds::Holds, hosts::Hosts,
-    job::GatewayJob, read_limit::ReadLimiter,
+    cache::SiteCache, driver::Driver, holds::Holds, hosts::Hosts, job::GatewayJob,
+    read_limit::ReadLimiter, readers::ReaderCache,
 };
 pub use self::{process::main, site::NODES_SCRIPT};
 

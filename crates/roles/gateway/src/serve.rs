@@ -1,9 +1,9 @@
 //! Answers nodes, users and other gateways.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use gridspan_daemon::{calls, get, health, vitals};
-use gridspan_io::transfer::{self, INTRA_SITE_STALL, within};
+use gridspan_io::transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, within};
 use gridspan_model::{Peer, Role};
 use gridspan_protocol::{
     call::Call,
@@ -21,6 +21,10 @@ use super::{
     export_rules, exports, held, holds, hosts, overview, programs, relay, session, site, steps,
     upload,
 };
+
+/// A node's connection stays open from one chunk to the next, unless chunks are so long that a
+/// handshake for each costs nothing.
+const NODES_IDLE_TIME: Duration = Duration::from_secs(1800);
 
 pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> io::Result<()> {
     let me = context.fabric.peer();
@@ -53,7 +57,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         if stream.priority().is_some() {
             return stream.shutdown().await;
         }
-        call = calls::accept(&mut stream, caller, me).await?;
+        let limit = if caller.role == Role::Node { NODES_IDLE_TIME } else { INTER_SITE_STALL };
+        call = calls::accept_within(limit, &mut stream, caller, me).await?;
     }
     match call {
         Call::Session(greeting) => session::hold(&context, greeting, stream).await,

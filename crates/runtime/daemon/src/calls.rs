@@ -1,6 +1,6 @@
 //! Making and answering the [`Call`] with which every stream begins.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::TryFutureExt;
 use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
@@ -12,7 +12,17 @@ use tokio::{io::AsyncWriteExt, sync::mpsc};
 
 /// Reads the call that opens a stream, and refuses one that the caller may not make.
 pub async fn accept(stream: &mut Stream, caller: Peer, callee: Peer) -> io::Result<Call> {
-    let call: Call = within(INTER_SITE_STALL, wire::read(stream)).await?;
+    accept_within(INTER_SITE_STALL, stream, caller, callee).await
+}
+
+/// The same on a connection that may be idle for so long.
+pub async fn accept_within(
+    limit: Duration,
+    stream: &mut Stream,
+    caller: Peer,
+    callee: Peer,
+) -> io::Result<Call> {
+    let call: Call = within(limit, wire::read(stream)).await?;
     if !call.is_allowed(caller, callee) {
         tracing::warn!(%caller, "refused a call that the caller's role does not allow");
         return Err(io::ErrorKind::PermissionDenied.into());

@@ -4,6 +4,7 @@
 use std::{
     io,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -20,15 +21,26 @@ use serde::de::DeserializeOwned;
 use super::{Answer, Refusal, out_of_reach};
 use crate::calls;
 
-/// A few to each gateway, and to each of the hosts from which bytes have lately come.
-const MOST_IDLE: usize = 32;
+/// A few to each gateway, and to each of the hosts from which bytes have lately come. A gateway
+/// reads a file through up to 64 hosts in turn.
+const MOST_IDLE: usize = 128;
+
+/// A further connection to one machine is closed if it has not been needed for so long. So a gateway
+/// keeps one for each of its nodes, and not as many as each needed in its first burst.
+const SPARE_TIME: Duration = Duration::from_secs(5);
 
 /// A daemon's idle connections inside its site.
 #[derive(Clone)]
 pub struct Connections {
     fabric: Fabric,
     /// The latest used last.
-    idle: Arc<Mutex<Vec<(Machine, Stream)>>>,
+    idle: Arc<Mutex<Vec<Idle>>>,
+}
+
+struct Idle {
+    machine: Machine,
+    stream: Stream,
+    since: Instant,
 }
 
 /// Takes a connection back when its answer is over.
@@ -115,8 +127,8 @@ impl Connections {
 
     fn take(&self, machine: Machine) -> Option<Stream> {
         let mut idle = self.idle.lock().unwrap();
-        let place = idle.iter().rposition(|&(other, _)| other == machine)?;
-        Some(idle.remove(place).1)
+        let place = idle.iter().rposition(|connection| connection.machine == machine)?;
+        Some(idle.remove(place).stream)
     }
 }
 
@@ -125,7 +137,9 @@ impl Keeper {
     pub(super) fn keep(self, stream: Stream) {
         if stream.priority().is_none() {
             let mut idle = self.0.idle.lock().unwrap();
-            idle.push((self.1, stream));
+            let machine = self.1;
+            idle.retain(|other| other.machine != machine || other.since.elapsed() < SPARE_TIME);
+            idle.push(Idle { machine, stream, since: Instant::now() });
             let excess = idle.len().saturating_sub(MOST_IDLE);
             idle.drain(..excess);
         }
