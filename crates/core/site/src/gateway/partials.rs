@@ -480,4 +480,33 @@ mod tests {
         assert_eq!(partials.held[&0].node, second);
         assert!(partials.held[&0].state == State::Idle, "no upload is under way");
     }
+
+    #[test]
+    fn a_partial_that_is_late_is_kept_until_its_node_has_long_withheld_it() {
+        let to = Peer {
+            site: "north".parse().unwrap(),
+            role: Role::Replica,
+            name: "first".parse().unwrap(),
+        };
+        let mut site = SiteContext::new(Peer { role: Role::Gateway, ..to }, 0);
+        let cx =
+            &mut Context { job: JobId(1), site: &mut site, node_table: &mut NodeTable::default() };
+        let id = PartialId::leaf(0);
+        let from = NodeId(1);
+        let mut partials = Partials::new(Tree::new(2), None, Growth::UNLIMITED);
+        partials.accept(cx, from, id, Extent::default());
+
+        let (_, target) = partials.tree.sibling_and_parent(id).unwrap();
+        partials.held.get_mut(&0).unwrap().state = State::Combining { at: NodeId(2), target };
+        partials.postpone(NodeId(2), target, id);
+        assert!(partials.held[&0].state == State::Idle);
+
+        while let Some(held) = partials.held.get_mut(&0) {
+            assert!(cx.site.effects.is_empty() && cx.node_table.awake() < 2 * LONG_WAIT);
+            held.state = State::Uploading { from, to };
+            partials.uploaded(cx, id, Err(UploadFault::Late));
+            cx.node_table.pass_time(RETRY_DELAY);
+        }
+        assert!(cx.node_table.awake() > LONG_WAIT);
+    }
 }

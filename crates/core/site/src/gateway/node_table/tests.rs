@@ -93,6 +93,54 @@ fn a_job_is_shown_only_the_nodes_that_have_changed_however_many_are_idle() {
 }
 
 #[test]
+fn a_leader_whose_own_ticks_are_late_waits_longer_for_its_nodes() {
+    let silent_after = |tick: Duration| {
+        let mut node_table = node_table(1, true);
+        let hosts = node_table.next_hosts(&mut Walk::default(), &mut Budget(9)).unwrap();
+        let mut waited = Duration::ZERO;
+        while node_table.silent(hosts).is_empty() {
+            node_table.pass_time(tick);
+            waited += tick;
+        }
+        waited.as_secs()
+    };
+    assert_eq!([50, 200, 1000].map(Duration::from_millis).map(silent_after), [4, 4, 21]);
+}
+
+#[test]
+fn nodes_are_sent_for_chunks_only_as_fast_as_loads_end() {
+    use gridspan_catalog::tuning::{LEAST_LOADING_NODES, LOADING_BACKLOG};
+    let (mut node_table, ada) = (node_table(2000, true), request(1, "ada", "1"));
+    let mut idle = (0..2000).map(NodeId);
+    let mut fill = |node_table: &mut NodeTable, now| {
+        let mut sent = Vec::new();
+        while node_table.loads.have_room(now) {
+            let node = idle.next().unwrap();
+            node_table.assign(node, &ada, node.0);
+            node_table.loads.begin(node, ada.job, node.0);
+            sent.push(node);
+        }
+        sent
+    };
+    let now = Time::default();
+    let mut loading = fill(&mut node_table, now);
+    assert_eq!(loading.len(), LEAST_LOADING_NODES);
+    for times in [1, 2, 4] {
+        loading.iter().for_each(|&node| node_table.loads.complete(now, node, ada.job, node.0));
+        loading = fill(&mut node_table, now);
+        assert_eq!(loading.len(), times * LEAST_LOADING_NODES);
+    }
+
+    // A load that fails, or whose node goes, gives up its place and earns no other.
+    let later = now + 2 * LOADING_BACKLOG;
+    let (failing, lost) = loading.split_at(LEAST_LOADING_NODES);
+    lost.iter().for_each(|&node| drop(node_table.remove(node)));
+    assert!(!node_table.loads.have_room(later));
+    failing.iter().for_each(|&node| node_table.end(node, ada.job, node.0));
+    assert_eq!(fill(&mut node_table, later).len(), LEAST_LOADING_NODES);
+}
+
+#[test]
 fn a_chunk_counts_for_its_dominant_resource() {
     let (node_table, mut ada) = (node_table(1, true), request(1, "ada", "1"));
     let node = node_table.get(NodeId(0)).unwrap();
