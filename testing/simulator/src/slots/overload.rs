@@ -1,0 +1,36 @@
+//! A slow gateway slows its site, and costs it none of its work.
+
+use super::*;
+
+const CHUNKS: u64 = 1000;
+
+/// Twenty rounds of four seconds. Most slots are at the second site, and the input at the first.
+fn job_under_way() -> World {
+    let mut world = consortium(&[8, 40, 2], 1);
+    mishaps::counting(CHUNKS, 4.0).follow(&mut world);
+    world.run_for(seconds(15.0));
+    world
+}
+
+#[test]
+fn no_chunk_of_a_site_that_keeps_falling_silent_is_computed_again() {
+    let mut world = job_under_way();
+    for _ in 0..5 {
+        let gateways = world.at(1, Role::Gateway);
+        world.pause_all(gateways, Some(seconds(3.0)));
+        world.run_for(seconds(6.0));
+    }
+    let begun = Vec::from_iter(world.kernels("job").map(|run| run.chunk));
+    assert_eq!(begun.len(), BTreeSet::from_iter(&begun).len());
+    world.is_right_within(100.0).unwrap();
+}
+
+#[test]
+fn the_chunks_of_a_site_that_stays_silent_are_computed_elsewhere_without_a_pause() {
+    let mut world = job_under_way();
+    let gateways = world.at(1, Role::Gateway);
+    world.pause_all(gateways, None);
+    let during = world.observe(10.0, 200.0);
+    assert!(world.mean_running("job", &during) > 9.5, "the other sites have ten slots");
+    world.is_right_within(200.0).unwrap();
+}
