@@ -31,12 +31,14 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Time for the nodes to join.
 const FIRST_BURST: Duration = Duration::from_secs(1);
 
-/// The first burst may meet a site that is still starting, so a second follows soon. Each later one
-/// replaces the figure, so it can also fall.
-const SECOND_BURST: Duration = Duration::from_secs(10);
-const LATER_BURSTS: Duration = Duration::from_secs(600);
+/// A burst may meet a site that is still starting, or a busy moment, and read far too low. So a second
+/// follows soon. While the figure limits the site's plans, more follow, with pauses that double.
+const FIRST_PAUSE: Duration = Duration::from_secs(5);
 
-/// A burst after the first waits until the interface carries less than this part of the figure.
+/// A burst after so long replaces the figure, so it can also fall.
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+
+/// Unless the figure is in doubt, a burst waits until the interface carries less than this part of it.
 const QUIET: f64 = 0.02;
 
 /// The part of a peak, which includes headers, that counts as sustained payload. It errs low: a
@@ -54,28 +56,79 @@ struct Counters {
     bytes: [u64; 2],
 }
 
+/// What is known of the machine's rate, and when to measure it again.
+struct Figure {
+    /// Bytes a second, in and out.
+    peaks: [f64; 2],
+    /// `None` until the first.
+    last_burst: Option<Instant>,
+    /// How long after that a figure that is in doubt is measured again.
+    pause: Duration,
+}
+
+impl Figure {
+    const UNKNOWN: Self = Self { peaks: [0.0; 2], last_burst: None, pause: Duration::ZERO };
+
+    /// The interface now carries what is `seen`.
+    fn wants_burst(&self, now: Instant, seen: [f64; 2], limits_plans: bool) -> bool {
+        let Some(last) = self.last_burst else { return true };
+        let is_quiet = seen[0].max(seen[1]) <= QUIET * self.peaks[0];
+        let is_in_doubt =
+            limits_plans && self.pause < LONGEST_PAUSE || is_quiet && self.pause == FIRST_PAUSE;
+        is_in_doubt && now - last >= self.pause || is_quiet && now - last >= LONGEST_PAUSE
+    }
+
+    /// To be followed by [`Self::raise`].
+    fn note_burst(&mut self, now: Instant, rates: [f64; 2]) {
+        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        if self.last_burst.replace(now).is_some_and(|last| now - last >= LONGEST_PAUSE) {
+            let has_halved = [0, 1].into_iter().any(|way| 2.0 * rates[way] < self.peaks[way]);
+            self.pause = if has_halved { FIRST_PAUSE } else { LONGEST_PAUSE };
+            self.peaks = [0.0; 2];
+        }
+    }
+
+    /// Returns the figure if there is news to advertise.
+    fn raise(&mut self, seen: [f64; 2]) -> Option<Throughput> {
+        self.last_burst?;
+        [0, 1].into_iter().find(|&way| seen[way] > self.peaks[way] * NOTABLE_RISE)?;
+        self.peaks = [0, 1].map(|way| seen[way].max(self.peaks[way]));
+        let [inbound, outbound] = self.peaks.map(|peak| Rate { bytes_per_second: peak * USABLE });
+        Some(Throughput { inbound, outbound })
+    }
+}
+
 pub async fn measure(context: Arc<Context>) {
     let (mut ticks, mut before) = (ticks(SAMPLE_INTERVAL), Counters::read());
-    let (mut known, mut bursts, mut next_burst) = ([0.0; 2], 0, Instant::now() + FIRST_BURST);
+    let mut figure = Figure::UNKNOWN;
+    let first_burst = Instant::now() + FIRST_BURST;
     loop {
         ticks.tick().await;
         let now = Counters::read();
         let mut seen = now.rates_since(std::mem::replace(&mut before, now));
-        let is_quiet = seen[0].max(seen[1]) <= QUIET * known[0] && !context.site_proxies.any_runs();
-        if now.at >= next_burst
-            && (bursts == 0 || is_quiet)
+        let may_disturb = figure.last_burst.is_none() || !context.site_proxies.any_runs();
+        if now.at >= first_burst
+            && may_disturb
+            && figure.wants_burst(now.at, seen, limits_plans(&context))
             && let Some(rates) = burst(&context).await
         {
-            (seen, bursts) = (rates, bursts + 1);
-            next_burst = now.at + if bursts == 1 { SECOND_BURST } else { LATER_BURSTS };
-            known = if bursts > 2 { [0.0; 2] } else { known };
+            figure.note_burst(now.at, rates);
+            seen = rates;
         }
-        if bursts > 0 && [0, 1].into_iter().any(|way| seen[way] > known[way] * NOTABLE_RISE) {
-            known = [0, 1].map(|way| seen[way].max(known[way]));
-            let [inbound, outbound] = known.map(|peak| Rate { bytes_per_second: peak * USABLE });
-            context.fabric.set_throughput(Throughput { inbound, outbound });
+        if let Some(throughput) = figure.raise(seen) {
+            context.fabric.set_throughput(throughput);
         }
     }
+}
+
+/// Whether the site's gateways are taken to move less than its links do.
+fn limits_plans(context: &Context) -> bool {
+    let site = context.fabric.peer().site;
+    let network = context.fabric.network();
+    network.uplinks.get(&site).is_some_and(|uplink| {
+        uplink.gateways_in == Some(network.inbound(site))
+            || uplink.gateways_out == Some(network.outbound(site))
+    })
 }
 
 /// Bytes a second, in and out. `None` if no host answers.
@@ -133,5 +186,48 @@ impl Counters {
     fn rates_since(self, earlier: Self) -> [f64; 2] {
         let seconds = (self.at - earlier.at).max(Duration::from_millis(10)).as_secs_f64();
         [0, 1].map(|way| self.bytes[way].saturating_sub(earlier.bytes[way]) as f64 / seconds)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a gateway whose links carry 500 for an hour, and lists the seconds of its bursts and the
+    /// peak after each. `burst` gives a burst's rate by its second.
+    fn bursts(traffic: impl Fn(u64) -> f64, burst: impl Fn(u64) -> f64) -> Vec<(u64, f64)> {
+        let start = Instant::now();
+        let mut figure = Figure::UNKNOWN;
+        let mut bursts = Vec::new();
+        for second in 0..3600 {
+            let now = start + Duration::from_secs(second);
+            if figure.wants_burst(now, [traffic(second); 2], figure.peaks[0] < 500.0) {
+                figure.note_burst(now, [burst(second); 2]);
+                figure.raise([burst(second); 2]);
+                bursts.push((second, figure.peaks[0]));
+            }
+        }
+        bursts
+    }
+
+    #[test]
+    fn a_first_figure_that_is_far_too_low_is_mended_although_the_gateway_is_never_quiet() {
+        let while_starting = |second| if second < 20 { 28.0 } else { 1000.0 };
+        assert_eq!(
+            bursts(|_| 25.0, while_starting),
+            [(0, 28.0), (5, 28.0), (15, 28.0), (35, 1000.0)]
+        );
+    }
+
+    #[test]
+    fn so_is_a_later_one() {
+        let with_a_bad_moment = |second| if second == 605 { 28.0 } else { 1000.0 };
+        let seen = bursts(|second| if second <= 605 { 0.0 } else { 25.0 }, with_a_bad_moment);
+        assert_eq!(seen, [(0, 1000.0), (5, 1000.0), (605, 28.0), (610, 1000.0)]);
+    }
+
+    #[test]
+    fn a_gateway_that_is_truly_slow_is_soon_left_to_its_work() {
+        assert_eq!(bursts(|_| 90.0, |_| 100.0).last(), Some(&(635, 100.0)));
     }
 }
