@@ -42,6 +42,8 @@ pub struct Report {
     pub(crate) lab_in_memory: bool,
     pub(crate) chunks: u64,
     pub(crate) chunks_computed_twice: u64,
+    /// Of the kernels that ran to their end.
+    pub(crate) kernels_per_chunk: f64,
     /// The share of all slots' time in which a kernel ran to its end.
     pub(crate) node_utilisation: f64,
     /// How much longer than their costs the kernels took. Above 1, the machine was short of cores.
@@ -166,6 +168,7 @@ impl Report {
             lab_in_memory: is_in_memory(lab.folder().root()),
             chunks: night.workload.survey.chunks_of_a_run(),
             chunks_computed_twice: (records.len() - seen.progress.computed.len()) as u64,
+            kernels_per_chunk: records.len() as f64 / seen.progress.computed.len().max(1) as f64,
             node_utilisation: busy_s(&records) / (slots * makespan_s),
             kernel_time_over_cost: busy_s(&records)
                 / records.iter().map(|it| it.cost_s).sum::<f64>(),

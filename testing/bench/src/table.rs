@@ -113,7 +113,8 @@ impl Report {
              mtu {mtu}, seed {seed}"
         )?;
         writeln!(f, "emulated with {hosts} hosts a site, {medium} ({})", self.lab.display())?;
-        write!(f, "{chunks} chunks, {} computed twice; ", self.chunks_computed_twice)?;
+        write!(f, "{chunks} chunks, {} computed twice, ", self.chunks_computed_twice)?;
+        write!(f, "{:.3} kernels a chunk; ", self.kernels_per_chunk)?;
         write!(f, "nodes {:.1}% busy; ", 100.0 * self.node_utilisation)?;
         writeln!(f, "kernels took {:.3} times their cost", self.kernel_time_over_cost)?;
         if self.crashes > 0 {
