@@ -46,11 +46,12 @@ pub const LOOKAHEAD_S: f64 = 1.5;
 /// The least time allowed for dispatching a chunk and loading it.
 pub const LOADING_TIME: Duration = Duration::from_millis(20);
 
-/// So many of a site's nodes may always be loading chunks at once…
-pub const LEAST_LOADING_NODES: usize = 128;
+/// So many chunks may always be on their way to a site's nodes…
+pub const LEAST_LOADS: usize = 512;
 
-/// …or as many as there were loads completed within this time. So a load waits about this long.
-pub const LOADING_BACKLOG: Duration = Duration::from_millis(500);
+/// …or as many as have arrived within this time. So a load waits about this long, which is well below
+/// the time after which a node gives it up.
+pub const LOADING_BACKLOG: Duration = Duration::from_secs(2);
 
 /// One slow load moves the estimate by this part of the difference. A quick one resets it, since
 /// loads are slow mostly when all the nodes start at once.

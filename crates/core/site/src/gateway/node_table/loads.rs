@@ -5,28 +5,33 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gridspan_catalog::tuning::{LEAST_LOADING_NODES, LOADING_BACKLOG};
+use gridspan_catalog::tuning::{LEAST_LOADS, LOADING_BACKLOG};
 use gridspan_model::{Chunk, JobId, NodeId, Time};
+
+/// A node makes only a few loads at once. So one large node with a slow mount holds up no other.
+const COUNTED_FOR_A_NODE: usize = 4;
 
 /// The chunks that have been dispatched, and that their nodes do not have yet.
 #[derive(Default)]
 pub struct Loads {
-    /// It counts nodes, so that one large node with a slow mount holds up no other.
     by_node: BTreeMap<NodeId, BTreeSet<(JobId, Chunk)>>,
+    /// How many of them count.
+    under_way: usize,
     /// When the latest loads were completed, the oldest first.
     completed: VecDeque<Time>,
 }
 
 impl Loads {
-    /// Whether one more node may be sent for a chunk.
+    /// Whether one more chunk may be dispatched.
     pub fn have_room(&self, now: Time) -> bool {
         let old = || self.completed.partition_point(|&at| now - at > LOADING_BACKLOG);
-        self.by_node.len() < LEAST_LOADING_NODES
-            || self.by_node.len() < self.completed.len() - old()
+        self.under_way < LEAST_LOADS || self.under_way < self.completed.len() - old()
     }
 
     pub fn begin(&mut self, node: NodeId, job: JobId, chunk: Chunk) {
-        self.by_node.entry(node).or_default().insert((job, chunk));
+        let chunks = self.by_node.entry(node).or_default();
+        self.under_way +=
+            usize::from(chunks.insert((job, chunk)) && chunks.len() <= COUNTED_FOR_A_NODE);
     }
 
     pub fn complete(&mut self, now: Time, node: NodeId, job: JobId, chunk: Chunk) {
@@ -38,7 +43,8 @@ impl Loads {
     /// The chunk is not on its way to the node, whether or not it has arrived.
     pub(super) fn end(&mut self, node: NodeId, job: JobId, chunk: Chunk) {
         let Some(chunks) = self.by_node.get_mut(&node) else { return };
-        chunks.remove(&(job, chunk));
+        self.under_way -=
+            usize::from(chunks.remove(&(job, chunk)) && chunks.len() < COUNTED_FOR_A_NODE);
         if chunks.is_empty() {
             self.by_node.remove(&node);
         }

@@ -109,9 +109,9 @@ fn a_leader_whose_own_ticks_are_late_waits_longer_for_its_nodes() {
 
 #[test]
 fn nodes_are_sent_for_chunks_only_as_fast_as_loads_end() {
-    use gridspan_catalog::tuning::{LEAST_LOADING_NODES, LOADING_BACKLOG};
-    let (mut node_table, ada) = (node_table(2000, true), request(1, "ada", "1"));
-    let mut idle = (0..2000).map(NodeId);
+    use gridspan_catalog::tuning::{LEAST_LOADS, LOADING_BACKLOG};
+    let (mut node_table, ada) = (node_table(8000, true), request(1, "ada", "1"));
+    let mut idle = (0..8000).map(NodeId);
     let mut fill = |node_table: &mut NodeTable, now| {
         let mut sent = Vec::new();
         while node_table.loads.have_room(now) {
@@ -124,20 +124,20 @@ fn nodes_are_sent_for_chunks_only_as_fast_as_loads_end() {
     };
     let now = Time::default();
     let mut loading = fill(&mut node_table, now);
-    assert_eq!(loading.len(), LEAST_LOADING_NODES);
+    assert_eq!(loading.len(), LEAST_LOADS);
     for times in [1, 2, 4] {
         loading.iter().for_each(|&node| node_table.loads.complete(now, node, ada.job, node.0));
         loading = fill(&mut node_table, now);
-        assert_eq!(loading.len(), times * LEAST_LOADING_NODES);
+        assert_eq!(loading.len(), times * LEAST_LOADS);
     }
 
     // A load that fails, or whose node goes, gives up its place and earns no other.
     let later = now + 2 * LOADING_BACKLOG;
-    let (failing, lost) = loading.split_at(LEAST_LOADING_NODES);
+    let (failing, lost) = loading.split_at(LEAST_LOADS);
     lost.iter().for_each(|&node| drop(node_table.remove(node)));
     assert!(!node_table.loads.have_room(later));
     failing.iter().for_each(|&node| node_table.end(node, ada.job, node.0));
-    assert_eq!(fill(&mut node_table, later).len(), LEAST_LOADING_NODES);
+    assert_eq!(fill(&mut node_table, later).len(), LEAST_LOADS);
 }
 
 #[test]
