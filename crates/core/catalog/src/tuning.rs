@@ -121,9 +121,6 @@ pub const ABSENCE: Duration = Duration::from_secs(3);
 /// How often a node tells its leader that it is alive.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What an absent site has started is left to it for this long at most.
-pub const LONGEST_AWAITED: Duration = Duration::from_secs(10);
-
 /// Three missed heartbeats.
 pub const HEARTBEAT_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(4);
 

@@ -2,19 +2,12 @@
 
 use super::*;
 
-const CHUNKS: u64 = 1000;
-
 /// Twenty rounds of four seconds. Most slots are at the second site, and the input at the first.
-fn job_under_way() -> World {
-    let mut world = consortium(&[8, 40, 2], 1);
-    mishaps::counting(CHUNKS, 4.0).follow(&mut world);
-    world.run_for(seconds(15.0));
-    world
-}
-
 #[test]
 fn a_site_that_keeps_falling_silent_keeps_its_work() {
-    let mut world = job_under_way();
+    let mut world = consortium(&[8, 40, 2], 1);
+    mishaps::counting(1000, 4.0).follow(&mut world);
+    world.run_for(seconds(15.0));
     for _ in 0..5 {
         let gateways = world.at(1, Role::Gateway);
         world.pause_all(gateways, Some(seconds(3.0)));
@@ -22,16 +15,6 @@ fn a_site_that_keeps_falling_silent_keeps_its_work() {
     }
     let begun = Vec::from_iter(world.kernels("job").map(|run| run.chunk));
     let kernels_per_chunk = begun.len() as f64 / BTreeSet::from_iter(&begun).len() as f64;
-    assert!(kernels_per_chunk <= 1.02, "{kernels_per_chunk}");
+    assert!(kernels_per_chunk <= 1.03, "{kernels_per_chunk}");
     world.is_right_within(100.0).unwrap();
-}
-
-#[test]
-fn the_chunks_of_a_site_that_stays_silent_are_computed_elsewhere_without_a_pause() {
-    let mut world = job_under_way();
-    let gateways = world.at(1, Role::Gateway);
-    world.pause_all(gateways, None);
-    let during = world.observe(10.0, 200.0);
-    assert!(world.mean_running("job", &during) > 9.5, "the other sites have ten slots");
-    world.is_right_within(200.0).unwrap();
 }

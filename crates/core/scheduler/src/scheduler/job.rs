@@ -8,7 +8,7 @@ use std::{
 
 use gridspan_catalog::{
     View,
-    tuning::{ABSENCE, LAST_ROUNDS, LONGEST_AWAITED, SLICE},
+    tuning::{ABSENCE, SLICE},
 };
 use gridspan_model::{
     Capacity, Chunk, ChunkSet, InputDigest, JobId, Peer, Site, Time, Tree,
@@ -432,31 +432,14 @@ impl ScheduledJob {
             }
         }
         let elapsed_s = self.elapsed_s(view);
-        let patience = self.patience_with_absent_sites();
         for (&site, share) in &mut self.shares {
             let present = site_cores.contains_key(&site) && now - share.reported_at < ABSENCE;
             if share.present && !present {
-                self.ledger.set_aside(site);
-                share.awaited_since = Some(now);
-            }
-            let is_over = |since: &mut Time| present || now - *since >= patience;
-            if share.awaited_since.take_if(is_over).is_some() && !present {
                 self.ledger.lose(site);
-                self.plan_is_stale = true;
             }
             self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;
             self.job_history.note_presence(elapsed_s, site, share.present);
         }
-    }
-
-    /// For how long a site that is absent keeps what it has started. An overloaded one soon returns with
-    /// it, and while the others have chunks of their own to start, waiting costs them nothing.
-    fn patience_with_absent_sites(&self) -> Duration {
-        let is_awaiting_any = self.shares.values().any(|share| share.awaited_since.is_some());
-        if is_awaiting_any && self.ledger.unstarted().is_empty() {
-            return Duration::ZERO;
-        }
-        LONGEST_AWAITED.min(Duration::from_secs_f64(self.plan.finish_s) / LAST_ROUNDS)
     }
 
     pub fn directive_for(&self, site: Site, with_spec: bool) -> JobDirective {

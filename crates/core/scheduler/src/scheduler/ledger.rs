@@ -220,14 +220,6 @@ impl Ledger {
         self.withdraw(&self.all(), site);
     }
 
-    /// The site is out of touch. It keeps what it has started, and nothing waits for its word.
-    pub fn set_aside(&mut self, site: Site) {
-        let started = self.started.get(&site).cloned().unwrap_or_default();
-        self.note_report(site, &started, &ChunkSet::default());
-        self.drain(site);
-        self.settle();
-    }
-
     /// The site's work counts as lost. If it comes back with some, it has started those again.
     pub fn lose(&mut self, site: Site) {
         self.note_report(site, &ChunkSet::default(), &ChunkSet::default());

@@ -22,8 +22,6 @@ pub struct Share {
     pub reported_at: Time,
     pub has_reported: bool,
     pub present: bool,
-    /// Since when it has been absent, while what it had started is still left to it.
-    pub awaited_since: Option<Time>,
     /// The chunks credited to the site.
     pub computed: ChunkSet,
     /// How long one chunk's partial takes from the site to the reducers.
