@@ -18,6 +18,8 @@ use crate::{
 /// As the daemons': a silent neighbour is given up after this long.
 pub const INTRA_SITE_STALL: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(100);
+/// A starved process answers as soon as it runs. Asked at every `RETRY`, it might be missed each time.
+const RETRY_WITH_STARVED: Duration = Duration::from_millis(5);
 
 /// One end's record of a session.
 #[derive(Clone, Copy, PartialEq)]
@@ -186,8 +188,10 @@ impl World {
     ) {
         let answers = self.is_alive(from) && !self.is_silent_to(me, from);
         if self.is_alive(from) && !answers && self.now < deadline {
+            let is_starved = self.sick_rate(from.pid, HostPart::Processor).is_some();
+            let retry = if is_starved { RETRY_WITH_STARVED } else { RETRY };
             return self
-                .later(me, RETRY, move |w| w.copy_intra_site((me, from, deadline), read, done));
+                .later(me, retry, move |w| w.copy_intra_site((me, from, deadline), read, done));
         }
         let (bytes, found) = answers.then(|| read(self)).flatten().unzip();
         let busy_until = self.hosts.sending_until.entry(from.pid).or_default();
