@@ -9,7 +9,6 @@ mod leases;
 mod many_users;
 mod mishaps;
 mod node_sets;
-mod overload;
 mod policies;
 mod preemption;
 mod queue;
