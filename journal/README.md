@@ -28,6 +28,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Packing short rows](packing-short-rows.md)
 - [Every gateway carries bulk](every-gateway-carries-bulk.md)
 - [Finding sick parts, and going round them](sick-parts.md)
+- [Overload slows, and destroys nothing](overload-destroys-nothing.md)
 - [One store, one request, one fetcher](one-store-one-request-one-fetcher.md)
 - [Compressing shots for full links](compressing-shots.md)
 - [Reading ahead with spare capacity](reading-ahead.md)
