@@ -48,19 +48,20 @@ On 32 quiet cores, with release builds, one run each. The later rows also have h
 | now | always | 1.001 | 96% were computed after 110 s, when the run was stopped |
 | now | 3% | 1.000 | houston had finished no kernel after 130 s |
 
-The floor is 59 s, which this lab cannot reach: with a healthy gateway it took 20 cores, and ran out of its 32,768 process numbers. So the slow gateway's site
+The floor is 59 s, which this lab cannot reach: with a healthy gateway it took 20 cores, and ran out of processes, so that daemons restarted. So the slow gateway's site
 kept about four fifths of the rate that the lab gives a healthy one. What the slow gateway itself could carry has not been measured.
 
 ## Wrong guesses, and what was taken out
 
 - **That the scheduler's losing the site threw its work away.** I had an absent site keep its started chunks for an eighth of the remaining time, up to 10 s (the commit "Leave an absent site what it has started").
   With houston paused for 3 s six times, the simulator repeated one chunk without that and two with it. An absent site's chunks already join the ends of the others' shares, and it takes them back. So it is gone again.
+  It did take the simulated `bad-night` from 1.141 to 1.111 floors, for a reason that I have not traced, and may be worth another look for that.
 - **That half a second of loads would do as the window.** A starved leader needs 0.4 s to hear of any load, so the window could hardly have grown. It is now 2 s. This was reasoned, and not run.
-- **That the lab's pauses were longer than it says,** since neighbours found the gateway silent 20 times. They are not: the fabric's tasks wait behind all others.
+- **That the lab's pauses were longer than it says,** since neighbours found the gateway silent 20 times. The lab's code adds nothing to them. More likely the fabric's tasks wait behind all others.
 
 ## What is still open
 
-- **Below some share of a processor a site does nothing.** With 3% the gateway's neighbours found it silent 75 times. The fabric needs threads of its own.
+- **Below some share of a processor a site does nothing.** With 3% the gateway's neighbours found it silent 75 times. Threads of its own for the fabric are the first thing to try.
 - **A chunk whose load has failed comes through the gateway next time,** even if only its tiles were late. On a gateway with 0.01 cores that made 605 loads time out, and houston computed 66 chunks in two minutes.
 - **The 382 repeated kernels** of the run above have no known cause.
 - Each part of a combine, and each upload, still makes a connection. A file that the leader sees and the nodes do not is read only through the leader.
