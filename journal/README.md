@@ -131,6 +131,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## Files and kernels
 
+- [The files that kernels leave ride in a concatenated result](files-that-kernels-leave.md)
 - [A partial is a kernel's output with an index behind it](partials-in-the-kernels-own-format.md)
 - [How bytes leave a site's files](reading-exports-and-spreading-files.md)
 - [A model that changes on a disk](a-model-that-changes-on-a-disk.md)

@@ -138,6 +138,8 @@ impl Runner {
         }
         let is_empty = written.len() == 0 && !is_meant && !is_whole_array && !collects;
         let stderr = self.judge(&Mishaps::default(), is_empty, stderr)?;
+        let stderr =
+            if *shape == Output::Concat { self.with_dropped_file(task, stderr) } else { stderr };
         let Some(check) = &self.setup.acceptance.check else { return Ok(stderr) };
         match self.run_check(check, task, output).await {
             Err(Error::Kernel(why)) => Err(Error::Kernel(format!(

@@ -53,6 +53,7 @@ pub use self::{
     slots::{Slot, Slots},
     stopwatch::{Lap, Stopwatch},
     task::{SpareBox, Standing, Task},
+    working_folder::DROPPED_FILE,
 };
 pub use gridspan_collect::Harvest;
 
@@ -262,7 +263,7 @@ impl Runner {
         let stderr = self.judge_processes(&sandbox, stderr);
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
-        self.harvest(&task, (&sandbox, Default::default()), output, &stderr).await?;
+        self.harvest(&task, (&sandbox, Default::default()), [input, output], &stderr).await?;
         self.recycle(sandbox, compiled, &mut process, &task.sightings).await.map(|()| stderr)
     }
 

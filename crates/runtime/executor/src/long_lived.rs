@@ -158,7 +158,7 @@ impl Runner {
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
         let stderr = self.require_only_messages_on_stdout(&mut kernel, (task, files[1]), stderr)?;
-        self.harvest(task, (&kernel.sandbox, began), files[1], &stderr).await?;
+        self.harvest(task, (&kernel.sandbox, began), files, &stderr).await?;
         // To read the cache after each chunk would cost too much. If a later one writes to it, the next
         // kernel finds it changed, and empties it.
         if is_first {

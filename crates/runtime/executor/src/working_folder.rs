@@ -13,6 +13,10 @@ use rustix::fs::Timespec;
 
 use crate::{Error, Runner, Setup, Task, sandbox::Sandbox, with_stderr};
 
+/// Begins the message of a task whose output counts although it has left a file that nobody collects.
+pub const DROPPED_FILE: &str =
+    "gridspan: this file, and any other that the task left, is not kept: ";
+
 impl From<gridspan_collect::Error> for Error {
     fn from(error: gridspan_collect::Error) -> Self {
         match error {
@@ -58,18 +62,20 @@ impl Runner {
     }
 
     /// Notes in the `task` what its kernel has left since that time, and takes the collected files out of
-    /// the sandbox. A job that collects nothing needs to know only if there is no `output`.
+    /// the sandbox. A job that collects nothing needs to know only if there is no output, or
+    /// if the kernel may be a batch script.
     pub(crate) async fn harvest(
         &self,
         task: &Task,
         (sandbox, since): (&Sandbox, Timespec),
-        output: &File,
+        [input, output]: [&File; 2],
         stderr: &str,
     ) -> Result<(), Error> {
         let collecting = self.setup.kernel.collecting.as_ref();
         // Their MPI keeps its own files in the working folder.
         let has_ranks = self.setup.policy.has_ranks;
-        if collecting.is_none() && (has_ranks || output.metadata()?.len() > 0) {
+        let is_script = !self.setup.kernel.long_lived && input.metadata()?.len() == 0;
+        if collecting.is_none() && (has_ranks || !is_script && output.metadata()?.len() > 0) {
             return Ok(());
         }
         let globs = collecting.map_or(&[][..], |collecting| &collecting.globs);
@@ -85,6 +91,17 @@ impl Runner {
             })?;
         *task.harvest.lock().unwrap() = harvest;
         Ok(())
+    }
+
+    /// A batch script prints a line and writes its result to a file. Since a kernel with a scratch file looks
+    /// the same, this only warns. It comes first in the message, whose end may be cut off.
+    pub(crate) fn with_dropped_file(&self, task: &Task, stderr: String) -> String {
+        match &task.harvest.lock().unwrap().uncollected {
+            Some(path) if self.setup.kernel.collecting.is_none() => {
+                format!("{DROPPED_FILE}{path:?}\n{stderr}")
+            }
+            _ => stderr,
+        }
     }
 
     /// For an accepted attempt of a job that collects files: what is to be packed with its output.

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, fs};
 
+use gridspan_lab::testing::wait_until;
+
 use crate::Workstation;
 
 impl Workstation {
@@ -137,6 +139,29 @@ fn no_file_is_lost_in_silence() {
         assert_eq!(
             workstation.run("cat result-? .gridspan-*/*; rm -r result-? .gridspan-*"),
             "work\nwork\nmine"
+        );
+    }
+}
+
+#[test]
+fn tasks_that_print_and_leave_a_file_are_warned_of_it() {
+    let workstation = Workstation::new();
+    let script = format!(
+        "echo done; touch result; until [ $GRIDSPAN_CHUNK = 0 -o -e {} ]; do sleep .05; done",
+        workstation.gate().display()
+    );
+    let job = format!("--tasks 2 --reduce concat -- sh -c '{script}'");
+    workstation.run(&format!("gridspan submit --id night {job}"));
+    // A message that comes after its job's end is dropped.
+    wait_until("a task has spoken", || workstation.run("gridspan logs night").contains("result"));
+    workstation.open_gate();
+    for command in
+        ["wait night".into(), format!("run --id night {job}"), format!("run --local {job}")]
+    {
+        workstation.fails(
+            &format!("gridspan {command}"),
+            0,
+            &["warning", "\"result\"", "--collect"],
         );
     }
 }

@@ -19,7 +19,7 @@ use std::{
     ops::Range,
     path::Path,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -51,7 +51,7 @@ use tempfile::TempDir;
 
 use self::protection::Protection;
 use self::{outside::OutsideReads, runners::Runners, steady::Originals};
-use crate::{Client, Error, ValidJob, replaced::Replaced};
+use crate::{Client, Error, ValidJob, collected::dropped_file_warning, replaced::Replaced};
 
 /// As many as the nodes on which a cluster tries a chunk.
 const ATTEMPTS: usize = 3;
@@ -94,6 +94,7 @@ pub struct LocalJob {
     next: AtomicU64,
     computed: AtomicU64,
     first_nan: Mutex<Option<Chunk>>,
+    dropped_file_warning: OnceLock<String>,
     /// The chunks that are left out, and why each failed.
     skipped: Mutex<BTreeMap<Chunk, String>>,
     /// Partials whose siblings are not there yet.
@@ -213,6 +214,7 @@ impl LocalJob {
             next: 0.into(),
             computed: 0.into(),
             first_nan: Mutex::default(),
+            dropped_file_warning: OnceLock::new(),
             outside,
             skipped: Mutex::default(),
             waiting: Mutex::default(),
@@ -241,6 +243,11 @@ impl LocalJob {
     /// The lowest chunk so far whose output held a NaN.
     pub fn first_nan(&self) -> Option<Chunk> {
         self.first_nan.lock().expect("no holder panics").map(|it| self.work.survey.number_of(it))
+    }
+
+    /// As [`Client::dropped_file_warning`].
+    pub fn dropped_file_warning(&self) -> Option<&String> {
+        self.dropped_file_warning.get()
     }
 
     pub fn work(&self) -> &Divisible {
@@ -460,6 +467,7 @@ impl LocalJob {
             match self.blocking(adopt).await {
                 Ok(extent) => {
                     standing.confirm();
+                    dropped_file_warning(&stderr).map(|why| self.dropped_file_warning.set(why));
                     self.note_counted(chunk, digest);
                     let mut first = self.first_nan.lock().expect("no holder panics");
                     *first = first.iter().copied().chain(extent.first_nan).min();
