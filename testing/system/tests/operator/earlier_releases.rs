@@ -26,6 +26,11 @@ fn the_checkpoints_files_come_back(world: &World) {
     let log = world.run(USER, "cd export/case; seq 99999 | cmp - rows; sort -u run.log*");
     assert_eq!(log, "today\nyesterday\n");
     world.run(USER, "echo | cmp - export/case/restart.1");
+    // Files that `mpirun` had followed were there already, and show nothing of what the replicas have.
+    world.fails(USER, "gridspan fetch open -o checkpoint", "is in run.log.from-open");
+    let appended =
+        "cd checkpoint; seq 99999 | cmp - rows; echo | cmp - restart.1; cat run.log.from-open";
+    assert_eq!(world.run(USER, appended), "today\n");
 }
 
 #[test]
