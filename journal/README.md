@@ -114,6 +114,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Attacking the ranks](attacking-the-ranks.md)
 - [One vocabulary of faults, and scripts that fail without their fixes](one-vocabulary-of-faults.md)
 - [Fuzzing past the parsers](fuzzing-past-the-parsers.md)
+- [A shorter test run](a-shorter-test-run.md), and [recordings in place of earlier releases](recordings-of-earlier-releases.md)
 - [Schedules that fail a test](schedules-that-fail-a-test.md)
 - [A third attempt to break the contracts](a-third-break.md)
 - [A break for the fixes](a-break-for-the-fixes.md)
