@@ -97,6 +97,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## Faults, and proof
 
+- [Gateways witness the log](gateways-witness-the-log.md)
 - [Attacking tiles, chains and leases](attacking-tiles-chains-and-leases.md)
 - [Measurements](measurements-of-0.3-and-0.4.md) and [checks](checks-of-0.3-and-0.4.md) of 0.3 and 0.4
 - [Tests that can be trusted](tests-that-can-be-trusted.md), and [every failure that was seen](tests-that-failed-once.md)

@@ -60,6 +60,8 @@ pub enum Program {
 /// What is wrong with the machine, whichever process runs on it.
 #[derive(Clone, Copy, Default)]
 pub struct Machine {
+    /// What a gateway has on its disk of the log's latest state.
+    pub last_seen: Option<gridspan_protocol::lineage::Position>,
     /// Kernels take this many times as long.
     pub slowness: Option<f64>,
     pub kernels_fail: bool,

@@ -67,6 +67,21 @@ impl Consortium {
         output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
     }
 
+    fn wait_for_rollback(&self) {
+        wait_until("users are told of the rollback", || {
+            let said = self.lab.attempt("b", "gridspan status").stderr;
+            String::from_utf8_lossy(&said).contains("the replicas have gone back in time")
+        });
+    }
+
+    fn accept_rollback(&self, by: &str) -> Result<(), String> {
+        let host = self.lab.options().host(site(by), "gateway0".parse().ok()).unwrap();
+        let mut command = self.lab.exec_on(host.site, host.name, BINARY);
+        command.args(["accept-rollback", "--home"]).arg(self.lab.folder().home(&host));
+        let output = command.output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into())
+    }
+
     fn data(&self, at: &str) -> PathBuf {
         let members = self.lab.processes().unwrap().into_iter().map(|process| process.member);
         let mut replicas = members.filter(|member| member.peer.role == Role::Replica);
@@ -147,6 +162,8 @@ fn a_job_gets_none_of_the_work_of_one_that_restored_replicas_have_forgotten() {
     wait_until("it runs", || gate.join("at0").exists());
     SITES[..3].iter().for_each(|at| consortium.kill("replica", at, ", for_s = 3600, disk = 'old'"));
     lab.event("{ do = 'heal' }");
+    consortium.wait_for_rollback();
+    consortium.accept_rollback("a").unwrap();
     wait_until("all vote again", || consortium.voters("a") == 3);
     let next = format!("{submit} next -- echo new");
     wait_until("a job is accepted", || lab.attempt("a", &next).status.success());
@@ -154,6 +171,38 @@ fn a_job_gets_none_of_the_work_of_one_that_restored_replicas_have_forgotten() {
     let rows = lab.run("a", "gridspan wait next >&2 && gridspan fetch next -o out >&2 && cat out");
     assert_eq!(rows, "new\n".repeat(5));
     assert!(lab.job_number("a", "next") > forgotten);
+}
+
+/// The gateways restart too, and the backups are from before an election.
+#[test]
+fn replicas_that_have_lost_a_done_job_answer_nobody_until_the_authority_accepts_that() {
+    let consortium = Consortium::placed([1, 1, 1, 0, 0]);
+    let lab = &consortium.lab;
+    SITES[..3].iter().for_each(|at| consortium.kill("replica", at, ", for_s = 3600"));
+    lab.event("{ do = 'heal' }");
+    wait_until("all vote again", || consortium.voters("a") == 3);
+    consortium.save();
+    let gateways = lab.processes().unwrap().into_iter().map(|process| process.member);
+    let gateway = gateways.into_iter().find(|member| member.peer.role == Role::Gateway).unwrap();
+    let last_seen = lab.folder().data(&gateway).join("last-seen");
+    let before = fs::read(&last_seen).unwrap();
+    lab.run("a", "gridspan run --tasks 1 --reduce concat -o out -- echo");
+    wait_until("a gateway has noted it", || fs::read(&last_seen).unwrap() != before);
+    SITES[..3].iter().for_each(|at| consortium.kill("replica", at, ", for_s = 3600, disk = 'old'"));
+    SITES[..4].iter().for_each(|at| consortium.kill("site", at, ", for_s = 3600"));
+    lab.event("{ do = 'heal' }");
+    consortium.wait_for_rollback();
+    let fetch = lab.attempt("a", "gridspan fetch night --output fetched");
+    let said = String::from_utf8_lossy(&fetch.stderr);
+    assert!(!fetch.status.success() && said.contains("accept-rollback"), "{said}");
+    assert!(consortium.accept_rollback("b").unwrap_err().contains("only the authority's"));
+    consortium.accept_rollback("a").unwrap();
+    // The last site's gateway has not restarted, and has obeyed a higher term than the present one.
+    for at in ["a", "e"] {
+        let job = format!("gridspan run --tasks 2 --sites {at} --reduce concat -o out -- echo new");
+        wait_until("a job is done", || lab.attempt("a", &job).status.success());
+        assert_eq!(lab.run("a", "cat out; rm out"), "new\nnew\n");
+    }
 }
 
 #[test]

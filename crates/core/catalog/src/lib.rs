@@ -54,6 +54,7 @@ use gridspan_protocol::{
     carried::Carried,
     exports::{Changes, ExportTable},
     gang::{self, GangId},
+    lineage::{Lineage, Rollback},
     reads::Report,
     recovery::{self, Resumption},
     removed_sources::RemovedSources,
@@ -143,7 +144,7 @@ pub enum Command {
     InputTouched(JobId),
     /// As `Submit`, for an `--incremental` job.
     SubmitToSeries(Arc<JobSpec>, Reuse),
-    /// Passes over so many job numbers. Each new scheduler proposes it, and a refounded log begins with it.
+    /// Passes over so many job numbers. Only releases before 0.7 wrote this.
     SkipNumbers(u64),
     /// A release that talks to no earlier one takes over the log, whose unfinished jobs cannot go on.
     /// It lists the users that there are.
@@ -178,12 +179,18 @@ pub enum Command {
     Attach(JobId, SubmissionId),
     /// Changes a user's allowance, or the default, if there have been just so many changes.
     AllowAfter(u64, Option<User>, AllowanceChange),
+    /// A new scheduler passes over so many job numbers.
+    BeginTenure(u64),
+    /// A refounded log passes over so many, and answers for nothing that gateways have seen.
+    Refound(u64),
+    NoteRollback(Rollback),
+    AcceptRollback,
 }
 
 impl Command {
     /// What a refounded log begins with. Disks and clients may still know the lost jobs by their numbers.
     pub fn for_refounding(random: u64) -> Self {
-        Self::SkipNumbers(REFOUNDING_GAP + random % (8 * REFOUNDING_GAP))
+        Self::Refound(REFOUNDING_GAP + random % (8 * REFOUNDING_GAP))
     }
 }
 
@@ -334,6 +341,11 @@ pub struct Catalog {
     attached: VecDeque<SubmissionId>,
     #[serde(default)]
     allowance_changes: u64,
+    #[serde(default)]
+    lineage: Lineage,
+    /// 0 unless the log has gone back.
+    #[serde(default)]
+    first_epoch: u64,
 }
 
 impl gridspan_consensus::Machine for Catalog {
@@ -364,6 +376,8 @@ impl Default for Catalog {
             attached: VecDeque::new(),
             allowance_changes: 0,
             last_break: Some(ProtocolVersion::NEWEST),
+            lineage: Lineage::default(),
+            first_epoch: 0,
             clock: Duration::ZERO,
             carried: Carried::default(),
         }
@@ -377,6 +391,10 @@ impl Catalog {
 
     pub fn apply(&mut self, command: Command) {
         let jobs_before = (self.submitted, self.count_open_jobs());
+        // Counted in the tenure that it ends, it would make up for one that a rollback has lost.
+        if !matches!(command, Command::BeginTenure(_)) {
+            self.lineage.count_command();
+        }
         match command {
             Command::Submit(spec) => {
                 if self.named(spec.owner, &spec.name).is_none() {
@@ -487,6 +505,13 @@ impl Catalog {
                 }
             }
             Command::SkipNumbers(count) => self.submitted += count,
+            Command::BeginTenure(count) => self.begin_tenure(count),
+            Command::Refound(count) => {
+                self.submitted += count;
+                self.lineage = Lineage::default();
+            }
+            Command::NoteRollback(rollback) => self.lineage.note_rollback(rollback),
+            Command::AcceptRollback => self.accept_rollback(),
             Command::Chain(step) => self.take_step(step),
         }
         self.jobs.reindex();

@@ -2,6 +2,7 @@
 
 use gridspan_protocol::{
     carried::Carried,
+    lineage::{Assurance, Doubt},
     message::{Directive, Holdings, Reducers, Report},
 };
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,9 @@ pub enum Message {
     HostRoom(u64),
     /// From the scheduler to the other replicas: the samples of a job that has ended.
     Samples(gridspan_model::JobId, std::sync::Arc<[gridspan_model::status::Sample]>),
+    /// From a gateway to a replica whose directive it does not obey.
+    Doubt(Doubt),
+    Assurance(Assurance),
 }
 
 /// The driver's name for one request, never used twice in a process.

@@ -149,6 +149,7 @@ impl Driver {
         for (&job, &number) in self.gateway.closing_checks() {
             self.context.job(job).inspect(|job| publish(&job.closing_check, Some(number)));
         }
+        publish(&self.context.last_seen, self.gateway.seen());
         publish(&self.context.scheduler, self.gateway.scheduler());
         publish(&self.context.voters, self.gateway.voters().to_vec());
         let config = self.context.fabric.config();

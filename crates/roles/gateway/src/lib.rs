@@ -18,6 +18,7 @@ mod held;
 mod holds;
 mod hosts;
 mod job;
+mod last_seen;
 mod manifest;
 mod notification;
 mod overview;
@@ -87,6 +88,7 @@ pub struct Context {
     governor: Arc<site::Governor>,
     scheduler: watch::Sender<Option<Peer>>,
     voters: watch::Sender<Vec<Peer>>,
+    last_seen: watch::Sender<Option<gridspan_protocol::lineage::Position>>,
     /// See [`Gateway::is_site_busy`].
     is_site_busy: watch::Sender<Option<bool>>,
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
@@ -125,7 +127,8 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     let note = gridspan_store::cache::FolderNote::open(&cache_disks, &folder)?;
     let cache = Cache::start(&cache_disks, Some(note), &folder, memory.bytes);
     let disk_bytes = (store.disk.free_bytes() as f64 * BUFFER_SHARE) as u64;
-    let gateway = Gateway::new(fabric.peer(), buffer_bytes + disk_bytes);
+    let mut gateway = Gateway::new(fabric.peer(), buffer_bytes + disk_bytes);
+    gateway.remember(last_seen::read(&folder));
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let file_lister = FileLister::new(&home, &fabric);
     let (hosts, updates) = Hosts::new(file_lister.exports().await?);
@@ -145,6 +148,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         folder_clients: <_>::default(),
         scheduler: watch::Sender::default(),
         voters: watch::Sender::default(),
+        last_seen: watch::Sender::default(),
         is_site_busy: watch::Sender::default(),
         leaders: watch::Sender::default(),
         hosts,
@@ -170,6 +174,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     tokio::spawn(cache::kept::follow_removals(context.clone()));
     tokio::spawn(held::keep_stages_whole(context.clone()));
     tokio::spawn(hosts::maintain_export_table(context.clone(), updates));
+    tokio::spawn(last_seen::keep(folder.clone(), context.last_seen.subscribe()));
     tokio::spawn(accounts::keep(context.clone()));
     tokio::spawn(site::govern(context.clone()));
     tokio::spawn(throughput::measure(context.clone()));

@@ -69,8 +69,10 @@ impl World {
 
     pub fn start_gateway(&mut self, incarnation: Incarnation) {
         let process = &mut self.processes[incarnation.pid];
+        let mut gateway = Gateway::new(process.peer, self.buffer_bytes);
+        gateway.remember(process.machine.last_seen);
         process.program = Program::Gateway(Box::new(GatewayDriver {
-            gateway: Gateway::new(process.peer, self.buffer_bytes),
+            gateway,
             epoch: None,
             jobs: BTreeMap::new(),
             proxies: BTreeMap::new(),
@@ -115,6 +117,11 @@ impl World {
             self.totals.most_bytes_an_event = self.totals.most_bytes_an_event.max(bytes);
         }
         self.totals.count_cpu_time(incarnation.pid, began);
+        // Its disk lags behind, at times by several elections.
+        let seen = self.gateway(incarnation).gateway.seen();
+        if let Some(seen) = seen.filter(|seen| seen.commands % 4 == 3) {
+            self.processes[incarnation.pid].machine.last_seen = Some(seen);
+        }
         while let Some(effect) = self.gateway(incarnation).gateway.poll() {
             if !matches!(effect, Effect::Send(..) | Effect::Tell(..)) {
                 self.log(format_args!("{peer} > {effect:?}"));

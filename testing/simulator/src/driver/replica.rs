@@ -168,6 +168,8 @@ impl World {
         let began = self.totals.stopwatch();
         self.replica(incarnation).replica.handle(now, event);
         self.totals.count_cpu_time(incarnation.pid, began);
+        let rollback = self.replica(incarnation).replica.rollback();
+        assert_eq!(rollback, None, "no fault here takes a commit from all its replicas");
         while let Some(effect) = self.replica(incarnation).replica.poll() {
             if !matches!(effect, Effect::Send(..)) {
                 self.log(format_args!("{peer} > {effect:?}"));

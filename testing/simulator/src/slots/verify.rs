@@ -112,6 +112,34 @@ fn so_is_one_whose_nodes_all_restart_at_one_instant() {
 }
 
 #[test]
+fn a_second_site_whose_nodes_have_notice_is_awaited() {
+    let mut world = consortium(&[4, 4, 0], 1);
+    world.alter(0, write_rubbish);
+    for node in world.at(1, Role::Node) {
+        world.give_notice(node, seconds(6.0));
+    }
+    world.run_for(seconds(1.0));
+    verified(100.0, 4, 0.01).follow(&mut world);
+    world.run_for(seconds(5.0));
+    world.kill_all(world.at(1, Role::Node), Death::Killed, None, Some(seconds(10.0)));
+    world.fails_naming("a", 60.0);
+}
+
+#[test]
+fn a_second_site_whose_ranks_are_just_ending_is_awaited() {
+    for fiftieths in 0..40 {
+        let mut world = consortium(&[4, 4, 0], 1);
+        world.kill_all(world.at(1, Role::Node), Death::Killed, None, Some(seconds(10.0)));
+        world.run_for(seconds(3.0));
+        world.hold_slots(4, 25.0 + f64::from(fiftieths) / 50.0);
+        world.run_for(seconds(15.0));
+        world.alter(1, write_rubbish);
+        verified(100.0, 2, 0.01).follow(&mut world);
+        world.fails_naming("b", 60.0);
+    }
+}
+
+#[test]
 fn so_is_one_that_is_changing_its_leader() {
     for tenths in 0..50 {
         let mut world = consortium(&[4, 4, 0], 1);

@@ -11,6 +11,7 @@ mod links;
 mod members;
 mod queue;
 mod retire;
+mod rollback;
 mod site;
 mod stages;
 mod upgrade;
@@ -71,6 +72,8 @@ pub enum Command {
     /// Stop waiting for the inputs of a host at this site that is gone for good
     #[command(after_help = "Example:\n  gridspan forget node17")]
     Forget(members::Forget),
+    /// Go on from replicas that were restored to an earlier state, and give up what they have lost
+    AcceptRollback(HomeOption),
     /// List and cancel all users' jobs, set users' weights and cap their priorities
     #[command(subcommand, after_help = queue::EXAMPLES)]
     Queue(queue::Queue),
@@ -115,6 +118,7 @@ impl Command {
                 Self::Drain(command) => command.run().await?,
                 Self::Dismiss(command) => command.run().await?,
                 Self::Forget(command) => command.run().await?,
+                Self::AcceptRollback(at) => rollback::accept(&at.load_gateway()?).await?,
                 Self::Queue(command) => command.run().await?,
                 Self::Site(command) => command.run().await?,
                 Self::Usage(command) => return command.run().await,

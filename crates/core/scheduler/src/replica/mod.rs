@@ -4,6 +4,7 @@
 mod backlog;
 mod carrying;
 mod chains;
+mod doubts;
 mod inbox;
 mod interface;
 mod kept_work;
@@ -47,7 +48,7 @@ use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 use gridspan_protocol::{
     carried::Carried,
     gang::Step,
-    request::{Request, Response},
+    request::{Operation, Request, Response},
 };
 use gridspan_reduce::reducer::{self, Reducer};
 pub use inbox::{Inbox, Overflow};
@@ -103,6 +104,7 @@ struct LeaderState {
     /// The scheduler's commands, which wait while the log tries to hand its lead to another.
     unproposed: VecDeque<Command>,
     seals: Seals,
+    doubts: doubts::Doubts,
     has_proposed_takeover: bool,
     has_fresh_numbers: bool,
     requests: Requests,
@@ -198,6 +200,12 @@ impl Replica {
             }
             Event::Message { from, message } => self.receive(now, from, message),
             Event::Persisted(number) => self.log.handle(now, consensus::Event::Persisted(number)),
+            Event::Request { ticket, request, .. }
+                if self.rollback().is_some()
+                    && !matches!(request, Request::Operate(Operation::AcceptRollback)) =>
+            {
+                self.refuse(ticket)
+            }
             Event::Request { ticket, user, request } => match &mut self.lead {
                 Some(lead) => {
                     if let (Role::Gateway, &Request::Compared(job, number, finding)) =
@@ -282,7 +290,7 @@ impl Replica {
     }
 
     pub fn why_waiting(&self) -> Option<String> {
-        self.log.why_waiting()
+        self.rollback().or_else(|| self.log.why_waiting())
     }
 
     fn tick(&mut self, now: Time, network: Arc<Network>, wall_clock: Duration) {
@@ -298,7 +306,9 @@ impl Replica {
             if self.scrubber.is_due(now) {
                 self.scrubber.follow(now, catalog, self.applied);
             }
-            self.scrubber.advance(now, self.log.leader().is_some());
+            // After a rollback, a blob that the log does not name may be a lost job's result.
+            let is_current = self.log.leader().is_some() && catalog.lineage().rollback().is_none();
+            self.scrubber.advance(now, is_current);
             self.survey_repairs(now);
             self.restock(now);
             self.report_copies(now);
@@ -339,6 +349,7 @@ impl Replica {
                     lead.scheduler.handle_report(now, view, from, report);
                 }
             }
+            (Message::Doubt(doubt), Role::Gateway) => self.hear_doubt(from, doubt),
             (Message::Room(bytes), Role::Replica) => _ = self.environment.rooms.insert(from, bytes),
             (Message::HostRoom(bytes), Role::Replica) => {
                 _ = self.environment.host_rooms.insert(from, bytes)
@@ -389,6 +400,7 @@ impl Replica {
             self.propose_takeover();
         } else {
             self.propose_fresh_numbers();
+            self.answer_doubts();
             self.schedule(now);
             self.serve_requests(now);
         }
@@ -459,6 +471,7 @@ impl Replica {
             scheduler: Scheduler::new(now, term),
             unproposed: VecDeque::new(),
             seals: Seals::default(),
+            doubts: <_>::default(),
             has_proposed_takeover: false,
             has_fresh_numbers: false,
             requests: Requests::default(),
@@ -523,7 +536,7 @@ impl Replica {
 
     fn refuse(&mut self, ticket: Ticket) {
         let leader = self.log.leader();
-        let why = self.log.why_waiting().unwrap_or_else(|| "it does not lead".into());
+        let why = self.why_waiting().unwrap_or_else(|| "it does not lead".into());
         let why = format!("{} cannot answer: {why}", self.me);
         self.respond(ticket, Response::Unavailable { leader, why });
     }

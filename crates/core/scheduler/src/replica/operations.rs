@@ -40,6 +40,12 @@ pub fn advance(
     }
     let has_say = |spec: &JobSpec| is_authority || spec.owner.site == operator.site;
     match operation {
+        Operation::AcceptRollback if !is_authority => {
+            refuse("only the authority's operator may accept that the replicas have gone back")
+        }
+        Operation::AcceptRollback if catalog.lineage().rollback().is_some() => {
+            Next::Propose(Command::AcceptRollback)
+        }
         Operation::AcceptRollback => Next::Respond(Response::Confirmed),
         Operation::Stored => Next::Respond(Response::Stored(catalog.stored_bytes())),
         Operation::Backlog => {

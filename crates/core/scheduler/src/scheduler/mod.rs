@@ -210,6 +210,10 @@ impl Scheduler {
     }
 
     pub fn handle_report(&mut self, now: Time, view: View, from: Peer, mut report: Report) {
+        // Only a scheduler that this log has forgotten can have sent such a directive.
+        if report.serial > self.serial {
+            return;
+        }
         let is_from_leader = self.sites.handle_report(now, view, from, &report);
         self.policies.hear(from, &report);
         self.gangs.handle_report(now, from, std::mem::take(&mut report.gangs));
@@ -461,8 +465,8 @@ impl Scheduler {
         jobs.extend(self.sites.unconfirmed(now, gateway, self.serial, small));
         let output_bytes = self.jobs.values().map(ScheduledJob::output_bytes).max();
         Directive {
-            lineage: Vec::new(),
             policy_facts,
+            lineage: view.catalog.lineage().latest(),
             serial: self.serial,
             leadership,
             jobs,

@@ -337,7 +337,8 @@ impl Sites {
                 || self.elected_at.get(&gateway.site).is_none_or(|&at| now - at >= ANSWER_TIME);
             if vacant && due() && fit() {
                 self.elected_at.insert(gateway.site, now);
-                let epoch = Epoch(leadership.map_or(1, |leadership| leadership.epoch.0 + 1));
+                let epoch =
+                    leadership.map_or(view.catalog.first_epoch(), |last| Epoch(last.epoch.0 + 1));
                 elections.push(Command::Elect(Leadership { gateway, epoch }));
             }
         }

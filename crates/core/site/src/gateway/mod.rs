@@ -19,6 +19,7 @@ mod stripes;
 mod tenants;
 mod uploading;
 mod warming;
+mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -59,6 +60,7 @@ pub struct Gateway {
     scheduler: Option<Peer>,
     voters: Vec<Peer>,
     applied: Serial,
+    seen: Option<gridspan_protocol::lineage::Position>,
     /// The descriptions in directives that were overtaken, as a large one is by the next small one.
     overtaken: BTreeMap<JobId, Arc<JobSpec>>,
     next_report: Time,
@@ -83,6 +85,7 @@ impl Gateway {
             scheduler: None,
             voters: Vec::new(),
             applied: Serial::default(),
+            seen: None,
             overtaken: BTreeMap::new(),
             next_report: Time::default(),
             leader: None,
@@ -185,7 +188,7 @@ impl Gateway {
                 if from.role != Role::Replica {
                     return;
                 }
-                if directive.serial <= self.applied {
+                if self.doubts(*from, directive) || directive.serial <= self.applied {
                     let jobs = directive.jobs.iter_mut();
                     return self
                         .overtaken
@@ -200,6 +203,11 @@ impl Gateway {
                 self.note_leadership(*from, directive);
                 self.direct_gangs(&directive.gangs);
                 self.warmer.apply_directive(directive, self.leader.is_some());
+            }
+            Event::Message { from, message: Message::Assurance(assurance) }
+                if from.role == Role::Replica =>
+            {
+                self.take_assurance(*assurance);
             }
             Event::Deferred(warming) => self.warmer.add(warming.clone()),
             Event::Step(part) if self.leader.is_none() => {
@@ -263,6 +271,7 @@ impl Gateway {
             self.next_report = self.site.now;
         }
         self.applied = directive.serial;
+        self.seen = directive.lineage.last().copied();
         self.voters.clone_from(&directive.voters);
         self.site.leaders.clone_from(&directive.leaders);
         self.site.reducers.clone_from(&directive.reducers);
