@@ -63,7 +63,9 @@ kept about four fifths of the rate that the lab gives a healthy one. What the sl
 
 - **Below some share of a processor a site does nothing.** With 3% the gateway's neighbours found it silent 75 times. Threads of its own for the fabric are the first thing to try.
 - **A chunk whose load has failed comes through the gateway next time,** even if only its tiles were late. On a gateway with 0.01 cores that made 605 loads time out, and houston computed 66 chunks in two minutes.
-- **The 382 repeated kernels** of the run above have no known cause.
+- **The last round is run twice.** The 382 repeats of the run above were not traced. A smaller run on a busy machine, with a gateway that ran 40% of the time, had 188 of 4,000, or 1.047 kernels a chunk.
+  All 32 that I sampled began at houston in its last round, and again within 6 s at another site. The likely cause is `back_up_lagging`, which copies late attempts to idle slots.
+  No node was dropped in that run. Its few uploads and fetches that failed with `NotFound` came in those seconds, and were of single outputs. Those had probably just been discarded as duplicates.
 - Each part of a combine, and each upload, still makes a connection. A file that the leader sees and the nodes do not is read only through the leader.
 - Relays still drop what they have no room for, and a hop inside a site is taken to carry 10 Gb/s.
 
