@@ -80,7 +80,12 @@ impl Sources {
         let (named, asked_at) = &mut *self.named.lock().await;
         if named.gateways.is_empty() || asked_at.is_none_or(|when| when.elapsed() >= REMEMBERED_FOR)
         {
-            if let Some(answer) = self.ask_leader(context).await {
+            let asking = self.ask_leader(context);
+            let answer = match named.gateways.is_empty() {
+                true => asking.await,
+                false => timeout(STARVED, asking).await.ok().flatten(),
+            };
+            if let Some(answer) = answer {
                 *named = answer;
             }
             *asked_at = Some(Instant::now());
@@ -91,7 +96,6 @@ impl Sources {
     async fn ask_leader(&self, context: &Context) -> Option<TileSources> {
         let leader = (*context.leader.lock().unwrap())?;
         let call = Call::TileSources { job: self.job, host: context.hello.host };
-        let asking = context.connections.ask(Machine::Gateway(leader), &call);
-        timeout(STARVED, asking).await.ok()?.ok()?
+        context.connections.ask(Machine::Gateway(leader), &call).await.ok()?
     }
 }

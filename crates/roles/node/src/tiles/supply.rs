@@ -47,6 +47,10 @@ const LEAST_RATE: Rate = Rate { bytes_per_second: 1e6 };
 /// children of a host that has stopped look further up, and not all who are below it.
 const PATIENCE_A_LEVEL: Duration = Duration::from_millis(500);
 
+/// A chunk gives its slot up once no tile has come for this long. It is then fetched again, which would only
+/// add to the load of a gateway that is merely slow.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+
 /// The pause before a disk that has refused a tile is tried again.
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
@@ -97,13 +101,17 @@ impl Supply {
         {
             lacking = self.leave_to_keeper(context, keeper, lacking).await;
         }
-        let stored_count = || self.state.lock().unwrap().stored_count;
+        let mut progressed = Instant::now();
+        let mut stored_count = self.state.lock().unwrap().stored_count;
         for arrival in self.want(context, &lacking) {
-            let mut before = stored_count();
             while timeout(INTRA_SITE_STALL, arrival.cancelled()).await.is_err() {
-                if std::mem::replace(&mut before, stored_count()) == before {
-                    let trouble = self.state.lock().unwrap().trouble.take();
-                    return Err(trouble.map_or(ChunkFault::Input, own_fault));
+                let mut state = self.state.lock().unwrap();
+                if std::mem::replace(&mut stored_count, state.stored_count) != state.stored_count {
+                    progressed = Instant::now();
+                } else if let Some(trouble) = state.trouble.take() {
+                    return Err(own_fault(trouble));
+                } else if progressed.elapsed() >= LONGEST_SILENCE {
+                    return Err(ChunkFault::Input);
                 }
             }
         }
@@ -255,7 +263,12 @@ impl Supply {
         let get =
             Get::new(BlobName::Tiles(self.list(tiles.clone())), 0..self.bytes_of(tiles.len()));
         let asking = context.connections.get(source.machine, Priority::Urgent, get);
-        let mut answer = timeout(STARVED, asking).await.map_err(of_source)?.map_err(of_source)?;
+        // Nobody is above the gateways, so they are held only to the limits of any transfer.
+        let answer = match source.machine {
+            Machine::Node(_) => timeout(STARVED, asking).await.map_err(of_source)?,
+            Machine::Gateway(_) => asking.await,
+        };
+        let mut answer = answer.map_err(of_source)?;
         let mut due = Instant::now() + STARVED + PATIENCE_A_LEVEL * source.depth;
         let mut queue = Queue::Waiting;
         for tile in tiles {
