@@ -19,6 +19,17 @@
 
 The run's summary now gives each step's start, length and core-seconds, and `target/test-logs/lab-tests.tsv` has each lab test's length and how busy the cores were. Choose the next change from those.
 
+The first run with these changes, from empty build folders and beside other work, gave these figures. Its tests had not begun when this was written.
+
+| step | core-minutes |
+| --- | --- |
+| the product, with its libraries | 68 |
+| the wheel | 42 |
+| the planted build and its tests | 24 |
+| the lints and rustdoc | 24 |
+
+That is 5 minutes of 32 cores before the tests' own build, which compiles every crate again because tests unwind. The planted build and the wheel are no cheaper than they were.
+
 ## One changed line
 
 `cargo build --workspace --profile fast` with six jobs, after one constant or message was changed. Once each, and it builds every program and library.
@@ -30,7 +41,7 @@ The run's summary now gives each step's start, length and core-seconds, and `tar
 | the scheduler | 51 | 80 | 280 |
 | the model, on which all else depends | 79 | 70 | 150 |
 
-The scheduler's line is thus about 24 times cheaper than in the release profile. On six idle cores the first three cannot take a minute, since they need less than that of one.
+On six idle cores the first three cannot take a minute, since they need less than a minute of one core.
 A change of a *type* in the model or the protocol is far dearer, because little of the incremental cache survives: such builds took 6 to 12 minutes here, with four to six jobs.
 
 ## What was not built
