@@ -54,6 +54,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A small job behind a night](a-small-job-behind-a-night.md)
 - [One job's endless chunk, and the job beside it](a-chunk-that-never-ends.md)
 - [A queued job is a row in the catalog](a-queued-job-is-a-row.md)
+- [More users than slots](more-users-than-slots.md)
 - [Flows on the log's thread](flows-on-the-logs-thread.md)
 - [A plan that pays for partials](a-plan-that-pays-for-partials.md)
 - [One partial at the end](one-partial-at-the-end.md)
@@ -128,6 +129,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Comparing sites by default](comparing-sites-by-default.md)
 - [The rules of kept outputs](rules-of-kept-outputs.md)
 - [Searching all that a sandbox shows](searching-all-that-a-sandbox-shows.md)
+- [A search that is told of changes](a-search-that-is-told-of-changes.md)
 - [Which gaps in the guards remain](which-gaps-in-the-guards-remain.md)
 - [What the fixes of 0.6 cost](what-the-fixes-of-0.6-cost.md)
 
