@@ -10,6 +10,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::UNIX_EPOCH,
 };
 
@@ -39,6 +40,10 @@ const ATTEMPTS: usize = 3;
 /// So many stamps take under a millisecond, which is not worth one of the account's few watchers.
 const FEW_FOLDERS: usize = 256;
 
+/// A folder's real path, which is kept once. A node forks for each sandbox, and that takes longer the
+/// more memory it has.
+type Folder = Arc<Path>;
+
 /// What a search has found, by real paths.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Finds {
@@ -61,10 +66,10 @@ struct Tree {
     scope: (PathBuf, Vec<PathBuf>),
     /// Its device and inode.
     top_identity: Option<(u64, u64)>,
-    listings: HashMap<PathBuf, Listing>,
+    listings: HashMap<Folder, Listing>,
     /// The folders whose listings may add to the finds.
-    notable: HashSet<PathBuf>,
-    unwatched: HashSet<PathBuf>,
+    notable: HashSet<Folder>,
+    unwatched: HashSet<Folder>,
     watcher: Option<Watcher>,
     /// Whether it should get a watcher once it is large.
     wants_watcher: bool,
@@ -79,9 +84,9 @@ struct Listing {
     watch: Option<Watch>,
     /// One that met an error is tried again at each search, though no change may be reported.
     is_whole: bool,
-    folders: Vec<PathBuf>,
+    folders: Box<[Folder]>,
     /// Other entries that may be secrets, by their names.
-    suspects: Vec<PathBuf>,
+    suspects: Box<[PathBuf]>,
     has_rules: bool,
     is_secret: bool,
 }
@@ -136,8 +141,8 @@ impl Tree {
         for folder in &self.notable {
             let listing = &self.listings[folder];
             finds.secrets.extend(listing.suspects.iter().filter(|path| is_secret(path)).cloned());
-            finds.secrets.extend(listing.is_secret.then(|| folder.clone()));
-            finds.ruled.extend(listing.has_rules.then(|| folder.clone()));
+            finds.secrets.extend(listing.is_secret.then(|| folder.to_path_buf()));
+            finds.ruled.extend(listing.has_rules.then(|| folder.to_path_buf()));
         }
         while finds.secrets.len() > MOST_SECRETS {
             cover_a_crowd(&mut finds.secrets);
@@ -145,15 +150,15 @@ impl Tree {
         finds
     }
 
-    fn is_to_be_searched(&self, folder: &PathBuf) -> bool {
+    fn is_to_be_searched(&self, folder: &Folder) -> bool {
         let (top, skipped) = &self.scope;
         let around = folder.parent().and_then(|parent| self.listings.get(parent));
         let is_listed = around.is_some_and(|around| around.folders.binary_search(folder).is_ok());
-        (folder == top || is_listed) && !skipped.contains(folder)
+        (**folder == **top || is_listed) && !skipped.iter().any(|path| **path == **folder)
     }
 
-    fn changed_folders(&mut self) -> BTreeSet<PathBuf> {
-        let top = &self.scope.0;
+    fn changed_folders(&mut self) -> BTreeSet<Folder> {
+        let top = Folder::from(&*self.scope.0);
         let mut changed = BTreeSet::new();
         let mut replaced = BTreeSet::new();
         for change in self.watcher.iter_mut().flat_map(Watcher::take_changes) {
@@ -165,7 +170,7 @@ impl Tree {
                     }
                 }
                 Change::Folder(folder) => {
-                    changed.extend(folder.parent().map(Path::to_owned));
+                    changed.extend(folder.parent().map(Folder::from));
                     changed.insert(folder.clone());
                     replaced.insert(folder);
                 }
@@ -191,7 +196,7 @@ impl Tree {
     }
 
     /// The known folders that are among these, or lie below one.
-    fn folders_within(&self, outer: impl IntoIterator<Item = PathBuf>) -> HashSet<PathBuf> {
+    fn folders_within(&self, outer: impl IntoIterator<Item = Folder>) -> HashSet<Folder> {
         let mut found = HashSet::new();
         let mut pending = Vec::from_iter(outer);
         while let Some(folder) = pending.pop() {
@@ -205,7 +210,7 @@ impl Tree {
     }
 
     /// Returns the folders in it that are new.
-    fn list_again(&mut self, folder: PathBuf) -> Vec<PathBuf> {
+    fn list_again(&mut self, folder: Folder) -> Vec<Folder> {
         self.looks += 1;
         // The watch comes first, so that no change falls between it and the listing.
         let watch = self.watch(&folder);
@@ -229,7 +234,7 @@ impl Tree {
         new
     }
 
-    fn watch(&mut self, folder: &Path) -> Option<Watch> {
+    fn watch(&mut self, folder: &Folder) -> Option<Watch> {
         self.watcher.as_mut()?.watch(folder).unwrap_or_else(|Exhausted| {
             // All are given back, since the account's other programs would get none.
             self.watcher = None;
@@ -263,19 +268,21 @@ fn list(folder: &Path) -> io::Result<Listing> {
     if listing.is_secret || !about.is_dir() {
         return Ok(listing);
     }
+    let mut folders = Vec::<Folder>::new();
+    let mut suspects = Vec::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let name = entry.file_name();
         listing.has_rules |= name == export::FILE_NAME;
         // One whose kind cannot be told is judged when its own turn comes.
         if !entry.file_type().is_ok_and(|kind| !kind.is_dir()) {
-            listing.folders.push(entry.path());
+            folders.push(entry.path().into());
         } else if test_for(&name).is_some() {
-            listing.suspects.push(entry.path());
+            suspects.push(entry.path());
         }
     }
-    listing.folders.sort();
-    Ok(listing)
+    folders.sort();
+    Ok(Listing { folders: folders.into(), suspects: suspects.into(), ..listing })
 }
 
 /// Programs can still try the usual names in a folder that may be entered and not listed.

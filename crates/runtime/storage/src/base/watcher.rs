@@ -14,7 +14,8 @@ use std::{
         fd::OwnedFd,
         unix::{ffi::OsStrExt, fs::MetadataExt},
     },
-    path::{Path, PathBuf},
+    path::Path,
+    sync::Arc,
 };
 
 use rustix::{
@@ -46,7 +47,7 @@ pub struct Watcher {
     /// It becomes ready when anything is mounted or unmounted, which no watch reports.
     mounts: File,
     /// A folder that is mounted in two places has one watch.
-    folders: HashMap<Watch, Vec<PathBuf>>,
+    folders: HashMap<Watch, Vec<Arc<Path>>>,
     /// Whether each device's file system is local.
     devices: HashMap<u64, bool>,
     most_watches: usize,
@@ -55,9 +56,9 @@ pub struct Watcher {
 /// What a watcher has noticed.
 pub enum Change {
     /// This folder has gained or lost a file of that name.
-    File(PathBuf, Box<OsStr>),
+    File(Arc<Path>, Box<OsStr>),
     /// This folder has come, gone or been replaced, or has another owner or mode.
-    Folder(PathBuf),
+    Folder(Arc<Path>),
     /// Reports were lost, or the mounts have changed.
     Unknown,
 }
@@ -79,14 +80,15 @@ impl Watcher {
     }
 
     /// `None` if changes to the folder would not all be reported.
-    pub fn watch(&mut self, folder: &Path) -> Result<Option<Watch>, Exhausted> {
+    pub fn watch(&mut self, folder: &Arc<Path>) -> Result<Option<Watch>, Exhausted> {
         if self.folders.len() >= self.most_watches || !self.is_local(folder) {
             return Ok(None);
         }
         let flags = CHANGES | WatchFlags::ONLYDIR | WatchFlags::DONT_FOLLOW;
-        match inotify::add_watch(&self.reports, folder, flags) {
+        match inotify::add_watch(&self.reports, &**folder, flags) {
             Ok(watch) => {
-                self.folders.entry(watch).or_default().push(folder.into());
+                let paths = self.folders.entry(watch).or_insert_with(|| Vec::with_capacity(1));
+                paths.push(folder.clone());
                 Ok(Some(watch))
             }
             Err(Errno::NOSPC) => Err(Exhausted),
@@ -97,7 +99,7 @@ impl Watcher {
     /// Undoes one call of [`watch`](Self::watch).
     pub fn release(&mut self, watch: Watch, folder: &Path) {
         let Some(paths) = self.folders.get_mut(&watch) else { return };
-        paths.iter().position(|path| path == folder).map(|place| paths.swap_remove(place));
+        paths.iter().position(|path| **path == *folder).map(|place| paths.swap_remove(place));
         if paths.is_empty() {
             self.folders.remove(&watch);
             // Linux has ended the watch itself if the folder has gone.
@@ -132,7 +134,9 @@ impl Watcher {
             let folders = self.folders.get(&report.wd()).into_iter().flatten();
             changes.extend(folders.map(|folder| match name {
                 None => Change::Folder(folder.clone()),
-                Some(name) if kind.contains(ReadFlags::ISDIR) => Change::Folder(folder.join(name)),
+                Some(name) if kind.contains(ReadFlags::ISDIR) => {
+                    Change::Folder(folder.join(name).into())
+                }
                 Some(name) => Change::File(folder.clone(), name.into()),
             }));
             if reports.is_buffer_empty() {
