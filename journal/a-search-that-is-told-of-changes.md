@@ -29,7 +29,15 @@ A tree of up to 256 folders is not watched, since an account has few inotify ins
 
 ## Measured
 
-FOLDERS
+A job of eight tiny chunks from the command line, at one site, on a quiet machine of 32 cores with the export in memory. Old and new alternated three times. Each figure is the median of seven jobs, in ms.
+
+| folders | 0.6.0 | told of changes |
+| --- | --- | --- |
+| none | 109; 117; 120 | 102; 113; 109 |
+| 100,000 | 2,440; 2,284; 2,665 | 153; 144; 146 |
+
+That is 27 to 50% over a job without folders, and the goal was 20%. A search itself now takes 60 µs. The rest was a surprise: a node forks for each sandbox, and copying the page tables of what it knew of the folders was 27% of its time.
+Each path is now kept once, which took that memory from 67 MB to 32. The job has not been timed since. Sandboxes that outlast their jobs, or that a small process forks, would remove the cost.
 
 The three searches of a job are now one, which is all that a network's file system gains. There the cost is still a `stat` for each folder, on each node, for each job. No design can be both current and free there, unless folders are closed by a command that tells the nodes.
 The node's log says so once, and names `unsearched`.
