@@ -12,7 +12,7 @@
 | The lints, the planted build and the wheel start with the product's build, at a lower priority | They fill the cores while its last crates compile. |
 | The wheel has its own build folder | It shared Cargo's lock on `target/release` with the tests' build, so the two ran in turn although the script started them together. |
 | The tests of `crates/core` and of the simulator run beside the builds | They have no clock. They used to wait for the last build, and then run two at a time. |
-| `soak --fill` adds a test, up to twice as many, after each second in which the cores were under 50% busy, or 20% in the quiet lane | Tests that mostly wait overlap more. On a busy machine it changes nothing. |
+| `soak --fill` adds a test, up to twice as many, after each second in which the cores were under 50% busy, or 20% in the quiet lane | Tests that mostly wait overlap more. On a busy machine it changes nothing, so it has added only stand-in tests so far, and never a lab. |
 | Each lab test has its own `/dev/shm`, if run as root | No time. One lab's replica can no longer remove another's marks, which was [suspected once](tests-that-failed-once.md). |
 | Whole runs on one machine take turns, by a lock | No time. Two at once would starve each other's labs. |
 | The operators' long job fails only when it stops progressing | No time. Three recorded failures were its deadline of 120 s. |
@@ -23,12 +23,14 @@ The first run with these changes, from empty build folders and beside other work
 
 | step | core-minutes |
 | --- | --- |
+| the tests' programs, for which every crate is compiled again, since tests unwind | 142 |
 | the product, with its libraries | 68 |
 | the wheel | 42 |
 | the planted build and its tests | 24 |
 | the lints and rustdoc | 24 |
 
-That is 5 minutes of 32 cores before the tests' own build, which compiles every crate again because tests unwind. The planted build and the wheel are no cheaper than they were.
+That is 300 core-minutes, or over 9 minutes of 32 cores before any test, though a busy machine inflates it and a warm cache of libraries would take some off. So 20 minutes is probably not reached.
+The tests' programs are the next thing to cut: only the simulator's need full optimisation. The planted build and the wheel are no cheaper than they were.
 
 ## One changed line
 
