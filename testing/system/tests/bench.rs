@@ -62,6 +62,7 @@ fn a_night_with_events_gives_the_bits_of_a_quiet_one() {
     assert!(total_of(&quiet["where"]["sites"], "/kernels/attempts") >= 120.0);
     // The model is a megabyte.
     assert!(total_of(&quiet["where"]["roles"], "/received_bytes/files") >= 1e6);
+    assert!(total_of(&quiet["where"]["roles"], "/written_bytes/input") >= 1e6);
 
     let events = r#"event = [
       { at_s = 0.5, do = "slow", site = "east", fraction = 0.5, factor = 3 },

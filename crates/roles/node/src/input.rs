@@ -19,6 +19,7 @@ use gridspan_io::{
     transfer::steps,
 };
 use gridspan_model::{Chunk, Digest};
+use gridspan_recorder::{Purpose, count_written};
 use gridspan_storage::{
     input::Label,
     partial::{MemoryBudget, Reservation},
@@ -134,6 +135,7 @@ impl Input {
 impl Write for Input {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = self.file().write_at(bytes, self.bytes)?;
+        count_written(Purpose::Input, written as u64);
         if self.storage.memory.is_none() {
             self.checksum.update(&bytes[..written]);
         }

@@ -10,6 +10,7 @@ use gridspan_io::{
     transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, receive_length, within},
 };
 use gridspan_model::{HostPart, JobId, PartialId, Role};
+use gridspan_recorder::{Purpose, count_written};
 use gridspan_storage::partial::{Fetched, Layout, Outgoing};
 use gridspan_store::partial_files;
 use gridspan_transport::{Stream, wire};
@@ -100,5 +101,6 @@ pub async fn receive(stream: &mut Stream, job: &Arc<NodeJob>) -> Result<Fetched,
     let bytes = receive_length(stream, INTRA_SITE_STALL).await.map_err(TransferError::Source)?;
     let folder = job.folder.path().to_owned();
     let file = blocking(|| tempfile::tempfile_in(folder)).await.map_err(TransferError::Sink)?;
+    count_written(Purpose::Partials, bytes);
     partial_files::receive_into(stream, file, bytes, INTRA_SITE_STALL).await.map(Fetched::File)
 }

@@ -16,6 +16,7 @@ use gridspan_io::{
 };
 use gridspan_model::{Extent, JobId, PartialId, Peer, Priority};
 use gridspan_protocol::call::Call;
+use gridspan_recorder::{Purpose, count_written};
 use gridspan_reduce::reducer::Event;
 use gridspan_site::gateway::UploadFault;
 use gridspan_storage::partial::{self, Partials};
@@ -193,6 +194,7 @@ async fn receive(
     let arrival = Arrival { file, checksum: crc32fast::Hasher::new() };
     let Arrival { file, checksum } =
         receive_into(stream, arrival, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
+    count_written(Purpose::Partials, bytes);
     drop(claim);
     let written = file.as_file().try_clone()?;
     // The sender is to blame only if what failed the check is what it sent.

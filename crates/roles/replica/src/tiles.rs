@@ -12,6 +12,7 @@ use gridspan_model::{
     tiles::{Ingredient, Slice, Tile, TileName},
 };
 use gridspan_protocol::{call::Call, message::CombineFault};
+use gridspan_recorder::{Purpose, count_written};
 use gridspan_reduce::reducer::{Event, TileFault, TileOrder, Wanted};
 use gridspan_storage::partial::{self, TileWriter, TiledResult};
 use gridspan_store::partial_files::{self, receive_into};
@@ -216,6 +217,7 @@ async fn receive_slice(
     let (file, _claim) =
         blocking(move || shared.begin_slice(bytes)).await.map_err(TransferError::Sink)?;
     let file = receive_into(stream, file, bytes, INTER_SITE_STALL).await?;
+    count_written(Purpose::Partials, bytes);
     let shared = result.clone();
     let adopted = blocking(move || shared.adopt_slice(slice, file)).await;
     adopted.map_err(|error| TransferError::Sink(io::Error::other(error)))

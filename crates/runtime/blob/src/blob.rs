@@ -13,6 +13,7 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use gridspan_model::blocks::{Block, Blocks};
+use gridspan_recorder::{Purpose, count_written};
 use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate};
 use tokio::sync::{OnceCell, watch};
 
@@ -204,6 +205,9 @@ impl Blob {
                     return Err(io::Error::other("the file is closed"));
                 }
                 let backing = backing.clone();
+                // Chunks wait in memory if they can, and a job's files go straight to the disk.
+                let purpose = if self.memory.is_some() { Purpose::Input } else { Purpose::Files };
+                count_written(purpose, bytes.len() as u64);
                 let start = offset + range.start;
                 let write = move || backing.open(OFlags::WRONLY)?.write_all_at(&bytes, start);
                 self.store.io(write).await?;

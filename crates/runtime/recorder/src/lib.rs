@@ -15,7 +15,8 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use gridspan_model::counters::{Counter, Counts, HostCounter, Purpose};
+pub use gridspan_model::counters::Purpose;
+use gridspan_model::counters::{Counter, Counts, HostCounter};
 
 use self::history::{History, Reading};
 pub use self::system::interface_bytes;
@@ -55,6 +56,11 @@ pub struct Growth {
 
 pub fn count(counter: Counter, amount: u64) {
     TOTALS[place_of(counter)].fetch_add(amount, Ordering::Relaxed);
+}
+
+/// To be called wherever bulk bytes are written to a file.
+pub fn count_written(purpose: Purpose, bytes: u64) {
+    count(Counter::Written(purpose), bytes);
 }
 
 /// All that has been received and sent for jobs' data so far.

@@ -22,6 +22,7 @@ use std::{
 
 use gridspan_consensus::{ClocksAtStart, Durable, Readings, Write};
 use gridspan_model::codec;
+use gridspan_recorder::{Purpose, count_written};
 use gridspan_storage::{create_synced_folder, sync_folder};
 
 use self::mark::{Mark, Seal};
@@ -174,6 +175,7 @@ impl LogFile {
     /// Writes records after the last, and returns the seal that would take them in.
     fn extend(&mut self, file: &File, records: &[u8]) -> io::Result<Vec<u8>> {
         file.write_all_at(records, RECORDS_START as u64 + self.bytes)?;
+        count_written(Purpose::Control, records.len() as u64);
         self.bytes += records.len() as u64;
         self.checksum.update(records);
         Ok(seal(self.bytes, self.checksum.clone().finalize()))

@@ -16,6 +16,7 @@ use gridspan_model::{
     blocks::Block,
     job::{Crop, Divisible},
 };
+use gridspan_recorder::{Purpose, count_written};
 use gridspan_transport::wire;
 use tempfile::NamedTempFile;
 
@@ -130,6 +131,7 @@ impl TileStore {
     fn write_in(&self, folder: &Path, tile: Block, bytes: &[u8]) -> io::Result<()> {
         let mut draft = NamedTempFile::new_in(folder)?;
         draft.write_all(bytes)?;
+        count_written(Purpose::Files, bytes.len() as u64);
         draft.write_all(&self.checksum_of(tile, bytes))?;
         draft.persist(self.path(folder, tile))?;
         Ok(())

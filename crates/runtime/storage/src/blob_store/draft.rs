@@ -20,6 +20,7 @@ use gridspan_model::{
     job::Blob,
     stores::{Piece, Share, digest_of, hash_block},
 };
+use gridspan_recorder::{Purpose, count_written};
 use tempfile::NamedTempFile;
 
 use super::{BLOCK_BYTES, BlobStore, start_write_back};
@@ -77,6 +78,7 @@ impl BlobDraft {
             self.claim.raise_to(self.begun_bytes.fetch_add(length, Relaxed) + length)?;
         }
         self.file.as_file().write_all_at(block, offset)?;
+        count_written(Purpose::Results, block.len() as u64);
         start_write_back(self.file.as_file(), offset);
         let hash = match self.bytes <= BLOCK_BYTES && !self.blob_store.has_shares {
             true => Digest(blake3::hash(block).into()),

@@ -14,6 +14,7 @@ use std::{
 };
 
 use gridspan_model::{Digest, job::Blob};
+use gridspan_recorder::{Purpose, count_written};
 use tempfile::NamedTempFile;
 
 use super::{BLOCK_BYTES, BlobStore, start_write_back};
@@ -123,6 +124,7 @@ fn hash(blocks: Receiver<Block>) -> (Blob, Vec<u8>) {
 fn write(mut file: File, blocks: Receiver<Block>) -> io::Result<()> {
     for (block, offset) in blocks.iter().zip((0..).step_by(BLOCK_BYTES as usize)) {
         file.write_all(&block)?;
+        count_written(Purpose::Results, block.len() as u64);
         start_write_back(&file, offset);
     }
     Ok(())

@@ -7,6 +7,7 @@ use std::{
 };
 
 use gridspan_model::job::Section;
+use gridspan_recorder::{Purpose, count_written};
 
 use super::format::{BlockChecksums, Contents, WINDOW_HEADER_BYTES};
 use crate::room::ClaimingWriter;
@@ -57,6 +58,7 @@ impl<'a> Writer<'a> {
 
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all(bytes)?;
+        count_written(Purpose::Partials, bytes.len() as u64);
         self.checksums.append(bytes);
         Ok(())
     }

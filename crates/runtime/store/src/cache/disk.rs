@@ -14,6 +14,7 @@ use std::{
 use gridspan_daemon::{claims, health};
 use gridspan_model::Digest;
 use gridspan_protocol::cache::{Change, DatasetId, DiskUsage, FileKey, Key, Kind, Put, Version};
+use gridspan_recorder::{Purpose, count_written};
 use gridspan_site::cache::Index;
 use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
@@ -291,6 +292,7 @@ fn remove_strays(objects: &Path, index: &Index) -> io::Result<BTreeSet<Digest>> 
 impl Writer {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.hasher.update(bytes);
+        count_written(Purpose::Input, bytes.len() as u64);
         self.file.as_mut().expect("it is taken only at the end").write_all(bytes)
     }
 
