@@ -61,6 +61,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Keeping finished work when nodes are taken](lent-nodes.md)
 - [The night on separate machines](the-night-on-separate-machines.md)
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
+- [The second table at full size](the-second-table-at-full-size.md)
 
 ## Large results
 

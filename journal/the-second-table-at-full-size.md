@@ -4,3 +4,37 @@
 One machine cannot say: it holds a fifth of the nodes, and thinning hides all that grows with their number.
 
 **The smallest clusters that answer them.** Seven machines with two cores each try the scripts. The 3,000 nodes need 35 machines' memory. To compare with the first table, the gateways, log hosts and store hosts stay as they were.
+
+That makes 94 machines with 278 cores, shaped to `halvard.toml`, with packets of up to 60,000 bytes. Up to 85 nodes share a machine, traffic goes through tunnels on the machines' own cores, and the kernel is paced.
+Each column is one run. **The figures are now [Gridspan's own](a-table-for-every-job.md)**, from `scripts/deploy/host`. The limit is the floor. Every result was right in every cell.
+
+## `inversion` with tiles kept once a host: d1f5067b
+
+**It takes 2.5 floors, where it took 6.5. The gateways no longer bind. The nodes' partials, and a late save, do.** Staging took 7 minutes, and is not timed.
+
+| | 089e1c8a, step 1 | step 1 | step 2 | step 3 |
+| --- | --- | --- | --- | --- |
+| **saved after; ratio to 50 s** | 325; **6.5** | 130.9; **2.62** | 124.0; **2.48** | 123.1; **2.46** |
+| the first chunk starts: half, 90%, the last of 60 machines | 15 / 92 / 105 | 20 / 21 / 21 | 6 / 8 / 8 | 8 / 10 / 10 |
+| the last chunk ends | 292 / 318 / 323 | 115 / 121 / 123 | 84 / 99 / 119 | 96 / 102 / 107 |
+| then the save takes | 2 | 7.3 | 4.5 | 15.6 |
+| slots up to the 90%: computing | 16% | 45% | 55% | 53% |
+| loading chunks onto their nodes | | 16% | 18% | 18% |
+| waiting for input, with no link full | | 24% | 7% | 7% |
+| nothing left to start | | 11% | 20% | 20% |
+| a chunk at oslo: typical; the slowest 1% | | 3.2; 5.3 s | 3.1; 4.7 s | 3.1; 4.7 s |
+| computed and saved, at about 85 s | | 84%, 0% (at 91 s) | 100%, 31% | 100%, 12% |
+| hosts busy, and stolen: gateways | 36% | 37%, 13% | 35%, 12% | 36%, 11% |
+| nodes | 39% | 51%, 10% | 49%, 10% | 48%, 10% |
+| waiting for disks, in any role | 0.1% or less | 0.2% or less | 0.1% or less | the same |
+| GB sent by all gateways; of that the model | 711 | 108; 4.4 | 104; 3.7 | 106; 3.9 |
+| GB written to nodes' disks | 538 | 18 | 8 | 6 |
+| **GB of partials sent by nodes** | | **647** | **631** | **624** |
+| GB of partials that left the sites, for a result of 0.2 | | 6.0 | 6.9 | 6.7 |
+
+- **Nearly every output crosses a socket.** 40,000 outputs of 16 MB are 640 GB. A node has one slot, and is not given a run of neighbouring chunks, so each sum fetches one of its parts. That is ten times the survey.
+  The nodes' daemons took 44 to 47 cores. Some of those bytes stay within a machine here, and would not with one node a host.
+- **Saving begins when computing is nearly over.** Nothing was saved in the first 70 s. In steps 2 and 3 all but a few chunks were computed after 85 s, and the job took 38 s more.
+- **The last machines were last because they got chunks late,** at 104 to 117 s, and of the usual length. Two of the six were running a chunk again. In step 2, 315 chunks had two to four attempts. No daemon warned of anything, and the cause was not traced.
+  My first guess, that costly chunks had been left to the end, fits only step 1's last hosts.
+- **The first step's kernels start after 15 to 21 s, and bergen's start last,** although the model lies there.
