@@ -132,14 +132,16 @@ impl Runner {
         // No allowance would help a whole array that is missing, so its shape is what is wrong.
         let is_whole_array = shape.sections().is_some() && !shape.has_windows();
         let is_meant = self.setup.kernel.long_lived || gridspan_kernel::is_declared_empty(&written);
-        // To declare that a chunk has no windows or traces is an answer in itself.
-        if written.len() == 0 && !is_whole_array && (!is_meant || *shape == Output::Concat) {
+        // To declare or allow that a chunk has no windows or traces is an answer in itself.
+        let is_dead_shot =
+            *shape != Output::Concat && (is_meant || self.setup.acceptance.allowed.empty);
+        if written.len() == 0 && !is_whole_array && !is_dead_shot {
             self.require_no_lost_files(task, &stderr)?;
         }
         let is_empty = written.len() == 0 && !is_meant && !is_whole_array && !collects;
         let stderr = self.judge(&Mishaps::default(), is_empty, stderr)?;
-        let stderr =
-            if *shape == Output::Concat { self.with_dropped_file(task, stderr) } else { stderr };
+        let may_be_in_files = *shape == Output::Concat || is_empty;
+        let stderr = if may_be_in_files { self.with_dropped_file(task, stderr) } else { stderr };
         let Some(check) = &self.setup.acceptance.check else { return Ok(stderr) };
         match self.run_check(check, task, output).await {
             Err(Error::Kernel(why)) => Err(Error::Kernel(format!(

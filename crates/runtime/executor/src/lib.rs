@@ -124,6 +124,7 @@ impl Runner {
         setup.slots.register(&idle);
         let policy = &mut setup.policy;
         policy.watches_processes = true;
+        policy.collects_files = setup.kernel.collecting.is_some();
         policy.has_wrapper = setup
             .software
             .as_ref()

@@ -165,3 +165,32 @@ fn tasks_that_print_and_leave_a_file_are_warned_of_it() {
         );
     }
 }
+
+#[test]
+fn a_filter_finishes_its_file_and_a_broadcast_folder_is_never_replaced_by_an_empty_one() {
+    let workstation = Workstation::new();
+    workstation.run("mkdir data; touch data/one data/two");
+    workstation.write_script(
+        "late.sh",
+        "exec 3>count; { sleep .5; ls data/ | wc -l >&3; } >/dev/null 2>&1 &",
+    );
+    for flag in ["", "--local"] {
+        let job = format!("gridspan run {flag} --array 0 -b data=data");
+        workstation.run(&format!("rm -f count; {job} --collect '*' -- ./late.sh"));
+        assert_eq!(workstation.read("count"), b"2\n", "{flag}");
+        workstation.fails(&format!("{job} --collect 'data/*.out' -- true"), 2, &["only read it"]);
+    }
+}
+
+#[test]
+fn a_dead_shot_may_leave_a_log() {
+    let workstation = Workstation::new();
+    let job = "--tasks 2 --reduce sum:i32 --cells 2 --windows -o sum -- touch log";
+    workstation.fails(&format!("gridspan run --local {job}"), 1, &["\"log\""]);
+    workstation.fails(
+        &format!("gridspan run --local --allow-empty {job}"),
+        0,
+        &["warning", "\"log\""],
+    );
+    assert_eq!(workstation.read("sum"), [0; 8]);
+}

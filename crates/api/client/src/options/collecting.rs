@@ -41,16 +41,34 @@ pub(super) fn collecting(
         return Err(Error::Invalid(format!("{option}: {why}")));
     }
     let globs = each("--collect", &options.collect, Globs::normalised)?;
-    let folders = BTreeSet::from_iter(globs.iter().flat_map(|glob| folders_of(glob, folder)));
+    let links = links(folder, files);
+    let mut folders = BTreeSet::new();
+    for glob in &globs {
+        for written in folders_of(glob, folder) {
+            match links.iter().find(|(_, link)| Path::new(&written).starts_with(link)) {
+                None => _ = folders.insert(written),
+                Some(_) if begins_with_any_name(glob) => {}
+                Some((name, link)) => {
+                    return Err(Error::Invalid(format!(
+                        "--collect {glob}: {link:?} is sent to the tasks as {name}, so they can only \
+                         read it. Have them write to another folder, or broadcast only the files that they read"
+                    )));
+                }
+            }
+        }
+    }
     if folders.len() > MOST_FOLDERS {
         return Err(Error::Invalid(format!(
             "--collect: the globs may match in over {MOST_FOLDERS} of your folders: begin each \
              with its folder's name, as in 'results/*'"
         )));
     }
-    let links = links(folder, files, &folders);
     let folders = folders.into_iter().collect();
     Ok(Some(Collecting { globs, folders, links, is_reduced: options.reduce.is_some() }))
+}
+
+fn begins_with_any_name(glob: &str) -> bool {
+    matches!(glob.split('/').next(), Some("*" | "**"))
 }
 
 /// The user's folders in which a script may expect to write what this glob matches: those that it
@@ -58,7 +76,7 @@ pub(super) fn collecting(
 fn folders_of(glob: &str, folder: &Path) -> Vec<String> {
     let parts = Vec::from_iter(glob.split('/'));
     let is_folder = |path: &String| folder.join(path).is_dir();
-    if ["*", "**"].contains(&parts[0]) {
+    if begins_with_any_name(glob) {
         let entries = folder.read_dir().into_iter().flatten().flatten();
         let names = entries.filter_map(|entry| entry.file_name().into_string().ok());
         return names.filter(|name| !name.starts_with('.')).filter(is_folder).collect();
@@ -68,11 +86,7 @@ fn folders_of(glob: &str, folder: &Path) -> Vec<String> {
 }
 
 /// The job's files that lie in the user's folder, so that a script finds them by the paths that it has.
-fn links(
-    folder: &Path,
-    files: &[(String, Location)],
-    folders: &BTreeSet<String>,
-) -> Vec<(String, String)> {
+fn links(folder: &Path, files: &[(String, Location)]) -> Vec<(String, String)> {
     // What Python writes for a job has another path each time, and is no file of the user's.
     let drafts = std::env::temp_dir().join("gridspan-");
     let is_draft = |path: &Path| path.to_string_lossy().starts_with(&*drafts.to_string_lossy());
@@ -89,7 +103,7 @@ fn links(
         let path = Path::new(&place);
         // Nothing can be made inside a link.
         let is_in_link = links.iter().any(|(_, link)| path.starts_with(link));
-        if !is_in_link && !folders.iter().any(|written| Path::new(written).starts_with(path)) {
+        if !is_in_link {
             links.push((name, place));
         }
     }

@@ -51,7 +51,8 @@ pub(super) struct Outputs {
     streams: Vec<FileId>,
     view: Rc<View>,
     scratch: Rc<[PathBuf]>,
-    home: PathBuf,
+    /// The sandbox's own working folder, unless files are collected from it.
+    discarded_home: Option<PathBuf>,
     /// A rank's copy of its job's folder lies in the scratch space.
     directory: Option<PathBuf>,
 }
@@ -111,7 +112,7 @@ impl Outputs {
             streams: Vec::new(),
             view: view.clone().into(),
             scratch: scratch.flat_map(fs::canonicalize).collect(),
-            home: folder.home(),
+            discarded_home: (!policy.collects_files).then(|| folder.home()),
             directory: None,
         }
     }
@@ -128,7 +129,8 @@ impl Outputs {
         let streams = streams.flat_map(|(_, stream)| rustix::fs::fstat(stream));
         let outputs = Self {
             streams: streams.map(|about| (about.st_dev, about.st_ino)).collect(),
-            directory: Some(PathBuf::from(&command.directory)).filter(|path| *path != self.home),
+            directory: Some(PathBuf::from(&command.directory))
+                .filter(|path| Some(path) != self.discarded_home.as_ref()),
             ..self.clone()
         };
         Writers { outputs, idle_looks: 0, due: Instant::now() }

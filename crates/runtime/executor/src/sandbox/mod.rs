@@ -144,6 +144,8 @@ pub struct Policy {
     pub destinations: Vec<Destination>,
     /// Whether the programs are MPI ranks, whose peers the owner names to the [`Firewall`].
     pub has_ranks: bool,
+    /// Whether the files in the working folder are outputs, whose writers must be awaited.
+    pub collects_files: bool,
     pub limits: Limits,
     /// If present, Linux enforces the limits too.
     pub cgroups: Option<Cgroups>,
