@@ -122,7 +122,11 @@ impl Client {
     pub async fn dropped_file_warning(&self, status: &JobStatus) -> Option<String> {
         let work = status.spec.work.divisible()?;
         let is_plain = work.kernel.collecting.is_none() && !work.kernel.long_lived;
-        if !(is_plain && work.survey.has_no_input && work.output == Output::Concat) {
+        let may_have_dropped = match work.output {
+            Output::Concat => work.survey.has_no_input,
+            _ => work.acceptance.allowed.empty,
+        };
+        if !(is_plain && may_have_dropped) {
             return None;
         }
         let notes = self.job_record(&status.spec.name).await.ok()?.job_record.notes.clone();
