@@ -43,3 +43,31 @@ So a box is written over one whose kernel has exited. A long-lived kernel may st
 
 Every byte of a stage passed through the leader of the site that made it, and then through the leader of each holder, on its way to the gateway that keeps it. A node now asks the leader which gateway that is, and hands it over there.
 Any failure falls back to the leaders, so that the reasons for which a job fails are as they were. A test shows that both gateways take outputs. Its speed was not measured.
+
+## What it gave
+
+The second step of [the small inversion](tiles-down-trees.md), in floors, on 32 cores. Every result was right bit for bit. The aim was 1.3 in both columns, and it is missed.
+
+| | many nodes a host | one node a host |
+| --- | --- | --- |
+| 089e1c8a | 2.89, 2.71, 2.81\* | 1.60, in an earlier run |
+| trees of hosts | 1.35 | 1.48 |
+| and bands, with no wait for the copy | 1.30 | 1.43 |
+| and the order of need, and boxes written over | 1.40, 1.32\*, 1.45\* | 1.52, 1.74\*, 1.78\* |
+
+The first and last rows' three runs were made in turn. In those with a star the machine's host stole 55 core-seconds or more. The last row also has other changes that were made meanwhile, to the scheduler and the gateways.
+
+**So the order of need and the reuse of boxes have shown no gain.** With many nodes a host the first kernels began after 0.7 to 1.7 s, against 1.1 to 1.8, but the steps ended no sooner. In the runs with nothing stolen, one or two sites
+went on for over a second after the others, which was not traced. A loss from these two changes is not ruled out.
+
+In two steps a leader now sends 0.02 to 0.31 GB more than its other gateway, and it sent 1.1 to 2.2 more. That is up to 3.9 models a step, with chunks, partials and control included.
+
+At full size, with the trees alone, steps took 2.62, 2.48 and 2.46 floors, where the first had taken 6.5. Gateways sent 108 GB and not 711, of which 4.4 were the job's files. Nodes wrote 18 GB and not 538.
+
+## What stands in the way
+
+- **The end.** At full size all was computed after 85 s, and saved 38 s later.
+- **Partials.** A node with one slot is never given a run of neighbours, so nodes sent each other 647 GB in a step. Runs would also keep a node's next box near its last. They were not built.
+- **The start.** In the small inversion the first chunks are still dispatched after 0.8 s, and where that time goes is not known.
+- **Large cubes.** Cutting a tile reads and checks every block that has one of its rows. For a cube of 80 GB that is about 70 times the tile's bytes (derived).
+- **The leaders** still receive all of their own site's tiles, and the origin's still needs room for the whole model, since it may have to stand in for the others.
