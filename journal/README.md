@@ -24,6 +24,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [The first version](first-version.md)
 - [Shares, three ways](shares-three-ways.md)
 - [Shares are not in the log, and reducers make the result themselves](shares-outside-the-log.md)
+- [The rooms](the-rooms.md)
 - [What the log hosts were reading](what-the-log-hosts-were-reading.md)
 - [Packing short rows](packing-short-rows.md)
 - [Every gateway carries bulk](every-gateway-carries-bulk.md)

@@ -18,4 +18,7 @@ Nothing now asks which file is which, so it does not matter how a file got to sc
 
 **What it costs.** A job that fails or is cancelled copies all its scratch to the user's folder, which may be much. Each node lists the user's folders once more at the start, and looks at those files again at a good end if scratch is not empty.
 
-**What is left.** A node that dies takes its scratch with it. A job that ends well is believed about a file that it has replaced, as in a shared folder, and about one that arrived after its start.
+**What is left.** A node that dies takes its scratch with it. A job that ends well is believed about a file that it has overwritten, and about one that arrived after its start. 0.6 kept the latter if it was plainly moved.
+
+**A wrong guess.** The first version asked only whether each path still had some bytes. A second reader found that `mv survey $TMPDIR; filter <$TMPDIR/survey >survey` then lost the original, which 0.6 had kept.
+Now the path must lead to the same file, by inode and birth time, or to one of the same length and date, as after a move there and back.

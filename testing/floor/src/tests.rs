@@ -14,7 +14,7 @@ fn workload(name: &str) -> Workload {
 fn the_floors_are_those_in_the_workloads_readme() {
     let readme = read("README.md").unwrap();
     let rows: Vec<_> = readme.lines().filter(|line| line.ends_with(" s |")).collect();
-    assert!(rows.len() >= 24);
+    assert_eq!(rows.len(), 24);
     for row in rows {
         let cells: Vec<_> = row.split('|').map(|cell| cell.trim().trim_matches('`')).collect();
         let workload = workload(cells[1]);

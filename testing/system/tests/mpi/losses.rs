@@ -164,6 +164,7 @@ fn scratch_of_ranks_in_place_is_kept_however_the_users_files_got_there() {
         ("for f in sur*; do cp $f $TMPDIR/other; : >$f; done", 0, "TMPDIR/other"),
         ("for f in sur*; do cp $f $TMPDIR/other; echo half >$f; done; exit 3", 3, "TMPDIR/other"),
         (unpack, 3, "TMPDIR/survey"),
+        ("for f in sur*; do mv $f $TMPDIR; rev <$TMPDIR/$f >$f; done", 0, "TMPDIR/survey"),
         ("mkdir -p $TMPDIR/a/b; cat sur* >$TMPDIR/a/b/c; rm sur*; exit 3", 3, "TMPDIR/a/b/c"),
         ("mv sur* /dev/shm; exit 3", 3, "shm/survey"),
         ("mv sur* /tmp/.hidden", 0, "tmp/.hidden"),
