@@ -15,7 +15,6 @@
 | `soak --fill` adds a test, up to twice as many, after each second in which the cores were under 50% busy, or 20% in the quiet lane | Tests that mostly wait overlap more. On a busy machine it changes nothing, so it has added only stand-in tests so far, and never a lab. |
 | Each lab test has its own `/dev/shm`, if run as root | No time. One lab's replica can no longer remove another's marks, which was [suspected once](tests-that-failed-once.md). |
 | Whole runs on one machine take turns, by a lock | No time. Two at once would starve each other's labs. |
-| The operators' long job fails only when it stops progressing | No time. Three recorded failures were its deadline of 120 s. |
 
 The run's summary now gives each step's start, length and core-seconds, and `target/test-logs/lab-tests.tsv` has each lab test's length and how busy the cores were. Choose the next change from those.
 
@@ -54,7 +53,7 @@ A change of a *type* in the model or the protocol is far dearer, because little 
 | Each lab has its own cores | 32 cores give 16 labs two each, and a lab needs more than one just to start. | A lab's load comes in bursts, which would get slower. Nodes also count the cores that they may use. It needs an idle machine to judge. |
 | The labs start while the other builds go on | At most the two or three minutes by which those outlast the tests' build, by a guess. | Most recorded failures came on starved machines. |
 | Claims on timing and placement move to the simulator | `testing/system/quiet-tests.tsv` still has all its tests. | Not begun. Many of them are about the fabric or MPI, which the simulator does not run. |
-| Every wait fails on lack of progress | `wait_while_progressing` has one caller. About 380 waits and 150 commands still have a deadline. | Each needs its own measure of progress. |
+| Every wait fails on lack of progress | About 380 waits and 150 commands still have a deadline. 6798c421 tried it for the operators' long job, and was undone: a second reader found that fault test weaker, with nothing else to hold its limit. | Each needs its own measure of progress. |
 
 **A wrong guess.** `nice` was expected to keep builds out of the way of other work. Linux shares the cores among *sessions* first, if `sched_autogroup_enabled` is set, so it acts only within one.
 That suffices for the builds of one run. It also means that each lab, which starts a session, gets as much as all the tests and clients together.

@@ -54,4 +54,3 @@ So the crate is small: it has the accounts of 0.5. The log's takeover stays in t
 | `a_release_records_every_type_that_it_reads` | Deleted: messages are no longer recorded, so it would name them all. It checked nothing between releases. | That a new stored type has a `keep!`. A recording finds the lack only if a scene stores that type. |
 | `gateways_that_have_each_heard_other_nodes_add_up_to_all` | It starts from a migrated day. `the_time_that_0_5_has_booked…` migrates a real one. | |
 | the known bugs' scripts | `make known-bugs` | `make test` does not notice a script whose set-up has broken. |
-| `World::finish_job`, in the operators' tests | It fails after 120 s without progress, where it failed after 120 s in all. | That 1,500 chunks take under two minutes. |

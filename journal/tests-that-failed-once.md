@@ -46,6 +46,8 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `narrow_chunks_do_not_starve…` | once, at a load of 570 | [A product bug](bugs/a-node-set-paid-many-times-for-its-first-chunk.md): a slow first chunk used up its share. | Fixed. |
 | `a_site_and_its_replica_take_the_place…` | 1 of 5, at a load of 570 | The site was credited with 45 chunks and later with 42. At least three of its first had also run elsewhere, and [a new scheduler gave them to the other site](bugs/new-scheduler-takes-chunks-from-a-sites-count.md). | Fixed. It stays in the quiet lane, since a slow chunk is rightly repeated elsewhere. |
 | five runs of `operator/earlier_releases.rs` | 5 of 180 | Each came as a build replaced the program under a running `gridspan up`, which then found no file to start. | Unchanged. `make test` ends its builds before the labs. |
+| `only_the_background_thread_loses_its_priority` | once | The run had been given a niceness of -8 by hand, and the test expects to begin at 0. | Unchanged. |
+| the simulator's `sick` | once, when late partials began to be kept | The simulator asked a starved host every 100 ms, and that host runs every 400, so a transfer could miss it for ever. | It asks every 5 ms. A second reader found that plausible, and noted that it eases the fault. |
 
 ## A second reading of the changed tests
 

@@ -224,19 +224,3 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
         thread::sleep(Duration::from_millis(50));
     }
 }
-
-/// For work that may take any time on a busy machine. `progress` counts what is done, and is `None` at the end.
-/// Only a count that stops passing its highest value fails, so work that is repeated for ever does too.
-#[track_caller]
-pub fn wait_while_progressing(what: &str, mut progress: impl FnMut() -> Option<u64>) {
-    let mut most = 0;
-    loop {
-        let mut latest = None;
-        wait_until(&format!("{what}, or the work has got past {most}"), || {
-            latest = progress();
-            latest.is_none_or(|done| done > most)
-        });
-        let Some(done) = latest else { return };
-        most = done;
-    }
-}

@@ -15,7 +15,7 @@ use std::{
     thread,
 };
 
-use gridspan_lab::testing::{wait_until, wait_while_progressing};
+use gridspan_lab::testing::wait_until;
 use gridspan_model::{Peer, membership::MemberPattern};
 use gridspan_transport::Credentials;
 use serde_json::Value;
@@ -284,16 +284,7 @@ impl World {
     /// Demands that the job is still running, lets it end, and checks every byte.
     pub fn finish_job(&self) {
         wait_until("the job is seen running", || self.status("job")["state"] == "running");
-        self.run(USER, "rm open/held");
-        let has_ended =
-            |status: &Value| status["state"].as_str().is_some_and(|state| state != "running");
-        wait_while_progressing("the job has ended", || {
-            let status = self.status("job");
-            (!has_ended(&status)).then(|| {
-                ["computed", "saved"].iter().flat_map(|count| status[count].as_u64()).sum()
-            })
-        });
-        self.run(USER, "timeout 120 gridspan wait job");
+        self.run(USER, "rm open/held; timeout 120 gridspan wait job");
         self.run(USER, "gridspan fetch job --output result; cmp result export/input");
     }
 }
