@@ -184,7 +184,7 @@ fn replicas_that_have_lost_a_done_job_answer_nobody_until_the_authority_accepts_
     consortium.save();
     let gateways = lab.processes().unwrap().into_iter().map(|process| process.member);
     let gateway = gateways.into_iter().find(|member| member.peer.role == Role::Gateway).unwrap();
-    let last_seen = lab.folder().data(&gateway).join("last-seen");
+    let last_seen = lab.folder().data(&gateway).join(".gridspan-last-seen");
     let before = fs::read(&last_seen).unwrap();
     lab.run("a", "gridspan run --tasks 1 --reduce concat -o out -- echo");
     wait_until("a gateway has noted it", || fs::read(&last_seen).unwrap() != before);

@@ -12,7 +12,8 @@ use gridspan_model::codec;
 use gridspan_protocol::lineage::Position;
 use tokio::{sync::watch, time::sleep};
 
-const FILE_NAME: &str = "last-seen";
+/// The data folder may hold files of the user's, but none whose name begins like this.
+const FILE_NAME: &str = ".gridspan-last-seen";
 
 const WRITING_PAUSE: Duration = Duration::from_millis(500);
 
