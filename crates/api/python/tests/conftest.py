@@ -10,3 +10,12 @@ import pytest
 def installed_environment(request, monkeypatch):
     if request.path.parent.name != "outside":
         monkeypatch.setattr(gridspan, "submit", functools.partial(gridspan.submit, software=False))
+
+
+def pytest_addoption(parser):
+    parser.addoption("--part", default="0/1", metavar="K/N", help="run every Nth test, from number K on")
+
+
+def pytest_collection_modifyitems(config, items):
+    first, step = map(int, config.getoption("part").split("/"))
+    items[:] = items[first::step]
