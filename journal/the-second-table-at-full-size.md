@@ -38,3 +38,34 @@ Each column is one run. **The figures are now [Gridspan's own](a-table-for-every
 - **The last machines were last because they got chunks late,** at 104 to 117 s, and of the usual length. Two of the six were running a chunk again. In step 2, 315 chunks had two to four attempts. No daemon warned of anything, and the cause was not traced.
   My first guess, that costly chunks had been left to the end, fits only step 1's last hosts.
 - **The first step's kernels start after 15 to 21 s, and bergen's start last,** although the model lies there.
+
+## `inversion` on two later commits
+
+**Both are slower: 2.8 to 4.0 floors. Whether the code or the machines made them so is not known.** The machines were the same, but twice as much of the gateways' time was stolen, up to 66% on one of them.
+d1f5067b was not run again afterwards, which would have told. That is the first thing to do.
+
+2961209d adds the reading of the model by all of its site's gateways, packed rows in partials, tiles that are made fewer times, and reports that hold only changes. It ran after a restart, on the caches of the first runs.
+bc192d94 adds the changes for overloaded gateways. It ran on empty data folders and a new stage.
+
+| | 2961209d, step 1 | step 2 | step 3 | bc192d94, step 1 | step 2 |
+| --- | --- | --- | --- | --- | --- |
+| **saved after; ratio** | 197.8; **3.96** | 188.1; **3.76** | 198.8; **3.98** | 140.7; **2.81** | 188.9; **3.78** |
+| stolen: gateways; nodes | 26%; 12% | 31%; 12% | 24%; 14% | 18%; 16% | 20%; 15% |
+| the first chunk starts | 22 / 32 / 46 | 13 / 22 / 48 | 15 / 16 / 16 | 12 / 16 / 16 | 17 / 19 / 19 |
+| the last chunk ends | 137 / 151 / 164 | 131 / 140 / 142 | 136 / 154 / 157 | 131 / 134 / 135 | 116 / 117 / 118 |
+| **then the save takes** | 33 | 45 | 41 | 5.5 | **70** |
+| slots up to the 90%: computing | 35% | 38% | 35% | 39% | 46% |
+| loading chunks onto their nodes | 10% | 15% | 14% | 12% | 16% |
+| waiting for input, with no link full | 36% | 26% | 27% | 37% | 27% |
+| nothing left to start | 17% | 11% | 17% | 3% | 3% |
+| GB of partials sent by nodes | 623 | 634 | 636 | 635 | 645 |
+| GB of partials that left the sites | 9.5 | 12.0 | 12.5 | 4.7 | 10.1 |
+| GB relayed by gateways | 41 | 42 | 41 | 21 | 42 |
+| GB dropped by relays | 0 | **10.9** | 0 | 0 | 0 |
+
+- **The save follows the partials that leave the sites.** It took 4.5 to 16 s in the four steps with up to 7 GB, and 33 to 70 s in the four with 9.5 GB or more. The result has 0.2 GB. Stolen time does not plainly explain more bytes.
+- **The late chunks are gone at bc192d94.** The machines ended within 4 s of the median one, and a step had 54 and 203 extra attempts.
+- **The first kernels start no sooner in a later step,** at 17 s against 6 to 8. One machine had shown a gain from reading the model on all gateways.
+- **A second `stage` of the cached survey had not ended after five minutes** on 2961209d, and was stopped. No link carried anything, and the main thread of bergen's leader took 92% of a core.
+  It was probably confirming the 43,000 cached chunks one by one. The jobs after it may have paid for the same.
+- The table blamed "the links out of luanda" for 8 s of the last step. Those links carried partials, and no input. It takes the site that sends the most for the survey's holder, which is wrong in such a job.
