@@ -69,3 +69,32 @@ bc192d94 adds the changes for overloaded gateways. It ran on empty data folders 
 - **A second `stage` of the cached survey had not ended after five minutes** on 2961209d, and was stopped. No link carried anything, and the main thread of bergen's leader took 92% of a core.
   It was probably confirming the 43,000 cached chunks one by one. The jobs after it may have paid for the same.
 - The table blamed "the links out of luanda" for 8 s of the last step. Those links carried partials, and no input. It takes the site that sends the most for the survey's holder, which is wrong in such a job.
+
+## `offsets`: bc192d94
+
+**It took 1.94 floors, where 089e1c8a took 1.32 on other machines. It does save while it computes, but its slots wait far longer for input.** The cause was not traced, and 089e1c8a was not run on these machines.
+As much of the gateways' time was stolen as in the first table, so this should be taken for a regression until a run shows otherwise.
+
+| | 089e1c8a | bc192d94 |
+| --- | --- | --- |
+| **saved after; limit; ratio** | 281; 213; **1.32** | 413; 213; **1.94** |
+| the model is on the host | 7 / 11 / 11 | 10 / 12 / 12 |
+| the first chunk starts | 8 / 11 / 12 | 11 / 13 / 16 |
+| the last chunk ends | 265 / 267 / 269 | 388 / 397 / 399 |
+| then the save takes | 12 | 13 |
+| saved of computed | 4 chunks, 20 s before the end | 14% of 37% at 162 s; 69% of 96% at 370 s |
+| slots up to the 90%: computing | 77% | 52% |
+| waiting for chunks | 14% | 42%: 20% for the links out of bergen, 8% for other links, and 14% with no link full |
+| hosts busy: gateways; nodes | 37%; 24% | 35%; 21% |
+| stolen: gateways; nodes | a fifth | 20%; 16% |
+| GB into and out of all gateways | 270; 290, on their interfaces | 270; 300, of which 140 were relayed |
+| GB written by replicas and store hosts | 76 | 94, of which the log hosts wrote 0.9 |
+| GB of partials sent by nodes | | 569, for a result of 16 |
+
+Kernels ran for 75% of the time at bergen, 48% at oslo and 27% at luanda. No chunk was run twice. The last machines got their last chunks, of the usual length, at about 375 s.
+Store hosts sent 67 GB while chunks were crossing, so one guess is that the result now competes with the survey for the links.
+
+## What was not run, and what it cost
+
+`quick` was not run. Thirteen minutes of the cluster were lost to the second `stage` and to a mistake: I moved an export's folder away, and Gridspan rightly refused jobs until it was put back.
+A second workload needs a survey folder of its own, or its job is refused for having lost the first one's files. `scripts/deploy` does not provide that yet.
