@@ -93,8 +93,9 @@ As much of the gateways' time was stolen as in the first table, so this should b
 
 Kernels ran for 75% of the time at bergen, 48% at oslo and 27% at luanda. No chunk was run twice. The last machines got their last chunks, of the usual length, at about 375 s.
 Store hosts sent 67 GB while chunks were crossing, so one guess is that the result now competes with the survey for the links.
+Fetching the result at bergen took 79 s, where it took 177. All 4,000,000,000 cells were right.
 
 ## What was not run, and what it cost
 
-`quick` was not run. Thirteen minutes of the cluster were lost to the second `stage` and to a mistake: I moved an export's folder away, and Gridspan rightly refused jobs until it was put back.
+The cluster was held for 66 minutes, or 308 core-hours. `quick` was not run. Thirteen minutes of the cluster were lost to the second `stage` and to a mistake: I moved an export's folder away, and Gridspan rightly refused jobs until it was put back.
 A second workload needs a survey folder of its own, or its job is refused for having lost the first one's files. `scripts/deploy` does not provide that yet.
