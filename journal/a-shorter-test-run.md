@@ -57,3 +57,17 @@ A change of a *type* in the model or the protocol is far dearer, because little 
 
 **A wrong guess.** `nice` was expected to keep builds out of the way of other work. Linux shares the cores among *sessions* first, if `sched_autogroup_enabled` is set, so it acts only within one.
 That suffices for the builds of one run. It also means that each lab, which starts a session, gets as much as all the tests and clients together.
+
+## The first whole run, and Python's tests
+
+A run from a fresh clone, with no dependency built, on 32 cores that had a few other builds beside it:
+
+| part | seconds |
+| --- | --- |
+| all builds, lints and the simulator | 620 |
+| the shared lane of lab tests | 731 |
+| Python's tests, beside that lane | stopped after 902, a little over half done |
+| the quiet lane, beside another run's builds | 354 |
+
+The builds had been taken for the largest part, but Python's 493 tests ran one after another on one lab, and would have needed over 20 minutes. Dealt out to four labs, they took 305 s.
+What is left is a sum of about 28 minutes, so 20 is missed. The tests' own build takes 6,100 core-seconds, because the release profile aborts on a panic and tests cannot, so every crate is built again.
