@@ -99,3 +99,14 @@ Fetching the result at bergen took 79 s, where it took 177. All 4,000,000,000 ce
 
 The cluster was held for 66 minutes, or 308 core-hours. `quick` was not run. Thirteen minutes of the cluster were lost to the second `stage` and to a mistake: I moved an export's folder away, and Gridspan rightly refused jobs until it was put back.
 A second workload needs a survey folder of its own, or its job is refused for having lost the first one's files. `scripts/deploy` does not provide that yet.
+
+## A control for `offsets`, on one machine
+
+`gridspan bench` with `--shrink 5 --thin 10 --seed 1`, on 32 idle cores, three times each in turn. The floor is 42.7 s, and every run was right.
+
+| commit | floors | GB on the links |
+| --- | --- | --- |
+| 089e1c8a | 1.228, 1.181, 1.176 | 27.9, 27.9, 28.3 |
+| b85bf809 | 1.171, 1.193, 1.173 | 28.2, 28.1, 28.0 |
+
+So at a tenth of the nodes there is no regression. The 1.94 needs the full size or those machines, and is neither reproduced nor explained. The next step is both commits in turn on one set of machines.
