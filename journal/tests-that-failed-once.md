@@ -49,6 +49,7 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | `only_the_background_thread_loses_its_priority` | once | The run had been given a niceness of -8 by hand, and the test expects to begin at 0. | Unchanged. |
 | the simulator's `sick` | once, when late partials began to be kept | The simulator asked a starved host every 100 ms, and that host runs every 400, so a transfer could miss it for ever. | It asks every 5 ms. A second reader found that plausible, and noted that it eases the fault. |
 | `no_daemon_destroys_a_file_that_lies_where_it_writes` | always, in `make test` | A product bug: a gateway wrote its new file `last-seen` over one of that name in its data folder. | The name begins with `.gridspan-`. |
+| `a_browser_shows_a_running_job_and_then_its_report` | once, in `make test` | A product bug: the report called two sites slow for one or two costly chunks each, and charged them the time that the last chunks had taken. | A site is judged only once it has computed eight. |
 
 ## A second reading of the changed tests
 

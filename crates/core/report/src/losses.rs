@@ -21,6 +21,9 @@ const FULL: f32 = 0.6;
 /// they do against its site's typical host. Less than that lies between generations of hardware.
 pub(crate) const SLOW: f64 = 2.5;
 
+/// A site that has computed fewer may only have drawn costly chunks, so it is not called slow.
+const LEAST_CHUNKS_TO_JUDGE: u64 = 8;
+
 /// Why slots did not compute, or computed to no purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
@@ -157,10 +160,13 @@ fn capacities(record: &JobRecord, kernels: &BTreeMap<Site, Kernels>) -> BTreeMap
     for own in record.samples.iter().flat_map(|sample| &sample.sites).filter(|own| own.slots > 0) {
         let capacity = sites.entry(own.site).or_insert_with(|| {
             let speed = speeds.get(&own.site).copied().unwrap_or(usual);
+            let mut progress = record.progress.sites.iter();
+            let is_judged =
+                progress.any(|site| site.site == own.site && site.chunks >= LEAST_CHUNKS_TO_JUDGE);
             Capacity {
                 slots: 0,
                 weight: speed,
-                lost_weight: if is_slow(speed) { usual - speed } else { 0.0 },
+                lost_weight: if is_judged && is_slow(speed) { usual - speed } else { 0.0 },
                 slow_share: kernels.get(&own.site).map_or(0.0, share_of_slow_hosts),
             }
         });

@@ -125,3 +125,9 @@ fn a_comparison_begins_with_the_cause_that_explains_the_most() {
     let verdict = Comparison::new(["monday", "tuesday"], [&usual, &slow]).verdict();
     assert_eq!(verdict, format!("monday took 40.0 s less than tuesday. {because}"));
 }
+
+#[test]
+fn a_site_is_not_called_slow_for_a_few_costly_chunks() {
+    let table = table([sound(), steady([100.0; 4], [100.0; 4])]);
+    assert_eq!(uses(&table), [(COMPUTING, 100.0)]);
+}
