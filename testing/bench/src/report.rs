@@ -21,8 +21,8 @@ use crate::{
 pub struct Report {
     pub(crate) makespan_s: f64,
     pub(crate) floor_s: f64,
-    /// The greatest time that no schedule can beat, as far as is known. That is the floor.
-    limit_s: f64,
+    /// The floor, or more if gateways, the result's way to a majority or the costliest chunk bind.
+    pub(crate) limit_s: f64,
     pub(crate) ratio: f64,
     pub(crate) correct: bool,
     #[serde(skip)]
@@ -78,8 +78,8 @@ pub struct Unfinished {
 }
 
 impl Unfinished {
-    pub fn new(floor_s: f64, table: Option<Table>) -> Self {
-        Self { finished: false, floor_s, limit_s: floor_s, table }
+    pub fn new(floor_s: f64, limit_s: f64, table: Option<Table>) -> Self {
+        Self { finished: false, floor_s, limit_s, table }
     }
 }
 
@@ -151,7 +151,7 @@ impl Report {
         Ok(Self {
             makespan_s,
             floor_s,
-            limit_s: floor_s,
+            limit_s: settings.limit_of(night),
             ratio: makespan_s / floor_s,
             correct: verdict.is_correct(),
             verdict,

@@ -60,6 +60,9 @@ pub struct Settings {
     pub floor_s: f64,
     /// Of a run with no events, whose survey already lies wherever it is wanted.
     pub warm_floor_s: f64,
+    #[serde(skip)]
+    pub limit_s: f64,
+    pub warm_limit_s: f64,
     #[serde(rename = "staged")]
     pub is_staged: bool,
     #[serde(skip)]
@@ -73,6 +76,10 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn floor_of(&self, night: &Night) -> f64 {
         if night.run > 0 { self.warm_floor_s } else { self.floor_s }
+    }
+
+    pub(crate) fn limit_of(&self, night: &Night) -> f64 {
+        if night.run > 0 { self.warm_limit_s } else { self.limit_s }
     }
 }
 
@@ -174,7 +181,11 @@ fn run_job(
         Ok(observation) => Observation { table, ..observation },
         Err(error) => {
             eprint!("{}", client(&at_survivor, DIAGNOSTICS_TIMEOUT).diagnostics());
-            return Err(error.context(Unfinished::new(settings.floor_of(night), table)));
+            return Err(error.context(Unfinished::new(
+                settings.floor_of(night),
+                settings.limit_of(night),
+                table,
+            )));
         }
     };
     let (client, result) =

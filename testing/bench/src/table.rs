@@ -121,6 +121,12 @@ impl Report {
             writeln!(f, "{} DAEMONS CRASHED and were started again", self.crashes)?;
         }
         writeln!(f, "{verdict}, {tolerance}; digest {}", self.result_digest)?;
+        writeln!(
+            f,
+            "limit {:.2} s; makespan over it {:.3}",
+            self.limit_s,
+            makespan_s / self.limit_s
+        )?;
         write!(f, "makespan {makespan_s:.2} s, floor {floor_s:.2} s, ratio {ratio:.3}")
     }
 }

@@ -120,7 +120,7 @@ pub struct HostOptions {
     /// Drops UDP between sites, as some firewalls do
     #[arg(long)]
     block_udp: bool,
-    /// How many gateways a site has [default: 2]
+    /// How many gateways a site has. They share the total rate that the topology states [default: 2]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=GatewaySpec::MOST.into()))]
     gateways: Option<u32>,
     /// Each gateway host's interface, each way [default: 10000]
@@ -132,7 +132,7 @@ pub struct HostOptions {
     /// Every site's cache quota [default: a tenth of the disk's room for each gateway]
     #[arg(long, value_name = "N")]
     cache_mib: Option<u64>,
-    /// How many store hosts each replica has [default: as many as its site has gateways]
+    /// How many store hosts each replica has [default: as many as its site has gateways, or as the topology states with their rate]
     #[arg(long, value_name = "N")]
     stores: Option<u32>,
     /// Put the caches on the nodes' hosts instead of the gateways
@@ -148,6 +148,7 @@ pub struct HostOptions {
 
 impl HostOptions {
     pub fn options(&self, mut topology: Topology) -> Result<Options> {
+        let stated_stores = topology.gateways.mbit.map(|_| topology.gateways.count);
         topology.gateways = topology.gateways.with(self.gateways, self.gateway_mbit);
         Ok(Options {
             hosts: self.hosts,
@@ -160,7 +161,7 @@ impl HostOptions {
                 .iter()
                 .filter_map(|it| Some((it.name, self.cache_mib?)))
                 .collect(),
-            stores: self.stores,
+            stores: self.stores.or(stated_stores),
             cache_on_nodes: self.cache_on_nodes,
             sick_disks: self.sick_disks,
             readable: self.readable.iter().map(std::path::absolute).collect::<Result<_, _>>()?,

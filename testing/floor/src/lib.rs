@@ -3,7 +3,9 @@
 //! The method is that of `workloads/floor.py`, and `workloads/README.md` says what it leaves out.
 //! It shares nothing with the runtime's planner, which it judges.
 
+mod ground;
 mod league;
+mod limit;
 mod program;
 mod random;
 mod schedule;
@@ -20,6 +22,7 @@ use gridspan_model::{
     workload::{Model, Workload},
 };
 pub use league::random_league;
+pub use limit::{Run, limit};
 pub use random::random_workload;
 use schedule::{Routes, Schedules};
 use serde::{Deserialize, Serialize};
@@ -73,6 +76,10 @@ pub fn floor_without_relays(workload: &Workload) -> Result<Floor, Error> {
 /// The floor of a later run, for which the survey already lies wherever it is wanted. After an
 /// edit of the model, it computes only the chunks that read the edited stretch.
 pub fn warm_floor(workload: &Workload) -> Result<Floor, Error> {
+    search(&Schedules::new(&later_run(workload), Routes::Free, &[])?)
+}
+
+fn later_run(workload: &Workload) -> Workload {
     let mut edited = one_run(workload);
     let Model { edit, aperture, .. } = workload.model;
     if let Some(edit) = edit.filter(|_| aperture < 1.0) {
@@ -81,7 +88,7 @@ pub fn warm_floor(workload: &Workload) -> Result<Floor, Error> {
         // The sites may have kept the rest of the model.
         edited.model.gb = 0.0;
     }
-    search(&Schedules::new(&edited, Routes::Free, &[])?)
+    edited
 }
 
 /// A random batch is taken to have its even share of each holder's chunks and each hot stretch.

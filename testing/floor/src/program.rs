@@ -1,6 +1,9 @@
 //! A linear program over non-negative variables, to be maximised.
 
-use gridspan_model::workload::{DirectedLink, Topology};
+use gridspan_model::{
+    Site,
+    workload::{DirectedLink, Topology},
+};
 use microlp::{ComparisonOp, OptimizationDirection, Problem, Solution, Variable};
 
 use crate::Error;
@@ -48,4 +51,13 @@ impl Program {
         let outcome = self.0.solve().map_err(|error| Error::Solver(error.to_string()))?;
         outcome.into_solution().map_err(|_| Error::Solver("it was interrupted".to_owned()))
     }
+}
+
+/// What leaves the site, less what enters it.
+pub(crate) fn net_outflow(
+    flows: &[(Variable, DirectedLink)],
+    site: Site,
+) -> impl Iterator<Item = (Variable, f64)> {
+    let ends = flows.iter().filter(move |(_, link)| link.from == site || link.to == site);
+    ends.map(move |&(flow, link)| (flow, if link.from == site { 1.0 } else { -1.0 }))
 }

@@ -14,7 +14,7 @@ use microlp::Variable;
 use crate::{
     Error,
     program::{GB_PER_MBIT, Program, Terms},
-    timeline::Timeline,
+    timeline::{Timeline, stretches},
 };
 
 /// How the survey may travel.
@@ -43,7 +43,7 @@ pub(crate) struct Schedules<'a> {
 }
 
 /// A site, and an index into `costs`.
-type Stock = (Site, usize);
+pub(crate) type Stock = (Site, usize);
 
 /// In place of an index into `costs`: the sliding part of the model.
 const MODEL: usize = usize::MAX;
@@ -100,33 +100,16 @@ impl<'a> Schedules<'a> {
         if window_gb == 0.0 && image.gb == 0.0 {
             return Ok((0.0, 0.0));
         }
-        let first =
-            if site == model.at { 0.0 } else { window_gb / self.max_flow(model.at, site)? };
+        let first = if site == model.at {
+            0.0
+        } else {
+            window_gb / self.timeline.max_flow(topology, model.at, site)?
+        };
         let mut widest = 0.0_f64;
         for other in topology.sites.iter().filter(|other| other.name != site) {
-            widest = widest.max(self.max_flow(site, other.name)?);
+            widest = widest.max(self.timeline.max_flow(topology, site, other.name)?);
         }
         Ok((first, image.gb * self.workload.image_geometry().least_aperture() / widest))
-    }
-
-    /// GB a second over all routes, with each link at its best.
-    fn max_flow(&self, source: Site, sink: Site) -> Result<f64, Error> {
-        let (topology, mut program) = (&self.workload.topology, Program::new());
-        let flows: Vec<_> =
-            topology.directed_links().map(|link| (program.variable(0.0), link)).collect();
-        for (flow, link) in &flows {
-            let rates = self.timeline.changes().map(|time| self.timeline.mbit(link, time));
-            program.at_most(&[(*flow, 1.0)], rates.fold(0.0, f64::max) * GB_PER_MBIT);
-        }
-        program.limit_uplinks(topology, &flows, 1.0);
-        let delivered = program.variable(1.0);
-        for site in topology.sites.iter().map(|site| site.name).filter(|&site| site != source) {
-            let out = flows.iter().filter(|(_, link)| link.from == site).map(|it| (it.0, 1.0));
-            let into = flows.iter().filter(|(_, link)| link.to == site).map(|it| (it.0, -1.0));
-            let kept = (site == sink).then_some((delivered, 1.0));
-            program.at_most(&out.chain(into).chain(kept).collect::<Terms>(), 0.0);
-        }
-        Ok(program.maximise()?.objective().max(0.0))
     }
 
     /// The part of the survey that must be computed. A holder's last, short chunk is free.
@@ -258,7 +241,7 @@ pub(crate) fn has_equal_chunks(workload: &Workload) -> bool {
     compute.spread == 0.0 && compute.hot.is_empty() && events.is_empty() && !is_cropped
 }
 
-fn supply(workload: &Workload) -> (Vec<f64>, BTreeMap<Stock, f64>) {
+pub(crate) fn supply(workload: &Workload) -> (Vec<f64>, BTreeMap<Stock, f64>) {
     let Workload { survey, compute, .. } = workload;
     let ends = survey.at.iter().scan(0.0, |end, holder| {
         *end += holder.share;
@@ -278,12 +261,4 @@ fn supply(workload: &Workload) -> (Vec<f64>, BTreeMap<Stock, f64>) {
         *supply.entry((*holder, kind)).or_default() += (stretch.end - stretch.start) * survey.gb;
     }
     (costs, supply)
-}
-
-/// From each of the points to the next.
-fn stretches(points: impl Iterator<Item = f64>) -> Vec<Range<f64>> {
-    let mut points: Vec<_> = points.collect();
-    points.sort_by(f64::total_cmp);
-    points.dedup_by(|later, earlier| *later - *earlier < 1e-9);
-    points.windows(2).map(|pair| pair[0]..pair[1]).collect()
 }

@@ -6,7 +6,7 @@ fn read(name: &str) -> std::io::Result<String> {
     fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(name))
 }
 
-fn workload(name: &str) -> Workload {
+pub(crate) fn workload(name: &str) -> Workload {
     Workload::parse(name, &read(&format!("{name}.toml")).unwrap(), read).unwrap()
 }
 

@@ -1,8 +1,15 @@
 //! What the timed events make of the links and the sites at each moment.
 
+use std::ops::Range;
+
 use gridspan_model::{
     Site,
-    workload::{Action, DirectedLink, Event, Phase, SiteSpec, Victim},
+    workload::{Action, DirectedLink, Event, Phase, SiteSpec, Topology, Victim},
+};
+
+use crate::{
+    Error,
+    program::{GB_PER_MBIT, Program, Terms, net_outflow},
 };
 
 pub(crate) struct Timeline<'a> {
@@ -58,6 +65,39 @@ impl<'a> Timeline<'a> {
         if down { 0.0 } else { link.mbit_under(self.in_force(time)) }
     }
 
+    /// GB a second over all routes, with each link at its best.
+    pub(crate) fn max_flow(
+        &self,
+        topology: &Topology,
+        source: Site,
+        sink: Site,
+    ) -> Result<f64, Error> {
+        let mut program = Program::new();
+        let flows: Vec<_> =
+            topology.directed_links().map(|link| (program.variable(0.0), link)).collect();
+        for (flow, link) in &flows {
+            let rates = self.changes().map(|time| self.mbit(link, time));
+            program.at_most(&[(*flow, 1.0)], rates.fold(0.0, f64::max) * GB_PER_MBIT);
+        }
+        program.limit_uplinks(topology, &flows, 1.0);
+        let delivered = program.variable(1.0);
+        for site in topology.sites.iter().map(|site| site.name).filter(|&site| site != source) {
+            let kept = (site == sink).then_some((delivered, 1.0));
+            program.at_most(&net_outflow(&flows, site).chain(kept).collect::<Terms>(), 0.0);
+        }
+        Ok(program.maximise()?.objective().max(0.0))
+    }
+
+    /// The integral over `span` of a rate that only events change.
+    pub(crate) fn total(&self, span: Range<f64>, rate: impl Fn(f64) -> f64) -> f64 {
+        if span.is_empty() {
+            return 0.0;
+        }
+        let moments = self.changes().filter(|moment| span.contains(moment));
+        let parts = stretches(moments.chain([span.start, span.end])).into_iter();
+        parts.map(|part| rate(part.start.midpoint(part.end)) * (part.end - part.start)).sum()
+    }
+
     /// In reference nodes.
     pub(crate) fn power(&self, spec: &SiteSpec, time: f64) -> f64 {
         if self.is_down(spec.name, time) {
@@ -81,4 +121,12 @@ impl<'a> Timeline<'a> {
         };
         self.in_force(time).fold(spec.total_slots() as f64 * spec.speed, change)
     }
+}
+
+/// From each of the points to the next.
+pub(crate) fn stretches(points: impl Iterator<Item = f64>) -> Vec<Range<f64>> {
+    let mut points: Vec<_> = points.collect();
+    points.sort_by(f64::total_cmp);
+    points.dedup_by(|later, earlier| *later - *earlier < 1e-9);
+    points.windows(2).map(|pair| pair[0]..pair[1]).collect()
 }

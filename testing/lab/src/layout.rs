@@ -149,7 +149,8 @@ impl Options {
         Ok(())
     }
 
-    fn stores_each(&self) -> u32 {
+    /// How many store hosts each replica has.
+    pub fn stores_each(&self) -> u32 {
         self.stores.unwrap_or(self.topology.gateways.count)
     }
 

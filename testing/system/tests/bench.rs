@@ -58,7 +58,8 @@ fn a_night_with_events_gives_the_bits_of_a_quiet_one() {
     let chunks = quiet["sites"].as_object().unwrap().values().map(|site| site["chunks"].as_u64());
     assert!(chunks.clone().all(|chunks| chunks > Some(0)) && chunks.flatten().sum::<u64>() >= 120);
     assert!(quiet["ratio"].as_f64() > Some(1.0));
-    assert_eq!(quiet["limit_s"], quiet["floor_s"]);
+    let times = ["floor_s", "limit_s", "makespan_s"].map(|key| quiet[key].as_f64().unwrap());
+    assert!(times.is_sorted(), "{times:?}");
     assert!(total_of(&quiet["where"]["sites"], "/kernels/attempts") >= 120.0);
     // The model is a megabyte.
     assert!(total_of(&quiet["where"]["roles"], "/received_bytes/files") >= 1e6);

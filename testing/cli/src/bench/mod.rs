@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, path::PathBuf, process::ExitCode, time::Duratio
 use anyhow::{Context, Error, Result};
 use clap::Args;
 use gridspan_bench::{Contender, Settings, Unfinished};
-use gridspan_floor::{floor, warm_floor};
+use gridspan_floor::{Run, floor, limit, warm_floor};
 use gridspan_model::{Site, workload::Workload};
 use gridspan_protocol::cache::charge;
 
@@ -69,6 +69,8 @@ impl Command {
         {
             options.cache_mib = cache_quotas(&quiet, &warm.shares, self.cache_size);
         }
+        let hosted = night.workload.clone().with_topology(options.topology.clone());
+        let limit_of = |run, floor_s| limit(&hosted, run, options.stores_each(), floor_s);
         let settings = Settings {
             workload: name.to_owned(),
             shrink: workload.shrink,
@@ -77,6 +79,8 @@ impl Command {
             contender: if self.stock_mpi { Contender::StockMpi } else { Contender::Gridspan },
             floor_s,
             warm_floor_s: warm.seconds,
+            limit_s: limit_of(Run::First, floor_s)?,
+            warm_limit_s: limit_of(Run::Later, warm.seconds)?,
             is_staged,
             timeout: self
                 .timeout

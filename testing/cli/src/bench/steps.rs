@@ -14,7 +14,7 @@ use gridspan_bench::{
     Client, Night, Part, TABLE_TIMEOUT, Tolerance, Unfinished,
     load::{self, Queue},
 };
-use gridspan_floor::{floor, floor_without_relays, warm_floor};
+use gridspan_floor::{Run, floor, floor_without_relays, limit, warm_floor};
 use gridspan_model::{Site, workload::Workload};
 use serde_json::json;
 
@@ -191,6 +191,11 @@ fn time_job(
 ) -> Result<()> {
     let binary = crate::product()?;
     let floor_s = if night.run > 0 { warm_floor } else { floor }(&night.workload)?.seconds;
+    let limit_s = stated_limit(
+        &night.workload,
+        if night.run > 0 { Run::Later } else { Run::First },
+        floor_s,
+    )?;
     let gridspan = || process::Command::new(&binary);
     let client = |time| Client { gridspan: &gridspan, id, deadline: Instant::now() + time };
     let start = Instant::now();
@@ -202,26 +207,34 @@ fn time_job(
     let table = client(TABLE_TIMEOUT).table();
     table.iter().for_each(|table| eprint!("{table}"));
     if saved.is_err() {
-        println!("{}", json!(Unfinished::new(floor_s, table)));
+        println!("{}", json!(Unfinished::new(floor_s, limit_s, table)));
         return saved;
     }
-    eprintln!("{id} was saved after {makespan_s:.2} s; the floor is {floor_s:.2} s");
+    eprintln!(
+        "{id} was saved after {makespan_s:.2} s; the floor is {floor_s:.2} s, and the limit {limit_s:.2}"
+    );
     let client = client(default_timeout(floor_s));
     client.fetch(&output)?;
     let (status, ratio) = (client.status()?, makespan_s / floor_s);
     let (digest, sites) = (status.result_digest, status.sites);
     let report = json!({
         "id": id, "makespan_s": makespan_s, "floor_s": floor_s, "ratio": ratio, "paced": true,
-        "result_digest": digest, "sites": sites, "limit_s": floor_s, "where": table,
+        "result_digest": digest, "sites": sites, "limit_s": limit_s, "where": table,
     });
     println!("{report}");
     Ok(())
+}
+
+/// With the gateways that the workload states, and the store hosts that a lab gives it.
+fn stated_limit(workload: &Workload, run: Run, floor_s: f64) -> Result<f64> {
+    Ok(limit(workload, run, workload.topology.gateways.count, floor_s)?)
 }
 
 fn print_floor(workload: &Workload) -> Result<()> {
     let (best, direct) = (floor(workload)?, floor_without_relays(workload).ok());
     let report = json!({
         "floor_s": best.seconds,
+        "limit_s": stated_limit(workload, Run::First, best.seconds)?,
         "floor_without_relays_s": direct.map(|floor| floor.seconds),
         "one_best_split": best.shares,
     });

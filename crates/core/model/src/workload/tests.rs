@@ -20,6 +20,14 @@ fn shrinking_keeps_the_chunks_and_thinning_keeps_each_sites_power() {
 }
 
 #[test]
+fn another_count_of_gateways_keeps_their_total_rate() {
+    let eight = GatewaySpec { count: 8, mbit: Some(200.0) };
+    assert_eq!(eight.with(Some(2), None), GatewaySpec { count: 2, mbit: Some(800.0) });
+    assert_eq!(eight.with(Some(2), Some(50.0)), GatewaySpec { count: 2, mbit: Some(50.0) });
+    assert_eq!(eight.with(None, None), eight);
+}
+
+#[test]
 fn the_window_slides_from_the_first_cell_to_the_last() {
     let image = Image { gb: 4e-6, dtype: Dtype::F32, aperture: 0.1 };
     let windows = |chunk| Vec::from_iter(image.geometry(None, 7).windows(chunk).all());

@@ -22,21 +22,23 @@ pub struct Topology {
     pub host_speed: f64,
 }
 
-/// The gateways of every site. The floor takes no account of them.
+/// The gateways of every site. The limit charges their cables, and the floor does not.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GatewaySpec {
     pub count: u32,
-    /// Each gateway host's interface, each way, if it is slower than the other hosts'.
+    /// Each gateway host's interface, each way, if it differs from the other hosts'.
     pub mbit: Option<f64>,
 }
 
 impl GatewaySpec {
     pub const MOST: u32 = 16;
 
-    /// The same, but for what is given.
+    /// The same, but for what is given. Another count alone keeps the total of a stated rate.
     pub fn with(self, count: Option<u32>, mbit: Option<f64>) -> Self {
-        Self { count: count.unwrap_or(self.count), mbit: mbit.or(self.mbit) }
+        let count = count.unwrap_or(self.count);
+        let shared = self.mbit.map(|mbit| mbit * f64::from(self.count) / f64::from(count));
+        Self { count, mbit: mbit.or(shared) }
     }
 }
 
