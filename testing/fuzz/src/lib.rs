@@ -109,6 +109,7 @@ pub fn work() -> Arc<Divisible> {
         survey: Survey::of(&[Input { file, header_bytes: 0, runs }]),
         files: Vec::new(),
         skip_failed: 1,
+        max_failures: None,
         kernel: Kernel::installed("cat"),
         output: Output::Cells { operator: Operator::Sum, cell: Cell::U32, cells: 8, windows: true },
     })

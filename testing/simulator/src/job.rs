@@ -93,6 +93,7 @@ pub fn describe(
         kernel: Kernel { timeout, ..Kernel::installed(&index.to_string()) },
         output: Output::Concat,
         skip_failed: 0,
+        max_failures: None,
     })
 }
 

@@ -34,6 +34,7 @@ pub fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         kernel: Kernel::installed("cat"),
         output: Output::Concat,
         skip_failed: 0,
+        max_failures: None,
     };
     change(&mut work);
     let (owner, work) = (user("ada"), Work::Divisible(Arc::new(work)));

@@ -73,6 +73,12 @@ pub struct Progress {
     /// Its outputs stay at the sites, and only their digests are saved.
     #[serde(default)]
     pub is_kept: bool,
+    /// How many attempts at chunks have failed.
+    #[serde(default)]
+    pub failed_attempts: u64,
+    /// Which chunk failed first, where and why.
+    #[serde(default)]
+    pub first_failure: Option<String>,
 }
 
 /// Why a job fails when a chunk is condemned and may not be skipped.

@@ -40,6 +40,8 @@ pub enum Call {
     KeepLog { job: JobId, chunk: Chunk, log: ChunkLog },
     /// Asks a gateway for the [`ChunkLogs`] that it has. Answered in bulk.
     ChunkLogs { job: JobId, chunk: Chunk },
+    /// Reaches the checkpoints that kernels take within their chunks.
+    Checkpoint(crate::checkpoint::Request),
     /// Has another gateway of the site fetch a chunk, and keep it while the stream stays open.
     /// Answered once it is there, with a `Result<Arrival, SourceFault>`.
     Hold(Hold),
@@ -349,6 +351,7 @@ impl Call {
                 BlobName::Saved(_) => Purpose::Results,
             },
             Self::Cache(_) => Purpose::Input,
+            Self::Checkpoint(_) => Purpose::Partials,
             Self::Holdings { .. } | Self::Carry { .. } | Self::HoldTiles(_) => Purpose::Files,
             Self::Partial { .. } | Self::Slice { .. } | Self::Store { .. } => Purpose::Partials,
             Self::Tile { .. }
@@ -382,6 +385,7 @@ impl Call {
             (Self::KeepCopy { .. }, Gateway, Gateway) => true,
             (Self::DivideHeld { .. }, Gateway | Replica, Gateway) => true,
             (Self::ChunkLogs { .. }, Gateway, Gateway) => true,
+            (Self::Checkpoint(request), _, Gateway) => request.is_allowed(caller, callee.site),
             (Self::Holding(..), Gateway, Gateway) => true,
             (Self::Lacks { .. }, Gateway | Replica, Gateway) => true,
             (Self::CountStages { .. }, Gateway | Replica | Store, Gateway) => is_same_site,

@@ -9,6 +9,7 @@ pub mod cache;
 pub mod call;
 pub mod carried;
 pub mod chain;
+pub mod checkpoint;
 pub mod client_api;
 pub mod estimate;
 pub mod exports;

@@ -242,6 +242,7 @@ impl ValidJob {
             output: self.output.clone(),
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
+            max_failures: None,
             software_essence: self.software_essence,
             acceptance: self.acceptance.clone(),
         };
@@ -368,6 +369,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         expected: Vec::new(),
         array: None,
         collecting: None,
+        checkpointing: None,
     })
 }
 

@@ -105,6 +105,9 @@ pub struct Divisible {
     pub acceptance: Acceptance,
     #[serde(default)]
     pub chain: Chain,
+    /// The job fails once so many attempts have.
+    #[serde(default)]
+    pub max_failures: Option<NonZeroU64>,
 }
 
 /// Bytes in the replicas' blob store, named by their hash.
@@ -198,6 +201,17 @@ pub struct Kernel {
     pub array: Option<TaskArray>,
     #[serde(default)]
     pub collecting: Option<Collecting>,
+    #[serde(default)]
+    pub checkpointing: Option<Checkpointing>,
+}
+
+/// How a kernel is asked to save its state within a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpointing {
+    /// Its number on Linux.
+    pub signal: i32,
+    /// It is sent when the node has notice, and also at these intervals.
+    pub every: Option<Duration>,
 }
 
 /// Where a kernel's executable is.
@@ -338,6 +352,7 @@ impl Kernel {
             expected: Vec::new(),
             array: None,
             collecting: None,
+            checkpointing: None,
         }
     }
 }

@@ -70,6 +70,12 @@ pub enum ToNode {
         chunk: Chunk,
         node_set: NodeSet,
     },
+    /// Comes just before a `Compute` whose output `--verify` will compare with one that the site has.
+    /// The two attempts share no checkpoint.
+    Verifies {
+        job: JobId,
+        chunk: Chunk,
+    },
     Abandon {
         job: JobId,
         chunk: Chunk,
@@ -143,6 +149,12 @@ pub enum FromNode {
         target: PartialId,
         outcome: Result<Extent, CombineFault>,
     },
+    /// The chunk's kernel has done nothing for so long. Said again every few seconds while that lasts.
+    Idle {
+        job: JobId,
+        chunk: Chunk,
+        idle_for: Duration,
+    },
     /// Sent only to a gateway of version 3 or later.
     Usage(Usage),
     Used(crate::usage::Statement),
@@ -192,6 +204,8 @@ pub enum ChunkFault {
     Unprepared,
     /// The node's own trouble, such as a full disk. It does not count against the chunk.
     Node(String),
+    /// Nobody is to blame: the node has notice, or the kernel has stopped at a checkpoint.
+    Interrupted,
 }
 
 /// Why a node could not combine partials.

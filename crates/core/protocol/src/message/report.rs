@@ -83,6 +83,7 @@ pub struct JobReport {
     pub given_up: BTreeMap<Chunk, GivenUp>,
     /// Where and why the kernel last failed, if it seems to fail on all of the site's nodes.
     pub site_fault: Option<String>,
+    pub failed_attempts: FailedAttempts,
     pub preempted: Preempted,
     pub failure: Option<String>,
     pub waiting_for: Option<String>,
@@ -106,6 +107,25 @@ pub struct JobReport {
     pub has_second_host: bool,
 }
 
+/// The attempts at a job's chunks whose kernels have failed, since the site's leader began to lead.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FailedAttempts {
+    pub count: u64,
+    /// Which chunk failed first, where and why.
+    pub first: Option<String>,
+    /// Present while no attempt has succeeded at the site, and no first one is still running.
+    pub first_round: Option<FailedRound>,
+}
+
+/// The first attempts at a site, all of which have failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailedRound {
+    pub chunks: ChunkSet,
+    pub nodes: u64,
+    /// For how long the longest of them ran.
+    pub longest: Duration,
+}
+
 /// What a site's input holds in the chunks that a result lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeftOut {
@@ -123,6 +143,8 @@ pub struct Straggler {
     pub age: Duration,
     /// Until its soonest attempt ends. `None` if the site has finished no chunk to judge by.
     pub left: Option<Duration>,
+    /// For how long its oldest attempt has done nothing. Zero unless its other attempts are idle too.
+    pub idle_for: Duration,
 }
 
 /// A chunk that has failed again and again at one site.

@@ -269,6 +269,8 @@ impl ScheduledJob {
             skipped: Default::default(),
             first_nan: self.first_nan,
             inputs: self.inputs,
+            failed_attempts: 0,
+            first_failure: None,
             differing_builds: view
                 .catalog
                 .job(self.job())

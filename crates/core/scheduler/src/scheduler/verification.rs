@@ -95,6 +95,7 @@ mod tests {
             kernel: Kernel::installed("cat"),
             output: Output::Concat,
             skip_failed: 0,
+            max_failures: None,
             needs: Needs { verifies_input: true, ..Needs::default() },
             costs: None,
             crops: Vec::new(),

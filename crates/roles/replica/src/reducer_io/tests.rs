@@ -44,6 +44,7 @@ fn collect(jobs: &[u64]) -> ReducerCommand {
         kernel,
         output: Output::Concat,
         skip_failed: 0,
+        max_failures: None,
         needs: Default::default(),
     });
     let open = jobs.iter().map(|&job| (JobId(job), work.clone())).collect();

@@ -124,6 +124,7 @@ impl SiteJob {
             }
             // It had been recalled.
             (Err(_), None) => {}
+            (Err(ChunkFault::Interrupted), _) => {}
             (Err(ChunkFault::Kernel(why)), Some(attempt)) => {
                 self.failed(cx, &hello, chunk, attempt, &why);
                 // Retries go to trusted nodes. If only the node that reported the failure lost its

@@ -345,6 +345,7 @@ impl SiteJob {
             Straggler {
                 chunk,
                 age: now - oldest.since,
+                idle_for: Duration::ZERO,
                 left: left.map(|it| it.saturating_sub(JITTER)),
             }
         });

@@ -378,6 +378,7 @@ impl Leader {
         }
         match message {
             FromNode::Inventory(..) | FromNode::Usage(_) | FromNode::Used(_) => {}
+            FromNode::Idle { .. } => {}
             FromNode::Heartbeat(time_left) => {
                 self.node_table.set_time_left(site.now, node, time_left)
             }
