@@ -88,6 +88,12 @@ pub struct GatewayHealth {
     pub links: BTreeMap<Site, LinkTraffic>,
     /// The largest receive buffer that the kernel grants.
     pub udp_buffer_bytes: u64,
+    /// What one fast link can have in flight, as far as `net.ipv4.tcp_wmem` allows.
+    pub tcp_send_window_bytes: u64,
+    /// The same for a link into the site, by `net.ipv4.tcp_rmem`.
+    pub tcp_receive_window_bytes: u64,
+    /// What all its fast links can have in flight, as far as `memory_mib` allows.
+    pub memory_window_bytes: u64,
     /// Those that the process may use.
     pub cores: u32,
     pub has_aes: bool,

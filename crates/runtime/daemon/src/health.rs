@@ -7,13 +7,16 @@ use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_model::{Peer, Role, config::Config};
 use gridspan_protocol::health::{DialFailure, DialFailureKind, Disk, GatewayHealth, Health};
 pub use gridspan_recorder::interface_bytes;
-use gridspan_transport::{Credentials, Fabric};
+use gridspan_transport::{Credentials, Fabric, window_limits};
 
 pub async fn of(fabric: &Fabric, data: &Path) -> Health {
     let gateway = (fabric.peer().role == Role::Gateway).then(|| GatewayHealth {
         standing: <_>::default(),
         links: fabric.traffic(),
         udp_buffer_bytes: gridspan_transport::udp_buffer_bytes().unwrap_or(u64::MAX),
+        tcp_send_window_bytes: window_limits::by_tcp_send_buffers().unwrap_or(u64::MAX),
+        tcp_receive_window_bytes: window_limits::by_tcp_receive_buffers().unwrap_or(u64::MAX),
+        memory_window_bytes: window_limits::by_memory(fabric.config().memory()),
         cores: std::thread::available_parallelism().map_or(u32::MAX, |cores| cores.get() as u32),
         has_aes: has_aes(),
         nodes: None,

@@ -14,6 +14,7 @@
 //! | `router` | one member's state: neighbours, queues, forwarding, and what to send next |
 //! | `route` | who is linked to whom, how long the queues are, and which path to take; no I/O |
 //! | `measure` | each link's congestion controller, capacities, shared uplinks and probes; no I/O |
+//! | [`window_limits`] | what the host's settings let a fast link have in flight |
 //! | `streams` | ordering, acknowledgement and flow control from end to end; no I/O |
 
 mod dialled;
@@ -33,6 +34,7 @@ mod socket;
 mod stream;
 mod streams;
 mod tls;
+pub mod window_limits;
 pub mod wire;
 
 pub use dialled::{dial, dial_as_applicant, inquire};

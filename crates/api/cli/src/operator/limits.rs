@@ -2,12 +2,18 @@
 
 use std::time::Duration;
 
-use gridspan_model::{Network, Rate, Role};
+use gridspan_model::{Link, Network, Peer, Rate, Role};
 use gridspan_protocol::health::{GatewayHealth, Health};
 
 /// A socket should hold what arrives while its process waits this long for a core.
 const BUFFERED: Duration = Duration::from_millis(10);
 const ADVISED_BUFFER_BYTES: u64 = 8 << 20;
+
+/// A link is measured at what its window allows, so a window this full is taken to be its limit.
+const FULL_WINDOW: f64 = 0.75;
+const DOUBLE_SYSCTL: &str =
+    "as root, double the last of that setting's three sizes with `sysctl -w`";
+const DOUBLE_MEMORY: &str = "double it in gridspan.toml, and restart the gateway";
 
 /// What a gateway needs for each Gb/s on the wide area, with AES instructions and without.
 const CORES_PER_GBIT: f64 = 0.4;
@@ -23,7 +29,7 @@ pub fn of(member: &Health, network: &Network) -> Vec<Limit> {
     let Some(host) = &member.gateway else { return Vec::new() };
     let mut network = network.clone();
     network.links.retain(|link| link.round_trip >= WIDE_AREA);
-    let checks = [transport, buffers, processor, machines];
+    let checks = [transport, buffers, windows, processor, machines];
     checks.iter().filter_map(|check| check(member, host, &network)).collect()
 }
 
@@ -62,6 +68,41 @@ fn buffers(member: &Health, host: &GatewayHealth, network: &Network) -> Option<L
         })
 }
 
+/// Names the setting that allows the least in flight, if a link has about reached it.
+fn windows(member: &Health, host: &GatewayHealth, network: &Network) -> Option<Limit> {
+    let site = member.peer.site;
+    let gateways = gateway_count(member, network) as u64;
+    let in_flight_bytes = |link: &Link| link.capacity.bytes_in(link.round_trip) / gateways;
+    let links = || network.links.iter();
+    let outbound =
+        links().filter(|link| link.from == site).max_by_key(|link| in_flight_bytes(link));
+    let inbound = links().filter(|link| link.to == site).max_by_key(|link| in_flight_bytes(link));
+    let limits = [
+        (outbound, host.tcp_send_window_bytes, "net.ipv4.tcp_wmem", DOUBLE_SYSCTL),
+        (inbound, host.tcp_receive_window_bytes, "net.ipv4.tcp_rmem", DOUBLE_SYSCTL),
+        (outbound, host.memory_window_bytes, "memory_mib", DOUBLE_MEMORY),
+    ];
+    let reached = limits.into_iter().filter_map(|(link, window_bytes, setting, remedy)| {
+        let link =
+            link.filter(|link| in_flight_bytes(link) as f64 >= FULL_WINDOW * window_bytes as f64)?;
+        Some((window_bytes, link, setting, remedy))
+    });
+    let (window_bytes, link, setting, remedy) = reached.min_by_key(|(bytes, ..)| *bytes)?;
+    let trouble = format!(
+        "a small window at {{who}}: `{setting}` allows {} MB in flight, which may hold the link from {} to {} at {}",
+        window_bytes / 1_000_000,
+        link.from,
+        link.to,
+        link.capacity
+    );
+    Some((trouble, remedy.into()))
+}
+
+fn gateway_count(member: &Health, network: &Network) -> usize {
+    let is_gateway = |peer: &&Peer| (peer.site, peer.role) == (member.peer.site, Role::Gateway);
+    network.reachable.iter().filter(is_gateway).count().max(1)
+}
+
 /// What a site's links carry in and out, whatever its gateways can.
 fn links_rate(member: &Health, network: &Network) -> [Rate; 2] {
     let (site, mut network) = (member.peer.site, network.clone());
@@ -70,12 +111,7 @@ fn links_rate(member: &Health, network: &Network) -> [Rate; 2] {
 }
 
 fn processor(member: &Health, host: &GatewayHealth, network: &Network) -> Option<Limit> {
-    let gateways = network
-        .reachable
-        .iter()
-        .filter(|it| (it.site, it.role) == (member.peer.site, Role::Gateway))
-        .count()
-        .max(1);
+    let gateways = gateway_count(member, network);
     let [inbound, outbound] = links_rate(member, network).map(Rate::mbit);
     let share = Rate::from_mbit(inbound.max(outbound) / gateways as f64);
     let cost = if host.has_aes { CORES_PER_GBIT } else { CORES_PER_GBIT_WITHOUT_AES };
@@ -104,7 +140,7 @@ fn machines(member: &Health, _: &GatewayHealth, network: &Network) -> Option<Lim
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::{Link, Peer, Uplink};
+    use gridspan_model::Uplink;
 
     use super::*;
 
@@ -115,6 +151,9 @@ mod tests {
             standing: <_>::default(),
             links: Default::default(),
             udp_buffer_bytes: 4 << 20,
+            tcp_send_window_bytes: 200_000_000,
+            tcp_receive_window_bytes: 200_000_000,
+            memory_window_bytes: 256 << 20,
             cores: 2,
             has_aes: true,
             nodes: None,
@@ -159,6 +198,9 @@ mod tests {
         };
         assert!(troubles(|_, _| {}).is_empty());
         told(|host, _| host.udp_buffer_bytes = 212_992, "212 kB will drop packets from delft");
+        told(|host, _| host.tcp_send_window_bytes = 11_000_000, "tcp_wmem` allows 11 MB");
+        told(|host, _| host.tcp_receive_window_bytes = 11_000_000, "from delft to oslo at 4");
+        told(|host, _| host.memory_window_bytes = 11_000_000, "`memory_mib` allows 11 MB");
         told(|host, _| host.cores = 1, "need 2 cores, and it may use 1");
         told(|host, _| host.has_aes = false, "need 8 cores without AES");
         told(|_, uplink| uplink.gateways_out = Some(Rate::from_mbit(900.0)), "can send 900 Mb/s");

@@ -18,6 +18,7 @@ use crate::{
         faster,
     },
     route::Edge,
+    window_limits,
 };
 
 /// The span over which a link's use is reported.
@@ -104,9 +105,7 @@ impl Router {
     fn extra_window_bytes(&self) -> u64 {
         let is_sending = |neighbour: &&Neighbour| neighbour.meter.sent() >= FAST_LINK;
         let links = self.neighbours.values().filter(is_sending).count().max(1) as u64;
-        let memory = self.config.memory();
-        ((memory.sending_bytes() + memory.relaying_bytes()) / links)
-            .saturating_sub(MOST_WINDOW_BYTES)
+        (window_limits::by_memory(self.config.memory()) / links).saturating_sub(MOST_WINDOW_BYTES)
     }
 
     pub fn traffic(&self) -> BTreeMap<Site, LinkTraffic> {

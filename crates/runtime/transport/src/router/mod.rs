@@ -20,6 +20,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 pub use forward::{Channel, Turn};
 use gridspan_model::{Peer, Time, caps::LocalTime, config::Config};
+pub use lanes::MAX_LANES;
 pub use neighbour::Session;
 pub use send_queue::Batch;
 
