@@ -18,7 +18,23 @@ Nothing now asks which file is which, so it does not matter how a file got to sc
 
 **What it costs.** A job that fails or is cancelled copies all its scratch to the user's folder, which may be much. Each node lists the user's folders once more at the start, and looks at those files again at a good end if scratch is not empty.
 
-**What is left.** A node that dies takes its scratch with it. A job that ends well is believed about a file that it has overwritten, and about one that arrived after its start. 0.6 kept the latter if it was plainly moved.
+**What is left.** A node that dies takes its scratch with it. A job that ends well is believed about a file that it has overwritten.
 
 **A wrong guess.** The first version asked only whether each path still had some bytes. A second reader found that `mv survey $TMPDIR; filter <$TMPDIR/survey >survey` then lost the original, which 0.6 had kept.
 Now the path must lead to the same file, by inode and birth time, or to one of the same length and date, as after a move there and back.
+
+## Files that arrive after the start
+
+The first list was made once, so a shot that arrived later and was moved to `$TMPDIR` was lost at a good end. 0.6 had kept it.
+
+| option | verdict |
+| --- | --- |
+| Always keep all scratch | Exact, but a sound job would end by copying its wavefields to the user's disk. |
+| List the folders again from time to time | A file can come and go between two lists. |
+| inotify on each folder | A new folder is unwatched for a moment, so every job that makes one would have to keep its scratch. |
+| Know a moved file by a date older than its birth | A guess: `cp` and `rm` leave no such sign. |
+| **Linux holds up each `unlink` and `rename` until the node has listed the file** | Chosen. The others were rejected by reasoning. |
+
+The sandbox's filter already passes calls to the node, and a file cannot leave a folder by any other call, whatever the program. A node that lacks the filter keeps all scratch.
+The node does not ask whose file it is. So a job that removes a temporary file of its own from the user's folder, or renames one over another, now keeps its scratch too. A rename to a free name within the folders keeps nothing.
+Each node knows only its own ranks' removals: a late file that one node copies and another removes is not noticed.

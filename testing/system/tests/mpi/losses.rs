@@ -184,6 +184,29 @@ fn scratch_of_ranks_in_place_is_kept_however_the_users_files_got_there() {
 }
 
 #[test]
+fn a_file_that_arrives_after_ranks_in_place_have_started_is_kept_if_they_move_it_to_scratch() {
+    let user = User::at("north");
+    for (id, script, kept) in [
+        ("moved", "mv lat[e]/survey $TMPDIR", "TMPDIR/survey"),
+        ("folder", "mv lat[e] /dev/shm", "shm/late/survey"),
+        ("copied", "ln -s $PWD /tmp/up; cp lat[e]/* $TMPDIR; rm /tmp/up/lat[e]/*", "TMPDIR/survey"),
+        ("replaced", "cd lat[e]; cp survey $TMPDIR; echo 1 >new; mv new survey", "TMPDIR/survey"),
+    ] {
+        user.run("rm -rf late left-by-job-*");
+        let wait = "echo up; until [ -e lat[e] ]; do sleep 0.05; done";
+        let mut job = user.start(id, &format!("--in-place -n 1 sh -ec '{wait}; {script}'"));
+        job.wait_for_lines(1);
+        user.run("mkdir coming; echo shots >coming/survey; mv coming late");
+        job.expect_exit(0);
+        assert_eq!(user.run(&format!("cat left-by-job-*/{kept}")), "shots\n", "{script}");
+    }
+    // A result that gets its final name within the user's folder has not left it.
+    let job = "timeout 300 gridspan mpirun --in-place -n 1 sh -ec";
+    let sound = "echo 1 | tee $TMPDIR/field >part; mv part result";
+    assert_eq!(user.run(&format!("mkdir sound; cd sound; {job} '{sound}' && ls")), "result\n");
+}
+
+#[test]
 fn a_folder_that_ranks_in_place_have_put_in_scratch_outlasts_a_cancel() {
     let user = User::at("north");
     let fill = "rm -rf left-by-job-*; mkdir shots; seq 300 | split -l 1 - shots/";

@@ -31,7 +31,7 @@ pub struct Rescue {
     /// Every other folder of the node's in which ranks may write, after the name that it is kept under.
     folders: Vec<(PathBuf, PathBuf)>,
     shared_memory: Option<PathBuf>,
-    originals: Originals,
+    originals: Arc<Originals>,
     view: View,
     /// The sandbox's folders lie in this, and would go with it.
     _scratch: Arc<Scratch>,
@@ -64,10 +64,10 @@ pub enum Scope {
 pub struct LastRescue(pub Arc<Rescue>, pub Arc<Sandbox>);
 
 impl Rescue {
-    /// Must be called before any rank of the job has started.
-    pub async fn new(
+    pub fn new(
         launcher: &RankLauncher,
         directory: File,
+        originals: Arc<Originals>,
         private: Arc<PrivateFolders>,
         sandbox: &Sandbox,
     ) -> Self {
@@ -86,15 +86,13 @@ impl Rescue {
                 (format!("checkpoint-{rank}").into(), launcher.scratch.checkpoint(rank))
             }),
         );
-        let terms = launcher.spec.work.in_place.iter();
-        let writable = Vec::from_iter(terms.flat_map(|terms| terms.writable.clone()));
         Self {
             directory,
             name,
             private,
             folders,
             shared_memory,
-            originals: blocking(move || Originals::list(&writable)).await,
+            originals,
             view,
             _scratch: launcher.scratch.clone(),
             progress: Mutex::default(),

@@ -33,6 +33,7 @@ use super::{
     fetched::{fetch_files, link, require_users_files, restore_checkpoint},
     folder::Folder,
     in_place,
+    originals::Originals,
     private::PrivateFolders,
     program::Program,
     rescue::{LastRescue, Rescue},
@@ -86,7 +87,8 @@ impl Workspace {
             }
             (None, terms) => {
                 let terms = terms.as_ref().context("the job has no folder")?;
-                in_place = Some(in_place::grant(launcher, terms, &mut policy).await?);
+                let directory = in_place::grant(launcher, terms, &mut policy).await?;
+                in_place = Some((directory, Originals::watch(terms, &mut policy).await));
                 let sandbox = Sandbox::start(&policy).await?;
                 link_from_home(terms.home.as_deref(), terms.writable.clone(), &sandbox.home())?;
                 sandbox
@@ -133,8 +135,8 @@ impl Workspace {
         }
         let sandbox = Arc::new(sandbox);
         let mut _rescue = None;
-        if let Some(directory) = in_place {
-            let rescue = Rescue::new(launcher, directory, private.clone(), &sandbox).await;
+        if let Some((directory, originals)) = in_place {
+            let rescue = Rescue::new(launcher, directory, originals, private.clone(), &sandbox);
             let rescue = launcher.rescue.get_or_init(|| rescue.into());
             _rescue = Some(LastRescue(rescue.clone(), sandbox.clone()));
         }

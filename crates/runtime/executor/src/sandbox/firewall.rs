@@ -31,10 +31,11 @@ use rustix::{
 };
 
 use super::{
-    Isolation, ProcessWatch, Spared, Trace, View, folder_locks,
+    Isolation, ProcessWatch, RemovalObserver, Spared, Trace, View, folder_locks,
     listings::Listings,
     modes,
     mounts::path_of,
+    removals,
     seccomp::{self, Answer, Call, Descriptor, Filter},
     tcp_listeners,
 };
@@ -74,6 +75,14 @@ struct Listener {
     published: Option<OwnedFd>,
 }
 
+/// All that looks at a sandbox's calls besides its firewall.
+pub(super) struct Observers {
+    pub(super) trace: Option<Trace>,
+    pub(super) processes: ProcessWatch,
+    pub(super) spared: Option<Spared>,
+    pub(super) removals: Option<Arc<dyn RemovalObserver>>,
+}
+
 impl Firewall {
     /// Answers the calls that arrive on `calls`, until the sandbox has ended.
     pub(super) fn start(
@@ -81,7 +90,7 @@ impl Firewall {
         filter: Filter,
         view: View,
         destinations: Vec<Destination>,
-        (trace, processes, spared): (Option<Trace>, ProcessWatch, Option<Spared>),
+        Observers { trace, processes, spared, removals }: Observers,
     ) -> io::Result<Self> {
         let rules = Arc::<Mutex<Rules>>::default();
         let broker = Broker { rules: rules.clone(), view, destinations, trace: trace.clone() };
@@ -110,7 +119,9 @@ impl Firewall {
                     processes.note_signal(&call).inspect(|&signal| trace.note_caught(signal));
                 }
                 let of_spared = spared.as_ref().and_then(|spared| spared.answer(&call, &processes));
-                let own = of_spared.or_else(|| listings.answer(&call, &processes));
+                let own = of_spared
+                    .or_else(|| removals::answer(&call, removals.as_deref()?))
+                    .or_else(|| listings.answer(&call, &processes));
                 let answer = own.unwrap_or_else(|| match &trace {
                     _ if processes.note(&call, &broker.view, filter.traces) => Ok(Answer::Proceeds),
                     Some(trace) if trace.lets_pass(&call, filter.guards) => Ok(Answer::Proceeds),

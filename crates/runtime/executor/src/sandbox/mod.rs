@@ -30,6 +30,7 @@ mod pipelines;
 mod protocol;
 mod read_only;
 mod reaped;
+mod removals;
 mod root;
 mod seccomp;
 mod served;
@@ -55,6 +56,7 @@ use std::{
         unix::{fs::PermissionsExt, net::UnixStream},
     },
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::Duration,
 };
@@ -64,7 +66,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::mishaps::{Mishaps, ProcessWatch};
-use self::{cgroup::Cgroup, host_mounts::HostMounts};
+use self::{cgroup::Cgroup, firewall::Observers, host_mounts::HostMounts};
 pub use self::{
     cgroup::Cgroups,
     child::{Child, SpawnError},
@@ -76,6 +78,7 @@ pub use self::{
     protocol::{Command, Ending},
     read_only::write_only_in,
     reaped::Descendant,
+    removals::RemovalObserver,
     served::{HeldFolder, Programs, why_none_is_served},
     shield::can_shield,
     spared::Spared,
@@ -159,6 +162,8 @@ pub struct Policy {
     pub sorts_names: bool,
     /// Whether the owner learns of processes that crash or miss a program, if the host lets it.
     pub watches_processes: bool,
+    /// Hears of each file that programs remove, if [`Policy::reports_removals`].
+    pub removal_observer: Option<Arc<dyn RemovalObserver>>,
 }
 
 impl Policy {
@@ -214,6 +219,12 @@ impl Policy {
         !self.has_wrapper && seccomp::is_available(self.isolation)
     }
 
+    /// Whether no program can remove a file unheard of by the `removal_observer`. Only a guard
+    /// refuses the calls that would pass it by.
+    pub fn reports_removals(&self) -> bool {
+        self.removal_observer.is_some() && self.has_guard()
+    }
+
     fn filter(&self) -> Option<seccomp::Filter> {
         let (guards, traces) = (self.has_guard(), self.is_traced());
         // Under a filter nothing is setuid, which an image's wrapper may need.
@@ -228,6 +239,7 @@ impl Policy {
             watches,
             sorts_names: watches && (traces || self.sorts_names),
             spares: self.spared.is_some() && self.can_spare(),
+            reports_removals: self.reports_removals(),
         };
         (guards || traces || watches || filter.spares).then_some(filter)
     }
@@ -380,7 +392,12 @@ impl Sandbox {
                 .into_iter()
                 .chain(policy.counted.clone());
             let spared = policy.spared.as_ref().map(|spared| spared.for_sandbox(own));
-            let observers = (self.trace.clone(), self.processes.clone(), spared);
+            let observers = Observers {
+                trace: self.trace.clone(),
+                processes: self.processes.clone(),
+                spared,
+                removals: policy.removal_observer.clone(),
+            };
             self.firewall = Firewall::start(calls, filter, view, destinations, observers)?;
         }
         Ok(self)

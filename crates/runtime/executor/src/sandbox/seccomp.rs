@@ -29,7 +29,7 @@ use seccompiler::{
     SeccompRule,
 };
 
-use super::{Isolation, account, mishaps, modes, spared, trace};
+use super::{Isolation, account, mishaps, modes, removals, spared, trace};
 
 /// Which calls come to the owner.
 #[derive(Clone, Copy, Default)]
@@ -46,6 +46,8 @@ pub(super) struct Filter {
     pub(super) sorts_names: bool,
     /// Those that change a file.
     pub(super) spares: bool,
+    /// Those that take a name from a file.
+    pub(super) reports_removals: bool,
 }
 
 /// `AUDIT_ARCH_AARCH64` or `AUDIT_ARCH_X86_64`.
@@ -64,6 +66,7 @@ pub(super) fn is_available(isolation: Isolation) -> bool {
         watches: false,
         sorts_names: false,
         spares: false,
+        reports_removals: false,
     };
     let try_filter = move || install(wanted).is_ok();
     let has_filters = || thread::spawn(try_filter).join().unwrap_or(false);
@@ -106,7 +109,16 @@ pub(super) fn answer_promptly(listener: &OwnedFd) {
 }
 
 fn filter(
-    Filter { guards, folder_lock_mark, has_firewall, traces, watches, sorts_names, spares }: Filter,
+    Filter {
+        guards,
+        folder_lock_mark,
+        has_firewall,
+        traces,
+        watches,
+        sorts_names,
+        spares,
+        reports_removals,
+    }: Filter,
 ) -> Result<BpfProgram> {
     let condition = |argument, comparison, value: c_int| {
         SeccompCondition::new(argument, SeccompCmpArgLen::Dword, comparison, value as u64)
@@ -181,6 +193,7 @@ fn filter(
         };
         rules.insert(number, cases);
     }
+    rules.extend(removals::calls().filter(|_| reports_removals).map(|number| (number, vec![])));
     if watches {
         rules.extend(mishaps::calls(traces)?);
     }
