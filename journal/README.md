@@ -34,6 +34,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Compressing shots for full links](compressing-shots.md)
 - [Reading ahead with spare capacity](reading-ahead.md)
 - [Real nights against simulated ones](real-against-simulated.md)
+- [A simulator with machines](a-simulator-with-machines.md)
 - [Which chunks are left for the end](the-last-chunks.md)
 - [Where the worst nights lose their time](the-worst-nights.md)
 - [One cost model for uneven nights](one-cost-model.md)

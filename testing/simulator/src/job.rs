@@ -194,6 +194,10 @@ impl SimulatedJob {
         Partial { cells, places, values, sound: true, inputs }
     }
 
+    pub fn output_bytes(&self, chunk: Chunk) -> u64 {
+        self.extent(&self.leaf(chunk, 0)).bytes
+    }
+
     /// The hash of a chunk's input, for which its output stands.
     pub fn input(&self, chunk: Chunk) -> Digest {
         let Outputs::Exact { job, .. } = &self.outputs else { return Digest([0; 32]) };

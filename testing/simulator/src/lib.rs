@@ -7,6 +7,7 @@ mod chaos;
 mod client;
 mod driver;
 mod faults;
+mod hardware;
 mod job;
 mod net;
 mod night;
@@ -21,6 +22,7 @@ mod totals;
 mod world;
 
 pub use chaos::{Campaign, FIRST_SEED_WITH_BAD_SHOTS, Verdict};
+pub use hardware::Hardware;
 pub use night::{Caching, Night, SiteNight};
 pub use ratios::{Ratios, load_workload};
 pub use totals::CpuTime;

@@ -8,9 +8,11 @@ use std::{
 
 use anyhow::{Context, ensure};
 use clap::{Args, Parser};
-use gridspan_floor::{StoredFloor, Unevenness};
+use gridspan_floor::{Run, StoredFloor, Unevenness, limit};
 use gridspan_model::workload::{Event, Workload};
-use gridspan_simulator::{Caching, Campaign, Night, Ratios, Trace, Verdict, load_workload};
+use gridspan_simulator::{
+    Caching, Campaign, Hardware, Night, Ratios, Trace, Verdict, load_workload,
+};
 use rayon::prelude::*;
 
 /// Runs Gridspan's own decisions in virtual time. RAYON_NUM_THREADS bounds the cores that it uses.
@@ -113,6 +115,8 @@ struct Scale {
     cpu: bool,
     #[command(flatten)]
     caching: Caching,
+    #[command(flatten)]
+    hardware: Hardware,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -136,8 +140,19 @@ fn main() -> anyhow::Result<()> {
                 if timeline {
                     println!("{}", toml::to_string(&scale.workload(name)?)?);
                 }
-                for night in runs.map_err(|error| error.context(name.clone()))? {
-                    println!("{name}: {night}\n");
+                let workload = scale.workload(name)?;
+                let runs = runs.map_err(|error| error.context(name.clone()))?;
+                for (number, night) in runs.into_iter().enumerate() {
+                    println!("{name}: {night}");
+                    if !scale.caching.has_rough_floor {
+                        let mut workload = workload.clone();
+                        workload.survey.staged |= scale.caching.is_staged;
+                        let run = if number == 0 { Run::First } else { Run::Later };
+                        let stores = workload.topology.gateways.count;
+                        let limit_s = limit(&workload, run, stores, night.floor_s)?;
+                        println!("limit {limit_s:.2} s, ratio {:.3}", night.makespan_s / limit_s);
+                    }
+                    println!();
                     if timeline {
                         println!("{}\n", night.timeline);
                     }
@@ -201,7 +216,7 @@ impl Scale {
     fn simulate(&self, name: &str, trace: bool) -> anyhow::Result<Vec<Night>> {
         let workload = self.workload(name)?;
         let trace = if trace { Trace::Print } else { Trace::Off };
-        Night::simulate_with(&workload, self.seed, trace, self.cpu, self.caching)
+        Night::simulate_on(self.hardware, &workload, self.seed, trace, self.cpu, self.caching)
     }
 }
 

@@ -23,6 +23,7 @@ use gridspan_planner::InitialState;
 use gridspan_protocol::request::{Request, Response};
 
 use crate::{
+    hardware::Hardware,
     job::{Outputs, SimulatedJob, batch_of, crop, describe},
     timeline::Timeline,
     totals::{CpuTime, SiteTotals, Totals, Transfers},
@@ -35,6 +36,7 @@ const WARM_UP: Duration = Duration::from_secs(5);
 const MOST_FLOORS: f64 = 10.0;
 /// What a gateway reads ahead by default, if its disk has about 100 GB free.
 const BUFFER_BYTES: u64 = 32 << 30;
+/// Nodes with machines of their own still fetch a job's files in groups of this size, for speed.
 const NODES_PER_HOST: u32 = 32;
 /// How often in a floor the unsaved work is counted.
 const SAMPLES: f64 = 500.0;
@@ -56,6 +58,11 @@ pub struct Night {
     pub sites: Vec<SiteNight>,
     /// Bytes on the wide area by priority, as multiples of the survey.
     pub traffic: Vec<(Priority, f64)>,
+    /// Of the partials that nodes fetched from each other.
+    pub bytes_between_nodes: u64,
+    /// What all replicas wrote of partials and slices, and of tiles and results.
+    pub partial_bytes_written: u64,
+    pub result_bytes_written: u64,
     /// The partials that sites sent to replicas, and those that replicas copied from each other.
     pub uploads: Transfers,
     pub copies: Transfers,
@@ -120,10 +127,31 @@ impl Night {
         times_decisions: bool,
         caching: Caching,
     ) -> anyhow::Result<Vec<Self>> {
+        Self::simulate_on(Hardware::default(), workload, seed, trace, times_decisions, caching)
+    }
+
+    pub fn simulate_on(
+        hardware: Hardware,
+        workload: &Workload,
+        seed: u64,
+        trace: Trace,
+        times_decisions: bool,
+        caching: Caching,
+    ) -> anyhow::Result<Vec<Self>> {
+        ensure!(
+            hardware.is_sound(),
+            "the machines' nodes, cables and cores must be above 0, and the stolen part under 0.5"
+        );
         let caching = Caching { is_staged: caching.is_staged || workload.survey.staged, ..caching };
-        let topology = workload.topology.clone();
-        let shape = Shape { topology, nodes_per_host: NODES_PER_HOST, buffer_bytes: BUFFER_BYTES };
+        let mut topology = workload.topology.clone();
+        hardware.limit_gateways(&mut topology);
+        let nodes_per_host = match hardware.nodes_per_machine {
+            1 => NODES_PER_HOST,
+            nodes => nodes,
+        };
+        let shape = Shape { topology, nodes_per_host, buffer_bytes: BUFFER_BYTES };
         let mut world = World::new(seed, shape, trace);
+        world.set_hardware(hardware);
         world.edited = workload.model.changing();
         let from_start = workload.events.iter().filter(|event| is_from_start(event));
         let from_start =
@@ -265,6 +293,9 @@ impl Night {
                 .iter()
                 .map(|(&p, bytes)| (p, bytes / survey))
                 .collect(),
+            bytes_between_nodes: world.totals.bytes_between_nodes,
+            partial_bytes_written: world.totals.partial_bytes_written,
+            result_bytes_written: world.totals.result_bytes_written,
             uploads: world.totals.uploads,
             copies: world.totals.copies,
             last_upload_s: since_submit(world.totals.last_upload),
@@ -467,6 +498,11 @@ impl fmt::Display for Night {
             f,
             "partials: uploaded {uploads}, copied {copies}; slices {slices}; tiles {tiles}"
         )?;
+        let [between, partials, results] =
+            [self.bytes_between_nodes, self.partial_bytes_written, self.result_bytes_written]
+                .map(|bytes| bytes as f64 / 1e9);
+        writeln!(f, "partials between nodes: {between:.2} GB")?;
+        writeln!(f, "replicas wrote: {partials:.2} GB of partials, {results:.2} GB of results")?;
         write!(f, "wide area: {:.3} surveys", self.wide_surveys())?;
         self.traffic
             .iter()

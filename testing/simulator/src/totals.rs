@@ -23,6 +23,11 @@ pub struct Totals {
     pub proven: BTreeSet<(String, usize)>,
     /// Once for each link that they crossed.
     pub wide_bytes: BTreeMap<Priority, f64>,
+    /// Of the partials that nodes have fetched from each other.
+    pub bytes_between_nodes: u64,
+    /// What all replicas have written of partials and slices, and of tiles and results.
+    pub partial_bytes_written: u64,
+    pub result_bytes_written: u64,
     pub uploads: Transfers,
     pub last_upload: Duration,
     pub copies: Transfers,
@@ -109,6 +114,9 @@ impl Totals {
             names: BTreeMap::new(),
             proven: BTreeSet::new(),
             wide_bytes: BTreeMap::new(),
+            bytes_between_nodes: 0,
+            partial_bytes_written: 0,
+            result_bytes_written: 0,
             uploads: Transfers::default(),
             copies: Transfers::default(),
             slices: Transfers::default(),

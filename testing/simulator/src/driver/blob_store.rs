@@ -10,8 +10,7 @@ use gridspan_scheduler::replica::{
     scrubber::{Effect, Event},
 };
 
-use super::{COMBINE_RATE, WRITE_RATE};
-use crate::{job::Partial, process::Incarnation, world::World};
+use crate::{hardware::Pass, job::Partial, process::Incarnation, world::World};
 
 impl World {
     pub(super) fn tell_scrubber(&mut self, incarnation: Incarnation, event: Event) {
@@ -43,14 +42,13 @@ impl World {
                     },
                 );
             }
-            Effect::Scrub(blob) => self.later(
-                incarnation,
-                self.topology.host_rate(COMBINE_RATE).time_for(blob.bytes),
-                move |world| {
+            Effect::Scrub(blob) => {
+                let reading = self.charge_pass(incarnation, Pass::Add, blob.bytes);
+                self.later(incarnation, reading, move |world| {
                     world.read_blob(incarnation, blob);
                     world.tell_scrubber(incarnation, Event::Scrubbed(blob));
-                },
-            ),
+                });
+            }
             Effect::Drop(blob) => {
                 self.disk(incarnation).blob_store.remove(&blob);
                 self.remove_pieces(incarnation, |shares| shares.remove(blob));
@@ -72,6 +70,12 @@ impl World {
             self.tell_scrubber(incarnation, Event::Lost(blob));
         }
         copy
+    }
+
+    /// How long it is until the host's disk has so many more bytes of a result.
+    pub(super) fn charge_result(&mut self, host: Incarnation, bytes: u64) -> Duration {
+        self.totals.result_bytes_written += bytes;
+        self.charge_disk(host, bytes)
     }
 
     /// Syncs the blob once it has been written, which takes `writing`.
@@ -118,13 +122,10 @@ impl World {
             return self.write_blob(incarnation, blob, value, Duration::ZERO, done);
         }
         self.load_blob((incarnation, priority), blob, sources, move |world, found| match found {
-            Some(value) => world.write_blob(
-                incarnation,
-                blob,
-                value,
-                world.topology.host_rate(WRITE_RATE).time_for(blob.bytes),
-                done,
-            ),
+            Some(value) => {
+                let writing = world.charge_result(incarnation, blob.bytes);
+                world.write_blob(incarnation, blob, value, writing, done)
+            }
             None => done(world, Err("no replica in reach has a sound copy".into())),
         });
     }

@@ -13,7 +13,7 @@ use gridspan_fetch::{
     providers::{STARVED, Swarm, announcement_delay},
 };
 use gridspan_model::{
-    Chunk, HostId, JobId, Network, Priority, Site,
+    Chunk, ChunkSet, HostId, JobId, Network, Priority, Site,
     blocks::{Block, Blocks},
     job::Origin,
 };
@@ -25,6 +25,7 @@ use gridspan_site::{
 
 use super::intra_site::incarnation_at;
 use crate::{
+    hardware::Pass,
     net::{StreamId, Transfer},
     process::{Incarnation, Pid, Program},
     world::{SiteIndex, Step, World},
@@ -32,6 +33,8 @@ use crate::{
 
 /// A host passes a block on once it has all of it.
 const HOP_TIME: Duration = Duration::from_millis(2);
+/// About how many hosts a tile passes on its way from a gateway.
+const TREE_DEPTH: u32 = 2;
 /// Hosts take this many times as long as one transfer inside a site, which is the most that the
 /// fetcher's tests allow them.
 const AMONG_HOSTS: f64 = 1.7;
@@ -43,8 +46,8 @@ pub struct Hosts {
     copies: BTreeSet<(HostId, JobId)>,
     /// Who waits for a process to have a job's files.
     waiting: BTreeMap<(Pid, JobId), Vec<Step>>,
-    /// A process sends to one neighbour after another.
-    pub(super) sending_until: BTreeMap<Pid, Duration>,
+    /// The tiles of a job's cropped model that each host has asked for.
+    tiles: BTreeMap<(HostId, JobId), ChunkSet>,
     /// A node that never finishes fetching a job's files.
     pub stuck: Option<Pid>,
 }
@@ -82,15 +85,8 @@ struct Preparation {
 
 impl Hosts {
     pub fn new(nodes_per_host: u32) -> Self {
-        let (of_node, copies, waiting, sending_until, stuck) = Default::default();
-        Self {
-            nodes_per_host: nodes_per_host as usize,
-            of_node,
-            copies,
-            waiting,
-            sending_until,
-            stuck,
-        }
+        let (of_node, copies, waiting, tiles, stuck) = Default::default();
+        Self { nodes_per_host: nodes_per_host as usize, of_node, copies, waiting, tiles, stuck }
     }
 
     pub fn place(&mut self, node: Pid, site: SiteIndex, index: usize) {
@@ -107,11 +103,13 @@ impl Hosts {
 
     pub fn remove_files(&mut self, node: Pid, job: JobId) {
         self.copies.remove(&(self.of(node), job));
+        self.tiles.remove(&(self.of(node), job));
     }
 
     pub fn wipe(&mut self, node: Pid) {
         let wiped = self.of(node);
         self.copies.retain(|&(host, _)| host != wiped);
+        self.tiles.retain(|&(host, _), _| host != wiped);
     }
 }
 
@@ -187,6 +185,27 @@ impl World {
         let Broadcasting { fetcher, .. } = self.broadcasting(gateway, job).expect("it has begun");
         fetcher.want(now, tiles.iter().cloned().flatten());
         tiles
+    }
+
+    /// How long the node takes to get the chunk's tiles that its host lacks, and to cut out the box.
+    /// Hosts pass tiles down trees, so each sends about as many as it takes.
+    pub(super) fn charge_crop(&mut self, node: Incarnation, job: JobId, chunk: Chunk) -> Duration {
+        let Some(open) = self.node(node).jobs.get(&job) else { return Duration::ZERO };
+        let Some(region) = open.job.region(chunk) else { return Duration::ZERO };
+        let tiling = &open.job.work.crops[0].tiling;
+        let needed = ChunkSet::from_iter(tiling.tiles_of(&region));
+        let tile_bytes = tiling.tile_bytes();
+        let box_bytes = tiling.bytes_of(&region);
+        let held = self.hosts.tiles.entry((self.hosts.of(node.pid), job)).or_default();
+        let lacking = needed.without(held);
+        held.extend(lacking.ranges());
+        let cutting = self.charge_pass(node, Pass::Copy, box_bytes);
+        if lacking.is_empty() {
+            return cutting;
+        }
+        let bytes = lacking.count() * tile_bytes;
+        self.charge_sending(node, bytes);
+        TREE_DEPTH * HOP_TIME + self.charge_receiving(node, bytes) + cutting
     }
 
     /// A chunk that has come is reported once its tiles are here too.

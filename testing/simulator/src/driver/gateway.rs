@@ -15,6 +15,7 @@ use super::{
     warming::Filling,
 };
 use crate::{
+    hardware::Pass,
     job::{Partial, SimulatedJob},
     net::{StreamId, Transfer},
     process::{Incarnation, Program},
@@ -248,8 +249,13 @@ impl World {
     fn begin_upload(&mut self, upload: Upload, node: Incarnation, to: Peer) {
         let Upload { via, job, partial, stream, .. } = upload;
         self.on_death_of(via, stream, move |it| it.uploaded(upload, Err(UploadFault::Undelivered)));
-        // The daemon streams it through, so only the wide area's time counts.
-        let read = move |world: &mut Self| Some((0, world.node(node).read(job, partial)?));
+        // The daemon streams it through, so only the wide area's time counts. The node's cable is
+        // still taken from its other work.
+        let read = move |world: &mut Self| {
+            let (bytes, value) = world.node(node).read(job, partial)?;
+            world.charge_sending(node, bytes);
+            Some((0, (bytes, value)))
+        };
         self.copy_intra_site(
             (via, node, self.now + INTRA_SITE_STALL),
             read,
@@ -283,7 +289,8 @@ impl World {
             world.totals.last_upload = world.now;
             world.on_death_of(replica, stream, undelivered);
             world.use_part(replica, HostPart::Disk, bytes, move |world| {
-                world.within(replica, move |world| {
+                let checking = world.charge_pass(replica, Pass::Copy, bytes);
+                world.later(replica, checking, move |world| {
                     let verdict = world.take_partial(replica, job, partial, value);
                     world.call(replica, gateway.pid, move |world, _| {
                         world.uploaded(upload, verdict)

@@ -194,9 +194,7 @@ impl World {
                 .later(me, retry, move |w| w.copy_intra_site((me, from, deadline), read, done));
         }
         let (bytes, found) = answers.then(|| read(self)).flatten().unzip();
-        let busy_until = self.hosts.sending_until.entry(from.pid).or_default();
-        *busy_until = self.now.max(*busy_until) + self.net.cable.time_for(bytes.unwrap_or(0));
-        let delay = *busy_until - self.now + 2 * INTRA_SITE_DELAY;
+        let delay = self.charge_copy(from, me, bytes.unwrap_or(0)) + 2 * INTRA_SITE_DELAY;
         let arrive = move |world: &mut Self| {
             world.later(me, delay, move |world| {
                 let found = found.filter(|_| world.is_alive(from));

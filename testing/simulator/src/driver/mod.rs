@@ -21,12 +21,8 @@ pub use cache::Caches;
 pub use disk::Disk;
 pub use files::Hosts;
 pub use gateway::GatewayDriver;
-use gridspan_model::Rate;
 pub use node::NodeDriver;
 pub use ranks::Gangs;
 pub use replica::ReplicaDriver;
 
-/// How fast a combine reads its parts, and a disk takes a result. Assumed, not measured.
-const COMBINE_RATE: Rate = Rate { bytes_per_second: 1.5e9 };
-const WRITE_RATE: Rate = Rate { bytes_per_second: 1e9 };
 const SYNC_TIME: Duration = Duration::from_millis(3);

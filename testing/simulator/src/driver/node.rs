@@ -13,11 +13,11 @@ use gridspan_site::worker::{Effect, Event, TICK, Worker};
 use rand::Rng;
 
 use super::{
-    COMBINE_RATE,
     intra_site::{INTRA_SITE_STALL, Session, address_of, incarnation_at},
     ranks::Launcher,
 };
 use crate::{
+    hardware::Pass,
     job::{Partial, SimulatedJob},
     process::{Death, Incarnation, Machine, Pid, Program},
     totals::KernelRun,
@@ -172,7 +172,10 @@ impl World {
             Effect::Prepare { job, from } => self.prepare(node, job, from),
             Effect::Load { job, chunk, from } => {
                 let task = self.begin(node, job, chunk);
-                self.load(task, from);
+                match self.charge_crop(node, job, chunk) {
+                    Duration::ZERO => self.load(task, from),
+                    cropping => self.later(node, cropping, move |world| world.load(task, from)),
+                }
             }
             Effect::Run { job, chunk, node_set: Some(node_set) } if node_set.rank > 0 => {
                 let task = self.begin(node, job, chunk);
@@ -283,13 +286,18 @@ impl World {
         let run = KernelRun { job: name, chunk, node: node.pid, began: self.now, ended: None };
         self.totals.kernels.as_mut().map(|kernels| kernels.insert(task.number, run));
         let bytes = self.node(node).open_job(job).job.work.mean_chunk_bytes();
-        self.after_disk(node, took, bytes, move |world| {
+        let output_bytes = self.node(node).open_job(job).job.output_bytes(chunk);
+        let end = move |world: &mut Self| {
             if world.end(task) {
                 world.totals.end_kernel(task.number, world.now);
                 let outcome = outcome.and(world.has_room(node).map_err(ChunkFault::Node));
                 let outcome = outcome.map(|()| world.write_leaf(task, took, machine));
                 world.tell_worker(node, Event::Ran { job, chunk, outcome });
             }
+        };
+        self.after_disk(node, took, bytes, move |world| {
+            let absorbing = world.charge_pass(node, Pass::Copy, output_bytes);
+            world.later(node, absorbing, end);
         });
     }
 
@@ -387,13 +395,15 @@ impl World {
     fn combine(&mut self, mut combine: Combine) {
         let Combine { node, job, .. } = combine;
         let Some(Part { partial, from }) = combine.missing.pop() else {
-            let time = self.topology.host_rate(COMBINE_RATE).time_for(combine.bytes);
+            let time = self.charge_pass(node, Pass::Add, combine.bytes);
             return self.later(node, time, move |world| world.combined(combine));
         };
         let holder = from.map_or(node, incarnation_at);
         let read = move |world: &mut Self| {
             let (bytes, value) = world.node(holder).read(job, partial)?;
-            Some((if holder == node { 0 } else { bytes }, (bytes, value)))
+            let sent_bytes = if holder == node { 0 } else { bytes };
+            world.totals.bytes_between_nodes += sent_bytes;
+            Some((sent_bytes, (bytes, value)))
         };
         self.copy_intra_site(
             (node, holder, self.now + INTRA_SITE_STALL),

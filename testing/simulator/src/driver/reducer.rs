@@ -10,8 +10,7 @@ use gridspan_reduce::reducer::{Effect, Event};
 use gridspan_scheduler::replica::{self, Restock, Restocked, Stock};
 use gridspan_site::gateway::UploadFault;
 
-use super::{COMBINE_RATE, WRITE_RATE};
-use crate::{job::Partial, process::Incarnation, world::World};
+use crate::{hardware::Pass, job::Partial, process::Incarnation, world::World};
 
 impl World {
     pub(super) fn collect(&mut self, incarnation: Incarnation, collection: Collection) {
@@ -93,6 +92,7 @@ impl World {
             .get(&job)
             .ok_or("the job has no folder")?
             .file_extent(id, &value);
+        self.totals.partial_bytes_written += extent.bytes;
         let now = self.now;
         self.disk(incarnation).partials.insert((job, id), (now, value));
         Ok(extent)
@@ -208,7 +208,7 @@ impl World {
         let bytes = found.iter().flatten().map(|(extent, _)| extent.bytes).sum();
         let parts = parts.into_iter().zip(found).map(|(id, found)| (id, found.map(|f| f.1)));
         (
-            self.topology.host_rate(COMBINE_RATE).time_for(bytes),
+            self.charge_pass(incarnation, Pass::Add, bytes),
             job.combine_without(target.unwrap_or(job.tree().root()), parts.collect(), left_out),
         )
     }
@@ -229,7 +229,7 @@ impl World {
             Ok(result) => {
                 let blob = self.replica(incarnation).jobs[&job].blob(&result);
                 let inputs = result.inputs;
-                let time = time.max(self.topology.host_rate(WRITE_RATE).time_for(blob.bytes));
+                let time = time.max(self.charge_result(incarnation, blob.bytes));
                 let values = result.values.clone();
                 self.write_blob(incarnation, blob, result, time, move |world, outcome| {
                     if outcome.is_ok() {

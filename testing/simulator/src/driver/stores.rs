@@ -119,6 +119,17 @@ impl World {
         Incarnation { store: stores.number_of(peer).map(session), ..replica }
     }
 
+    /// The store hosts that keep the job's tiles, or else the log host.
+    pub(super) fn hosts_with_tiles(
+        &mut self,
+        replica: Incarnation,
+        job: JobId,
+    ) -> Vec<Incarnation> {
+        let holders = self.stores(replica).placement.tiles_by_host(job).into_keys();
+        let hosts = Vec::from_iter(holders.map(|peer| self.on_host(replica, peer)));
+        if hosts.is_empty() { vec![replica] } else { hosts }
+    }
+
     /// The host to which a gateway sends a partial.
     pub(super) fn host_for_partial(
         &mut self,

@@ -13,8 +13,7 @@ use gridspan_nemesis::Phase;
 use gridspan_protocol::message::CombineFault;
 use gridspan_reduce::reducer::{Event, TileFault, TileOrder, Wanted};
 
-use super::{COMBINE_RATE, WRITE_RATE};
-use crate::{job::Partial, net::StreamId, process::Incarnation, world::World};
+use crate::{hardware::Pass, job::Partial, net::StreamId, process::Incarnation, world::World};
 
 /// The slices and tiles of one job on one replica. They do not outlive its process.
 #[derive(Default)]
@@ -136,10 +135,12 @@ impl World {
                 match wanted {
                     Wanted::Slice(slice) => {
                         world.totals.slices.add(bytes);
+                        world.totals.partial_bytes_written += bytes;
                         world.tiles(replica, job).slices.insert(slice, parts.remove(0).1);
                     }
                     Wanted::Tile(tile, name) => {
                         world.totals.tiles.add(bytes);
+                        world.charge_result(replica, bytes);
                         world.tiles(replica, job).tiles.insert(tile, (name, parts));
                     }
                 }
@@ -179,8 +180,8 @@ impl World {
         };
         let parts: Result<Parts, _> = from.into_iter().map(read).collect();
         let tile_bytes = self.layout(replica, job).tile_bytes();
-        let reading = self.topology.host_rate(COMBINE_RATE).time_for(read_bytes);
-        let writing = self.topology.host_rate(WRITE_RATE).time_for(tile_bytes);
+        let reading = self.charge_pass(replica, Pass::Add, read_bytes);
+        let writing = self.charge_result(replica, tile_bytes);
         self.after_disk(replica, reading.max(writing), tile_bytes, move |world| {
             let outcome = parts.and_then(|parts| {
                 world.has_room(replica).map_err(TileFault::Disk)?;
@@ -225,7 +226,12 @@ impl World {
         let result = result.expect("the tiles hold no chunk twice");
         let blob = simulated.blob(&result);
         self.count_note("a result was sealed from tiles");
-        self.write_blob(replica, blob, result, Duration::ZERO, move |world, outcome| {
+        let hosts = self.hosts_with_tiles(replica, job);
+        let share_bytes = blob.bytes / hosts.len() as u64;
+        let seal =
+            |host| self.charge_pass(host, Pass::Copy, share_bytes).max(self.charge_disk(host, 0));
+        let sealing = hosts.into_iter().map(seal).max().unwrap_or_default();
+        self.write_blob(replica, blob, result, sealing, move |world, outcome| {
             let outcome = outcome.map(|()| (blob, inputs)).map_err(CombineFault::Disk);
             world.tell_reducer(replica, Event::Finished { job, outcome });
         });
