@@ -64,6 +64,7 @@ pub struct Holding {
 pub struct HeldPartial {
     pub id: PartialId,
     pub digest: PartialDigest,
+    pub bytes: u64,
     /// Those in which it has written a cell.
     pub tiles: TileSet,
     pub inputs: InputDigest,

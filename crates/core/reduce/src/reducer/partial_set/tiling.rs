@@ -176,6 +176,7 @@ impl PartialSet {
         Vec::from_iter(self.partials.values().map(|(id, extent)| HeldPartial {
             id: *id,
             digest: extent.digest,
+            bytes: extent.bytes,
             tiles: extent.tiles.clone(),
             inputs: extent.inputs,
             is_copy: self.copies.contains(id),

@@ -407,6 +407,7 @@ mod tests {
             own.push(HeldPartial {
                 id: PartialId::leaf(chunk),
                 digest: PartialDigest(chunk + 1),
+                bytes: BLOCK_BYTES,
                 tiles: touched.map(|tile| tile as Tile).collect(),
                 inputs: InputDigest::default(),
                 is_copy: false,
