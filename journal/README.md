@@ -64,6 +64,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [The night on separate machines](the-night-on-separate-machines.md)
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 - [The second table at full size](the-second-table-at-full-size.md)
+- [The third table at full size](the-third-table-at-full-size.md)
+- [An honest limit](an-honest-limit.md)
 
 ## Large results
 
