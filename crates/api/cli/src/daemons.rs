@@ -84,6 +84,9 @@ pub struct NodeArguments {
     /// Leave so long before that time
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     leave_early: Duration,
+    /// After SIGTERM, stay at most so long to finish chunks and hand them over, or for Slurm's GraceTime
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "20s")]
+    grace: Duration,
     #[command(flatten)]
     overrides: NodeOverrides,
 }
@@ -150,6 +153,7 @@ impl Command {
                 kernel_env,
                 time_limit,
                 leave_early,
+                grace,
                 overrides,
             }) => {
                 let mut home = folders.load(Role::Node)?;
@@ -167,6 +171,7 @@ impl Command {
                     kernel_environment: kernel_env,
                     time_limit,
                     leave_early,
+                    grace,
                 };
                 node::main(home, options)
             }

@@ -4,12 +4,14 @@ use std::{env, process::Stdio, time::Duration};
 
 use tokio::{
     process::Command,
-    signal::unix::{SignalKind, signal},
     sync::watch,
     time::{Instant, sleep, timeout},
 };
 
-use super::Context;
+use super::{
+    Context, Options,
+    notice::{self, Notice},
+};
 
 /// A chunk that was dispatched just before its site was drained arrives within this time.
 const DRAINED_PATIENCE: Duration = Duration::from_secs(2);
@@ -22,45 +24,50 @@ const SLURM_PATIENCE: Duration = Duration::from_secs(10);
 /// A node that has been given notice is not told for how long. It promises its leader only this.
 const ANY_MOMENT: Duration = Duration::from_millis(1);
 
-/// What a node knows of the end of its allocation.
-pub struct End {
-    /// The time at which it is to leave, if there is one.
-    at: watch::Receiver<Option<Instant>>,
-    /// SIGUSR1 has said that it will soon be stopped.
-    has_notice: watch::Receiver<bool>,
-}
+/// A node leaves so long before Slurm's grace time ends, to remove its key and its files.
+const TIDYING_TIME: Duration = Duration::from_secs(5);
 
-pub async fn follow(limit: Option<Duration>, early: Duration) -> End {
-    let mut notices = signal(SignalKind::user_defined1()).expect("any process may catch SIGUSR1");
-    let (sender, has_notice) = watch::channel(false);
-    tokio::spawn(async move {
-        notices.recv().await;
-        tracing::info!(
-            "has been given notice, so it takes no more work and hands over its partials"
-        );
-        sender.send_replace(true);
-    });
-    End { at: follow_limit(limit, early).await, has_notice }
-}
+/// When the node is to leave at the latest, if there is such a time.
+pub type End = watch::Receiver<Option<Instant>>;
 
-/// `limit` is the operator's. Otherwise Slurm is asked, and asked again since limits can change.
-/// The node leaves `early` before either.
-async fn follow_limit(
-    limit: Option<Duration>,
-    early: Duration,
-) -> watch::Receiver<Option<Instant>> {
-    let end_after = move |left: Duration| Instant::now().checked_add(left.saturating_sub(early));
-    let Some(job) = env::var("SLURM_JOB_ID").ok().filter(|_| limit.is_none()) else {
-        return watch::channel(limit.and_then(end_after)).1;
+/// The time limit is the operator's. Otherwise Slurm is asked, and asked again since limits can
+/// change. A node that is stopped leaves when its grace is over.
+pub async fn follow(options: &Options, mut notice: watch::Receiver<Notice>) -> End {
+    let Options { time_limit, leave_early, grace, .. } = *options;
+    let end_after =
+        move |left: Duration| Instant::now().checked_add(left.saturating_sub(leave_early));
+    let job = env::var("SLURM_JOB_ID").ok();
+    let limited_job = job.clone().filter(|_| time_limit.is_none());
+    let left = match &limited_job {
+        Some(job) => ask_slurm(job, "all").await.flatten(),
+        None => time_limit,
     };
-    let (sender, end) = watch::channel(ask_slurm(&job).await.flatten().and_then(end_after));
+    let (sender, end) = watch::channel(left.and_then(end_after));
     tokio::spawn(async move {
-        loop {
-            let left = sender.borrow().map_or(Duration::MAX, |end| end - Instant::now());
-            sleep((left / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
-            if let Some(left) = ask_slurm(&job).await {
-                sender.send_replace(left.and_then(end_after));
+        let follow_limit = async {
+            while let Some(job) = &limited_job {
+                let left = sender.borrow().map_or(Duration::MAX, |end| end - Instant::now());
+                sleep((left / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+                if let Some(left) = ask_slurm(job, "all").await {
+                    sender.send_replace(left.and_then(end_after));
+                }
             }
+            std::future::pending().await
+        };
+        tokio::select! {
+            () = follow_limit => {}
+            _ = notice.wait_for(|&level| level == Notice::Stopping) => {}
+        }
+        let (stopped_at, limit) = (Instant::now(), *sender.borrow());
+        let allow =
+            |time| sender.send_replace(limit.into_iter().chain(stopped_at.checked_add(time)).min());
+        allow(grace);
+        // A job that is being preempted runs on until its grace time is over. A cancelled one does not.
+        if let Some(job) = job
+            && let Some(Some(left)) = ask_slurm(&job, "running").await
+        {
+            tracing::info!(?left, "Slurm gives it time to finish its chunks");
+            allow(grace.max(left.saturating_sub(TIDYING_TIME)));
         }
     });
     end
@@ -86,15 +93,19 @@ pub fn reason_to_leave(context: &Context, idle: Duration) -> Option<&'static str
 }
 
 pub fn time_left(end: &End) -> Option<Duration> {
-    let left = end.at.borrow().map(|end| end - Instant::now());
-    left.into_iter().chain(end.has_notice.borrow().then_some(ANY_MOMENT)).min()
+    end.borrow().map(|end| end - Instant::now())
 }
 
-/// `None` without an answer, and `Some(None)` for an allocation with no limit.
-async fn ask_slurm(job: &str) -> Option<Option<Duration>> {
+/// The time on which the node's leader may count.
+pub fn promised_time(context: &Context, end: &End) -> Option<Duration> {
+    time_left(end).into_iter().chain(notice::is_given(context).then_some(ANY_MOMENT)).min()
+}
+
+/// `None` without an answer for a job in these `states`, and `Some(None)` for an allocation with no limit.
+async fn ask_slurm(job: &str, states: &str) -> Option<Option<Duration>> {
     let mut squeue = Command::new("squeue");
     squeue
-        .args(["--noheader", "--format=%A %L", "--jobs", job])
+        .args(["--noheader", "--format=%A %L", "--states", states, "--jobs", job])
         .stdin(Stdio::null())
         .kill_on_drop(true);
     let output = timeout(SLURM_PATIENCE, squeue.output()).await.ok().and_then(Result::ok);

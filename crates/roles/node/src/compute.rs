@@ -28,7 +28,7 @@ use super::{
     input::Input,
     job::{LatestRunner, NodeJob},
     meter::Run,
-    node_set, tiles,
+    node_set, notice, tiles,
     unpacked::Unpacked,
     warm,
 };
@@ -46,6 +46,9 @@ pub async fn compute(
         return std::future::pending().await;
     }
     let mut input = job.inputs.take(chunk).ok_or(ChunkFault::Input)?;
+    if notice::is_given(&context) {
+        return Err(ChunkFault::Interrupted);
+    }
     let label = std::mem::take(&mut input.label);
     let (printed, variables) = (Printed::default(), label.variables(&job.work));
     let mut metered = meter(&context, &job);
@@ -93,6 +96,7 @@ async fn run(
         None => runner.run(&task, streams[0], streams[1]).await,
     };
     let ran = runner.accept(&task, (&job.work.output, output.file()), ran).await;
+    notice::require_undisturbed(context, &task, &ran).await?;
     let (output, bytes) = measure(job, output).await?;
     let harvest = runner.take_harvest(&task);
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
@@ -235,6 +239,7 @@ async fn assist(
     let output = new_output(job).await?;
     let mut link = context.node_sets.wait_for(node_set.attempt).await;
     let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
+    notice::require_undisturbed(context, &task, &ran).await?;
     let (output, bytes) = measure(job, output).await?;
     let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
     require_intact_boxes(context, job, task).await?;

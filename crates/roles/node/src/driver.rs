@@ -3,7 +3,12 @@
 //! It runs on the control thread, and hands all that touches a job to the work thread, which begins
 //! its tasks in the order in which they were handed over.
 
-use std::{collections::HashMap, io, sync::Arc};
+use std::{
+    collections::HashMap,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::FutureExt;
 use gridspan_gang::rank_launcher;
@@ -17,8 +22,12 @@ use gridspan_site::worker::{Effect, Event, TICK, Worker};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    Context, allocation, combine, compute, job::NodeJob, load, prepare, session::SessionEvent,
+    Context, allocation, combine, compute, job::NodeJob, load, notice::Notice, prepare,
+    session::SessionEvent,
 };
+
+/// A node that is stopping waits so long for a leader to take its work. A change of leader takes less.
+const LEADER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The task that owns the node's state machine.
 pub struct Driver {
@@ -55,27 +64,47 @@ impl Driver {
         }
     }
 
-    /// Returns when the node's allocation ends, or is to be given back.
+    /// Returns when the node's allocation ends or is to be given back, or when it has been stopped and
+    /// has handed over its work.
     pub async fn run(mut self, mut events: mpsc::Receiver<SessionEvent>, end: allocation::End) {
         let mut ticks = ticks(TICK);
-        let mut last_busy = std::time::Instant::now();
-        self.handle(Event::TimeLeft(allocation::time_left(&end)));
+        let mut last_busy = Instant::now();
+        let mut last_led = Instant::now();
+        let mut notice = self.context.notice.clone();
+        self.handle(Event::TimeLeft(allocation::promised_time(&self.context, &end)));
         while allocation::time_left(&end).is_none_or(|left| !left.is_zero()) {
             tokio::select! {
                 Some(event) = self.tasks.next() => self.handle(event),
                 Some(events) = events.recv() => self.hear(events),
+                Ok(()) = notice.changed() => self.tick(&end),
                 _ = ticks.tick() => {
-                    self.handle(Event::TimeLeft(allocation::time_left(&end)));
-                    self.handle(Event::Tick);
+                    self.tick(&end);
                     if self.worker.is_idle() && let Some(why) = allocation::reason_to_leave(&self.context, last_busy.elapsed()) {
                         return tracing::info!("gives its allocation back, since {why}");
                     }
                 }
             }
             if !self.worker.is_idle() {
-                last_busy = std::time::Instant::now();
+                last_busy = Instant::now();
+            }
+            if self.worker.leader().is_some() {
+                last_led = Instant::now();
+            }
+            if *notice.borrow() == Notice::Stopping && !self.has_work_to_hand_over(last_led) {
+                return;
             }
         }
+    }
+
+    fn tick(&mut self, end: &allocation::End) {
+        self.handle(Event::TimeLeft(allocation::promised_time(&self.context, end)));
+        self.handle(Event::Tick);
+    }
+
+    /// A node with ranks does not stay. The signal may have made them stop early, and their job must
+    /// restart in any case.
+    fn has_work_to_hand_over(&self, last_led: Instant) -> bool {
+        !self.worker.is_idle() && !self.worker.has_ranks() && last_led.elapsed() < LEADER_PATIENCE
     }
 
     fn hear(&mut self, events: SessionEvent) {

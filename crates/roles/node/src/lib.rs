@@ -20,6 +20,7 @@ mod load;
 mod memory;
 mod meter;
 mod node_set;
+mod notice;
 mod parts;
 mod prepare;
 mod process;
@@ -43,6 +44,7 @@ mod warm;
 mod writable;
 
 use std::{
+    cell::Cell,
     collections::HashMap,
     io,
     path::PathBuf,
@@ -103,6 +105,8 @@ pub struct Options {
     pub time_limit: Option<Duration>,
     /// How long before that the node leaves.
     pub leave_early: Duration,
+    /// The longest that it stays after `SIGTERM`, unless Slurm gives it more.
+    pub grace: Duration,
 }
 
 /// What all of a node's tasks share.
@@ -121,6 +125,7 @@ pub struct Context {
     /// Set when its disk is full, so that it is given no work.
     pub is_cordoned: watch::Sender<bool>,
     pub folder_readers: Readers,
+    notice: watch::Receiver<notice::Notice>,
     file_lister: FileLister,
     /// As they were when the node started.
     exports: Exports,
@@ -152,15 +157,18 @@ pub struct Context {
 }
 
 /// `started_lister` is set once the node has started, for [`leave::withdraw_empty`] once it has stopped.
+/// From when it `takes_work`, it leaves by itself after `SIGTERM`.
 async fn run(
     home: Home,
     options: Options,
     started_lister: &mut Option<FileLister>,
+    takes_work: &Cell<bool>,
 ) -> anyhow::Result<()> {
     Cache::check_formats(&home.config.cache_disks(Role::Node), &options.host_data)?;
     // This comes before any child is started, since the cgroup must hold no other process.
     let cgroups = Cgroups::claim().map_err(|why| why.to_string());
-    let end = allocation::follow(options.time_limit, options.leave_early).await;
+    let notice = notice::listen();
+    let end = allocation::follow(&options, notice.clone()).await;
     let scratch = scratch::wipe(&options.data)?;
     // Each slot takes about ten descriptors.
     scratch::allow_many_files()?;
@@ -223,6 +231,7 @@ async fn run(
         is_cordoned: watch::Sender::new(false),
         exports: file_lister.exports().await?,
         file_lister,
+        notice,
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
@@ -250,6 +259,7 @@ async fn run(
         let events = session::keep_all(&context);
         Driver::new(context).run(events, end).await
     };
+    takes_work.set(true);
     control.runtime.spawn(drive).await?;
     tracing::info!("leaving");
     Ok(())

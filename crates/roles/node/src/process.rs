@@ -1,6 +1,8 @@
 //! The node's process.
 
-use gridspan_daemon::process::{keep_freed_memory, one_thread, until_stopped};
+use std::cell::Cell;
+
+use gridspan_daemon::process::{keep_freed_memory, one_thread, until_stopped_unless};
 use gridspan_inputs::file_lister::FileLister;
 use gridspan_transport::Home;
 
@@ -15,7 +17,9 @@ pub fn main(home: Home, options: Options) -> anyhow::Result<()> {
     let mut file_lister = None;
     let mut runtime = one_thread();
     runtime.max_blocking_threads(crate::blocking_threads(&home.config.node));
-    until_stopped(runtime, crate::run(home.clone(), options, &mut file_lister))?;
+    let takes_work = Cell::new(false);
+    let node = crate::run(home.clone(), options, &mut file_lister, &takes_work);
+    until_stopped_unless(runtime, node, || takes_work.get())?;
     file_lister.map_or(Ok(()), |file_lister| withdraw(&home, file_lister))
 }
 

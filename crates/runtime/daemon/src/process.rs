@@ -71,16 +71,26 @@ pub async fn until_replaced(
 /// Runs a daemon until a signal comes. That drops every task, and with them the sessions and the
 /// kernels that they own.
 pub fn until_stopped(
+    builder: Builder,
+    daemon: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    until_stopped_unless(builder, daemon, || false)
+}
+
+/// The same, but `SIGTERM` is left to the daemon while it `ends_by_itself`.
+pub fn until_stopped_unless(
     mut builder: Builder,
     daemon: impl Future<Output = anyhow::Result<()>>,
+    ends_by_itself: impl Fn() -> bool,
 ) -> anyhow::Result<()> {
     let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(async {
         tokio::spawn(crate::activity::record());
         let mut terminate = signal(SignalKind::terminate())?;
+        let terminated = async { while terminate.recv().await.is_some() && ends_by_itself() {} };
         tokio::select! {
             outcome = daemon => return outcome,
-            _ = terminate.recv() => {}
+            () = terminated => {}
             _ = tokio::signal::ctrl_c() => {}
         }
         tracing::info!("leaving");

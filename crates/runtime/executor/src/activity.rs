@@ -1,12 +1,12 @@
-//! Ends a kernel that a signal keeps stopped.
+//! Watches a running kernel: whether it is kept stopped, or has been signalled from outside.
 
 use std::{
     io,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
-use crate::{Error, sandbox::Sandbox};
+use crate::{Error, Runner, Task, sandbox::Sandbox};
 
 /// A kernel is first looked at after this time, so short chunks cost nothing.
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -24,9 +24,36 @@ pub(crate) struct Activity {
     extra_looks: AtomicU32,
 }
 
+/// What has been seen of one attempt's kernel.
+#[derive(Default)]
+pub struct Observed {
+    pub(crate) was_signalled: AtomicBool,
+}
+
+impl Observed {
+    /// Whether a signal to all of its node's processes may have made it stop early.
+    pub fn was_signalled(&self) -> bool {
+        self.was_signalled.load(Relaxed)
+    }
+}
+
+impl Runner {
+    /// Runs the `chunk`, and notes in the `task` what is seen of it.
+    pub(crate) async fn observe<T>(
+        &self,
+        task: &Task,
+        sandbox: &Sandbox,
+        chunk: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let outcome = self.activity.during(sandbox, chunk).await;
+        task.observed.was_signalled.store(sandbox.was_signalled(self.setup.takes_usr1()), Relaxed);
+        outcome
+    }
+}
+
 impl Activity {
     /// Watches the sandbox's programs until the `chunk` ends, or has long been stopped.
-    pub(crate) async fn during<T>(
+    async fn during<T>(
         &self,
         sandbox: &Sandbox,
         chunk: impl Future<Output = Result<T, Error>>,

@@ -54,6 +54,7 @@ impl Setup {
         let folder = &*sandbox.home();
         let mut command = Command::new(program, folder);
         command.arguments.extend(arguments);
+        command.takes_usr1 = self.takes_usr1();
         command.envs(env::var_os("PATH").map(|path| ("PATH", path)));
         let is_in_image = self.kernel.software == Some(software::Software::Image);
         let temporary = if is_in_image { folder.to_owned() } else { sandbox.temporary() };
@@ -80,6 +81,10 @@ impl Setup {
             command.program = command.arguments[0].clone();
         }
         Ok(command)
+    }
+
+    pub(crate) fn takes_usr1(&self) -> bool {
+        self.kernel.checkpointing.is_some_and(|asked| asked.signal == libc::SIGUSR1)
     }
 
     /// `command` has the node's own `PATH`.

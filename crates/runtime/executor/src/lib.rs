@@ -44,6 +44,7 @@ use self::{
     sandbox::{Command, Excess, Policy, Sandbox, Sightings, SpawnError},
 };
 pub use self::{
+    activity::Observed,
     compiled::CompiledCode,
     disk::is_disk_full,
     long_lived::IdleKernels,
@@ -256,7 +257,7 @@ impl Runner {
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         process.printed = task.printed.clone();
         let stderr = process.run_to_end(&sandbox, self.setup.kernel.timeout);
-        let stderr = self.activity.during(&sandbox, stderr).await;
+        let stderr = self.observe(&task, &sandbox, stderr).await;
         drop(lap);
         if let Some(seen) = self.sightings(&sandbox, &mut compiled).await {
             *task.sightings.lock().unwrap() = seen;

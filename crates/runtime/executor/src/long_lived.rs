@@ -139,7 +139,7 @@ impl Runner {
         let unproved = kernel.unproved.as_ref();
         let done = kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout);
         let done = tokio::select! {
-            done = self.activity.during(&kernel.sandbox, task.stopwatch.time(done)) => done,
+            done = self.observe(task, &kernel.sandbox, task.stopwatch.time(done)) => done,
             () = close_if_ordinary(unproved, &kernel.sandbox, files[1], &mut kernel.is_closed) => {
                 unreachable!("it never ends")
             }

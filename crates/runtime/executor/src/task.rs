@@ -14,7 +14,7 @@ use std::{
 use gridspan_model::job::{Crop, Region};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::{Harvest, Printed, Stopwatch, sandbox::Sightings};
+use crate::{Harvest, Observed, Printed, Stopwatch, sandbox::Sightings};
 
 /// One chunk's part of a kernel's setup.
 #[derive(Clone, Default)]
@@ -27,6 +27,7 @@ pub struct Task {
     /// Filled in when its kernel has finished it, or has failed, if it is traced.
     pub sightings: Arc<Mutex<Sightings>>,
     pub standing: Standing,
+    pub observed: Arc<Observed>,
     /// Its long-lived kernel has printed text, and has not yet written any output.
     pub(crate) has_only_printed: Arc<AtomicBool>,
     /// What its kernel has left in its working folder.

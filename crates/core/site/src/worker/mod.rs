@@ -146,6 +146,10 @@ impl Worker {
         self.queue.is_empty() && self.gang.is_none() && self.jobs.values().all(holds_nothing)
     }
 
+    pub fn has_ranks(&self) -> bool {
+        self.gang.is_some()
+    }
+
     pub fn leader(&self) -> Option<Peer> {
         self.leader
     }

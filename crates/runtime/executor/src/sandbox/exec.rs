@@ -47,6 +47,7 @@ struct ExecPlan<'a> {
     processors: Option<CpuSet>,
     umask: Option<u32>,
     stack_bytes: Option<u64>,
+    ignores_usr1: bool,
     outer_id: [u8; 16],
     errno: c_int,
 }
@@ -93,6 +94,7 @@ impl Launcher {
             processors: processor_set(&command.processors),
             umask: command.umask,
             stack_bytes: command.stack_bytes,
+            ignores_usr1: super::broadcast_signals::programs_ignore_usr1() && !command.takes_usr1,
             outer_id: [0; 16],
             errno: 0,
         };
@@ -155,6 +157,9 @@ impl ExecPlan<'_> {
                     .is_none_or(|it| libc::syscall(libc::SYS_landlock_restrict_self, it, 0) == 0)
                 && self.descriptors.iter().all(|(to, it)| libc::dup2(it.as_raw_fd(), *to) >= 0);
             if is_ready {
+                if self.ignores_usr1 {
+                    libc::signal(libc::SIGUSR1, libc::SIG_IGN);
+                }
                 libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut());
                 let (arguments, environment) = (self.arguments.as_ptr(), self.environment.as_ptr());
                 libc::execvpe(self.program.as_ptr(), arguments, environment);

@@ -44,6 +44,8 @@ pub struct Command {
     /// Its limit on the stack is raised to this, as far as the hard limit allows.
     #[serde(default)]
     pub stack_bytes: Option<u64>,
+    /// It does not begin with `SIGUSR1` ignored even if other programs do, since a shell could not trap it.
+    pub takes_usr1: bool,
 }
 
 impl Command {

@@ -47,6 +47,8 @@ pub(super) struct Status {
     pub(super) group: i32,
     /// A bit for each signal that has a handler.
     caught: u64,
+    /// A bit for each that has been sent to it, and is blocked.
+    pub(super) pending: u64,
 }
 
 /// The signals that a program's processes have sent. Any other has come from Linux, as for want of
@@ -69,6 +71,7 @@ impl Status {
                 id: last_word(&text, "NStgid:")?.parse().ok()?,
                 group: last_word(&text, "NSpgid:")?.parse().ok()?,
                 caught: u64::from_str_radix(last_word(&text, "SigCgt:")?, 16).ok()?,
+                pending: u64::from_str_radix(last_word(&text, "ShdPnd:")?, 16).ok()?,
             })
         };
         parse().ok_or(io::ErrorKind::NotFound.into())

@@ -476,6 +476,8 @@ struct Notes {
     has_interrupting_handler: bool,
     /// The other signals that have such a handler, and those that have been sent to a handler.
     interrupting: u64,
+    /// The signals for which some program has set a handler.
+    handled: u64,
     caught: u64,
     oversight: Option<String>,
     is_disturbed: bool,
@@ -667,6 +669,10 @@ impl Trace {
         let notes = self.notes();
         (notes.has_signals || notes.timers.may_interrupt()) && notes.has_interrupting_handler
             || notes.interrupting & notes.caught != 0
+    }
+
+    pub(super) fn has_had_handler(&self, signal: c_int) -> bool {
+        self.notes().handled & bit_of(signal) != 0
     }
 
     /// A program is sending this signal to a process that has a handler for it.
@@ -870,6 +876,7 @@ impl Trace {
         if handler <= libc::SIG_IGN as u64 {
             return;
         }
+        self.notes().handled |= bit_of(signal as c_int);
         if signal as c_int != libc::SIGCHLD && !is_own_signal(signal as c_int) {
             self.notes().interrupting |=
                 if flags == restarting { 0 } else { bit_of(signal as c_int) };

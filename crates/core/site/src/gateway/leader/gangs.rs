@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, iter};
 
+use gridspan_catalog::tuning::ANSWER_TIME;
 use gridspan_model::{Capacity, JobId, NodeId, mpi::Mpi};
 
 use super::Leader;
@@ -28,7 +29,10 @@ impl Leader {
         free.retain(|node| {
             work.in_place.iter().all(|terms| !terms.blind.hosts.contains(&node.hello.host))
         });
-        free.sort_by_key(|node| (node.tasks().count(), Reverse(node.hello.resources.slots(needs))));
+        free.sort_by_key(|node| {
+            let has_notice = node.leaves_at.is_some_and(|end| end - site.now < ANSWER_TIME);
+            (has_notice, node.tasks().count(), Reverse(node.hello.resources.slots(needs)))
+        });
         let each_slot = free.into_iter().flat_map(|node| {
             iter::repeat_n(node.hello.node, node.hello.resources.slots(needs) as usize)
         });
