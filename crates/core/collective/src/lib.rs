@@ -2,5 +2,6 @@
 
 pub mod broadcast;
 pub mod demand;
+pub mod descent;
 pub mod exchange;
 pub mod reduce;

@@ -9,19 +9,18 @@ mod typed;
 use std::{ffi::c_int, ops::Range};
 
 use bytes::Bytes;
+use gridspan_collective::descent::Descent;
 
 use self::streams::Streams;
 use crate::{buffer::MAX_MESSAGE_BYTES, call::Claim, communicator::Communicator, vendor::*};
 
 pub const LEADER: usize = 0;
-/// Children of a rank on the way down. Four leave a quarter of a site's 10 Gb/s, which is more
-/// than the wide area brings, and reach a thousand ranks in five steps.
-const FAN_OUT: usize = 4;
 
 /// This rank's messages to and from a communicator's other ranks at its site.
 #[derive(Clone, Copy)]
 pub struct IntraSite<'a> {
     communicator: &'a Communicator,
+    /// It is even. The next is for the blocks of an all-to-all.
     tag: c_int,
     streams: Option<Streams<'a>>,
     pub me: usize,
@@ -32,7 +31,7 @@ impl<'a> IntraSite<'a> {
     pub fn new(communicator: &'a Communicator) -> Self {
         Self {
             communicator,
-            tag: (communicator.id().0 % communicator.process.tag_bound as u64) as c_int,
+            tag: (communicator.id().0 % (communicator.process.tag_bound as u64 / 2)) as c_int * 2,
             streams: None,
             me: communicator.position().index,
             size: communicator.site_communicator().ranks.len(),
@@ -91,16 +90,42 @@ impl<'a> IntraSite<'a> {
     }
 
     /// Starts a message from the leader on its way to all, or passes one on.
-    pub fn pass_down(&self, bytes: Bytes) -> Sending<'a> {
-        let children = (self.me * FAN_OUT + 1..self.size).take(FAN_OUT);
-        self.start(children, bytes)
+    pub fn pass_down(&self, descent: Descent, bytes: Bytes) -> Sending<'a> {
+        self.start(descent.children(self.me, self.size), bytes)
     }
 
     /// The next message from the leader to all, once it has been passed on.
-    pub fn receive_down(&self) -> Bytes {
-        let bytes = Bytes::from(self.receive((self.me - 1) / FAN_OUT));
-        self.pass_down(bytes.clone()).finish();
+    pub fn receive_down(&self, descent: Descent) -> Bytes {
+        let bytes = Bytes::from(self.receive(descent.parent(self.me)));
+        self.pass_down(descent, bytes.clone()).finish();
         bytes
+    }
+
+    /// Starts the vendor's messages for all these blocks, runs `meanwhile`, and waits for them.
+    pub fn swap_blocks<'b>(
+        &self,
+        outgoing: impl Iterator<Item = (usize, &'b [u8])>,
+        incoming: impl Iterator<Item = (usize, &'b mut [u8])>,
+        meanwhile: impl FnOnce(),
+    ) {
+        let apart = Self { tag: self.tag + 1, ..*self };
+        let site = self.communicator.process.site;
+        let mut requests = Vec::new();
+        for (from, room) in incoming {
+            let from = self.in_site(from);
+            // SAFETY: the room is borrowed until the wait below, and a batch's length fits.
+            requests.extend(room.chunks_mut(MAX_MESSAGE_BYTES).map(|batch| unsafe {
+                let (start, bytes) = (batch.as_mut_ptr(), batch.len() as c_int);
+                output(|request| PMPI_Irecv(start, bytes, MPI.byte, from, apart.tag, site, request))
+            }));
+        }
+        for (to, block) in outgoing {
+            // SAFETY: the block is borrowed until the wait below.
+            let start = |batch| unsafe { apart.start_batch(to, batch) };
+            requests.extend(block.chunks(MAX_MESSAGE_BYTES).map(start));
+        }
+        meanwhile();
+        Sending { _bytes: Bytes::new(), requests, untaken: Vec::new() }.finish();
     }
 
     /// Sends `outgoing` to the leader while it takes messages from it, each of `most_bytes` at most,

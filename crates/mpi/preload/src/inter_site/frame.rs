@@ -74,13 +74,15 @@ pub enum Topic {
     Local,
     /// Nothing: a long one of those has been received.
     LocalTaken,
+    /// The next bytes of a block that goes straight from rank to rank.
+    Block,
 }
 
 /// Says which call a frame belongs to, which site sent it, and what its body is.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Header {
     pub claim: Claim,
-    /// The sender's site, or on [`Lane::Local`] its index there.
+    /// The sender's site, or on [`Lane::Local`] its index there. For a [`Topic::Block`], its rank.
     pub site_index: usize,
     pub topic: Topic,
 }

@@ -17,7 +17,7 @@ pub struct Mailbox {
     calls: HashMap<CallId, CallState>,
     /// For each communicator, the numbers of its calls that have returned here.
     returned: HashMap<CommunicatorId, ChunkSet>,
-    /// From ranks of this site. Every one of them is taken.
+    /// From ranks of this site, and blocks from any rank. Every one of them is taken.
     local: HashMap<CallId, VecDeque<Frame>>,
 }
 
@@ -36,7 +36,7 @@ impl Mailbox {
 
     pub fn deliver(&mut self, frame: Frame) {
         let Header { claim, topic, .. } = frame.header;
-        if matches!(topic, Topic::Local | Topic::LocalTaken) {
+        if matches!(topic, Topic::Local | Topic::LocalTaken | Topic::Block) {
             return self.local.entry(claim.call).or_default().push_back(frame);
         }
         let returned = self.has_returned(claim.call);

@@ -19,8 +19,6 @@ pub use self::{
 use crate::{
     call::{CallId, Claim},
     communicator::Communicator,
-    requests::background,
-    vendor,
 };
 
 /// How many calls a site that only sends may be ahead. Enough for a run of small broadcasts to
@@ -104,15 +102,8 @@ impl<'a> InterSite<'a> {
         self.wait(call, |mailbox| mailbox.all_entered(call).then_some(()));
     }
 
-    fn wait<T>(&self, call: CallId, mut find: impl FnMut(&mut Mailbox) -> Option<T>) -> T {
-        let start = Instant::now();
-        loop {
-            let timeout = if background::is_this_thread() { Duration::MAX } else { nap(start) };
-            match self.transport().inbox.watch(call, timeout, &mut find) {
-                Some(found) => return found,
-                None => vendor::progress(self.communicator.process),
-            }
-        }
+    fn wait<T>(&self, call: CallId, find: impl FnMut(&mut Mailbox) -> Option<T>) -> T {
+        self.transport().wait(self.communicator.process, call, find)
     }
 
     fn checked(&self, frame: Frame) -> Frame {

@@ -11,7 +11,7 @@ use std::{
     os::unix::net::UnixStream,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -26,10 +26,13 @@ use super::{
     direct::{self, DirectListener},
     frame::{Frame, Header, Lane},
     mailbox::Mailbox,
+    nap,
 };
 use crate::{
     call::{CallId, Claim},
-    process,
+    process::{self, Process},
+    requests::background,
+    vendor,
 };
 
 type Message = (Header, Bytes);
@@ -69,6 +72,23 @@ impl Transport {
         let outbox = outboxes.entry((to, lane)).or_insert_with(|| self.connect(to, lane));
         // If that rank has gone, the job is about to be halted.
         let _ = outbox.send((header, body));
+    }
+
+    /// The first thing that `find` finds in the mailbox for `call`. MPI progresses meanwhile.
+    pub fn wait<T>(
+        &self,
+        process: &Process,
+        call: CallId,
+        mut find: impl FnMut(&mut Mailbox) -> Option<T>,
+    ) -> T {
+        let start = Instant::now();
+        loop {
+            let timeout = if background::is_this_thread() { Duration::MAX } else { nap(start) };
+            match self.inbox.watch(call, timeout, &mut find) {
+                Some(found) => return found,
+                None => vendor::progress(process),
+            }
+        }
     }
 
     fn connect(&self, to: Rank, lane: Lane) -> UnboundedSender<Message> {

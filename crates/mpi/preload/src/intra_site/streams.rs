@@ -55,7 +55,7 @@ impl Streams<'_> {
             if !is_untaken && incoming.is_none() {
                 return;
             }
-            match self.wait(LEADER, |_| true) {
+            match self.wait(LEADER, |topic| topic != Topic::Block) {
                 frame if frame.header.topic == Topic::LocalTaken => is_untaken = false,
                 frame => drop(incoming.take_if(|take| !take(&frame.body))),
             }

@@ -14,7 +14,10 @@ mod stripes;
 use std::{mem::take, ops::Range};
 
 use bytes::Bytes;
-use gridspan_collective::reduce::{Member, Stage};
+use gridspan_collective::{
+    descent::Descent,
+    reduce::{Member, Stage},
+};
 use gridspan_rank::Rank;
 
 pub use self::order::Orders;
@@ -114,12 +117,16 @@ struct Work<'a> {
     task: &'a Reduction,
     order: &'a CombineOrder,
     stripes: Stripes,
+    descent: Descent,
 }
 
 impl<'a> Work<'a> {
     fn new(call: &'a Call, task: &'a Reduction) -> Self {
         let order = call.communicator.orders.of_reduction(call, task.groups(call.communicator));
-        Self { call, task, order, stripes: Stripes::new(task.input, order.inter_site.widths()) }
+        let stripes = Stripes::new(task.input, order.inter_site.widths());
+        let stripe_bytes = stripes.elements(Stripe(0)).len() * task.input.datatype.bytes;
+        let descent = Descent::in_batches(call.intra_site.size, task.input.bytes(), stripe_bytes);
+        Self { call, task, order, stripes, descent }
     }
 
     fn elements(&self, stripe: Stripe) -> Range<usize> {
@@ -230,13 +237,16 @@ impl Striped for Work<'_> {
             (&self.call.intra_site, matches!(self.task.recipients, Recipients::All));
         let Some(mut share) = share else {
             if let Some(elements) = self.overlap(stripe, self.call.communicator.me) {
-                let bytes =
-                    if all { intra_site.receive_down() } else { intra_site.receive(LEADER).into() };
+                let bytes = if all {
+                    intra_site.receive_down(self.descent)
+                } else {
+                    intra_site.receive(LEADER).into()
+                };
                 self.keep(elements, &bytes);
             }
             return;
         };
-        let _descending = all.then(|| intra_site.pass_down(share.clone()));
+        let _descending = all.then(|| intra_site.pass_down(self.descent, share.clone()));
         for (index, elements) in self.portions(stripe, self.call.communicator.position().site_index)
         {
             if share.len() < self.bytes(elements.len()) {

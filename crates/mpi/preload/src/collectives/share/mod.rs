@@ -4,13 +4,15 @@
 //! [`gridspan_collective::broadcast`] does, and the pieces go down the site's tree as they come.
 //! Either way each byte enters each site once.
 
+mod descending;
 mod pipelined;
 
 use std::ops::Range;
 
 use bytes::Bytes;
+use gridspan_collective::descent::Descent;
 
-use self::pipelined::PipelinedBroadcast;
+use self::{descending::Descending, pipelined::PipelinedBroadcast};
 use crate::{
     call::Call,
     inter_site::{InterSite, Lane, Topic},
@@ -73,8 +75,9 @@ pub fn share(call: &Call, payload: Payload, parts: &[Part]) {
 
 fn follow(call: &Call, mut payload: Payload) {
     let mut missing = payload.bytes().len();
+    let descent = Descent::new(call.intra_site.size, missing);
     while missing > 0 {
-        let message = call.intra_site.receive_down();
+        let message = call.intra_site.receive_down(descent);
         let batch: Batch = postcard::from_bytes(&message).unwrap_or_else(|_| call.claim.garbled());
         for (offset, bytes) in batch {
             payload.store(call, offset..offset.saturating_add(bytes.len()), bytes);
@@ -92,11 +95,11 @@ fn lead_at_once(call: &Call, inter_site: &InterSite, mut payload: Payload, parts
             .others()
             .for_each(|site_index| inter_site.send(site_index, lane, Topic::Whole, body.clone()));
     }
+    let mut descending = Descending::new(call, &payload, parts());
     for theirs in parts().filter(|part| part.site_index != inter_site.me) {
         let frame = inter_site.receive(|header| header.site_index == theirs.site_index);
         payload.store(call, theirs.range.clone(), &frame.body);
+        descending.add(theirs.range.clone());
     }
-    if parts().next().is_some() {
-        call.intra_site.pass_down(payload.batch(parts().map(|part| part.range.clone()))).finish();
-    }
+    descending.finish(&payload);
 }

@@ -1,7 +1,6 @@
 //! A leader's work on large parts: one broadcast for each.
 
 use std::{
-    collections::VecDeque,
     ops::Range,
     time::{Duration, Instant},
 };
@@ -10,20 +9,13 @@ use bytes::Bytes;
 use gridspan_collective::broadcast::{Broadcast, Effect, Piece, Pieces, Plan, TICK};
 use gridspan_model::{Site, Time, codec};
 
-use super::{Part, Payload};
+use super::{Descending, Part, Payload};
 use crate::{
     call::Call,
     inter_site::{Frame, InterSite, Lane, PartId, Topic},
-    intra_site::Sending,
     vendor,
 };
 
-/// The most in one message down the site's tree, so that its levels work at the same time.
-const BATCH_BYTES: usize = 1 << 20;
-/// Two would keep the tree busy, if ranks were never descheduled.
-const BATCHES_UNDER_WAY: usize = 4;
-/// The vendor moves a message only while it is being called.
-const POLL_WHILE_SENDING: Duration = Duration::from_micros(200);
 /// How old the measurements of the links may get.
 const NETWORK_EVERY: Duration = Duration::from_millis(250);
 
@@ -35,9 +27,7 @@ pub struct PipelinedBroadcast<'a> {
     parts: &'a [Part],
     broadcasts: Vec<Broadcast>,
     start: Instant,
-    /// Here, and not yet on their way down the tree.
-    fresh: VecDeque<Range<usize>>,
-    descending: Vec<Sending<'a>>,
+    descending: Descending<'a>,
 }
 
 impl<'a> PipelinedBroadcast<'a> {
@@ -58,13 +48,10 @@ impl<'a> PipelinedBroadcast<'a> {
             };
             Broadcast::new(Time::default(), sites[inter_site.me].site, &plan)
         };
-        let mine = parts.iter().filter(|part| part.site_index == inter_site.me);
-        let fresh = mine.flat_map(|part| part.pieces().all().filter_map(|piece| part.place(piece)));
         Self {
             broadcasts: parts.iter().map(broadcast).collect(),
-            fresh: fresh.collect(),
             start: Instant::now(),
-            descending: Vec::new(),
+            descending: Descending::new(call, &payload, parts.iter()),
             call,
             inter_site,
             payload,
@@ -80,11 +67,11 @@ impl<'a> PipelinedBroadcast<'a> {
             let now = self.now();
             self.broadcasts.iter_mut().for_each(|broadcast| broadcast.advance(now, &network));
             (0..self.parts.len()).for_each(|part| self.carry_out(part));
-            self.descend();
-            if self.fresh.is_empty() && self.broadcasts.iter().all(Broadcast::released) {
-                return;
+            self.descending.advance(&self.payload);
+            if self.broadcasts.iter().all(Broadcast::released) {
+                return self.descending.finish(&self.payload);
             }
-            let timeout = if self.descending.is_empty() { TICK } else { POLL_WHILE_SENDING };
+            let timeout = self.descending.patience(TICK);
             let inter_site = self.inter_site;
             for frame in inter_site.receive_within(timeout).into_iter().chain(inter_site.arrived())
             {
@@ -134,31 +121,13 @@ impl<'a> PipelinedBroadcast<'a> {
                 let place = self.parts.get(part)?.place(piece)?;
                 if !self.broadcasts[part].has(piece) {
                     self.payload.store(self.call, place.clone(), &frame.body);
-                    self.fresh.push_back(place);
+                    self.descending.add(place);
                 }
                 self.broadcasts[part].arrived(now, from, piece);
             }
             _ => return None,
         }
         Some(())
-    }
-
-    /// Never waits for the site's ranks, so that a slow one does not hold up other sites. Only the
-    /// last batch may be short, since each wakes every rank of the site.
-    fn descend(&mut self) {
-        if self.call.intra_site.size == 1 {
-            self.fresh.clear();
-        }
-        self.descending.retain_mut(|sending| !sending.is_finished());
-        let is_complete = self.broadcasts.iter().all(Broadcast::complete);
-        while self.descending.len() < BATCHES_UNDER_WAY
-            && let Some(first) = self.fresh.front()
-            && let count = (BATCH_BYTES / first.len()).max(1)
-            && (count <= self.fresh.len() || is_complete)
-        {
-            let batch = self.payload.batch(self.fresh.drain(..count.min(self.fresh.len())));
-            self.descending.push(self.call.intra_site.pass_down(batch));
-        }
     }
 
     fn index_of(&self, site: Site) -> usize {

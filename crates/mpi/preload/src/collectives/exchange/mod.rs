@@ -1,8 +1,11 @@
 //! Scatter, gather and all-to-all.
 //!
 //! Cost: that of [`gridspan_collective::exchange`], plus one message to the leader and one from it
-//! for each bundle. Blocks within a site pass through the leader too, so that no rank needs a
-//! connection to every other.
+//! for each bundle. Short blocks within a site pass through the leader too, so that no rank needs a
+//! connection to every other. An all-to-all's longer blocks go [`direct`], and only their lengths
+//! are bundled.
+
+mod direct;
 
 use std::{borrow::Cow, collections::BTreeMap, iter};
 
@@ -10,6 +13,7 @@ use bytes::Bytes;
 use gridspan_collective::exchange::{Bundle, Bundler, Fragment, MAX_BUNDLE_BYTES, fragments};
 use gridspan_rank::Rank;
 
+use self::direct::{Way, Ways};
 use crate::{
     buffer::{Buffer, Target},
     call::{Call, Kind},
@@ -36,9 +40,38 @@ impl Exchange {
             false => buffer.read(),
         };
         let blocks: Vec<_> = self.sends.iter().map(|(to, buffer)| (*to, read(buffer))).collect();
+        let mut sends = Vec::from_iter(blocks.iter().map(|(to, block)| (*to, &block[..])));
+        let mut receives = self.receives.clone();
         let me = call.communicator.me;
-        let outgoing = bundles(fragments(me, blocks.iter().map(|(to, block)| (*to, &block[..]))));
-        let mut inbox = Inbox::new(call, &self.receives);
+        // Each rank begins with the one after itself, so that not all send to the same at once.
+        let before_me = sends.partition_point(|&(to, _)| to < me);
+        sends.rotate_left(before_me);
+        let own = sends.extract_if(.., |(to, _)| *to == me).next();
+        let own_room = receives.extract_if(.., |(from, _)| *from == me).next();
+        let ways = Ways::new(call);
+        ways.exchange(&sends, &receives, || {
+            if let Some(((_, block), (_, room))) = own.zip(own_room) {
+                call.check_length(me, block.len() as u64, room.bytes());
+                room.write(block);
+            }
+            Self::run_bundled(call, &ways, &sends, &receives);
+        });
+    }
+
+    fn run_bundled(call: &Call, ways: &Ways, blocks: &[(Rank, &[u8])], rooms: &[(Rank, Buffer)]) {
+        let me = call.communicator.me;
+        let (bundled, direct): (Vec<_>, Vec<_>) = blocks
+            .iter()
+            .copied()
+            .partition(|(to, block)| ways.of(*to, block.len()) == Way::Bundled);
+        let length_only = |(to, block): (Rank, &[u8])| Fragment {
+            from: me,
+            to,
+            block_bytes: block.len() as u64,
+            bytes: &[],
+        };
+        let outgoing = bundles(direct.into_iter().map(length_only).chain(fragments(me, bundled)));
+        let mut inbox = Inbox::new(call, ways, rooms);
         match &call.inter_site {
             Some(inter_site) => Forwarder::new(call, inter_site, &mut inbox).run(outgoing),
             None => {
@@ -83,33 +116,43 @@ fn open<'a>(call: &Call, bytes: &'a [u8]) -> Bundle<'a> {
     Bundle::open(bytes).unwrap_or_else(|| call.claim.garbled())
 }
 
-/// The blocks that this rank receives, and how far each is filled.
+/// The blocks that this rank receives, by their senders.
 struct Inbox<'a> {
     call: &'a Call<'a>,
-    blocks: BTreeMap<Rank, (Target, usize)>,
+    blocks: BTreeMap<Rank, Incoming>,
+}
+
+struct Incoming {
+    bytes: usize,
+    filled: usize,
+    /// `None` if only its length is bundled.
+    target: Option<Target>,
 }
 
 impl<'a> Inbox<'a> {
-    fn new(call: &'a Call, receives: &[(Rank, Buffer)]) -> Self {
-        let blocks = receives.iter().map(|&(from, buffer)| (from, (buffer.target(), 0)));
-        Self { call, blocks: blocks.collect() }
+    fn new(call: &'a Call, ways: &Ways, receives: &[(Rank, Buffer)]) -> Self {
+        let incoming = |&(from, buffer): &(Rank, Buffer)| {
+            let target = (ways.of(from, buffer.bytes()) == Way::Bundled).then(|| buffer.target());
+            (from, Incoming { bytes: buffer.bytes(), filled: 0, target })
+        };
+        Self { call, blocks: receives.iter().map(incoming).collect() }
     }
 
     fn take(&mut self, fragment: &Fragment) {
-        let Some((target, filled)) = self.blocks.get_mut(&fragment.from) else {
+        let Some(Incoming { bytes, filled, target }) = self.blocks.get_mut(&fragment.from) else {
             self.call.claim.garbled()
         };
-        let block = target.bytes();
-        self.call.check_length(fragment.from, fragment.block_bytes, block.len());
-        let place = block.get_mut(*filled..*filled + fragment.bytes.len());
+        self.call.check_length(fragment.from, fragment.block_bytes, *bytes);
+        let Some(target) = target else { return *filled = *bytes };
+        let place = target.bytes().get_mut(*filled..*filled + fragment.bytes.len());
         place.unwrap_or_else(|| self.call.claim.garbled()).copy_from_slice(fragment.bytes);
         *filled += fragment.bytes.len();
     }
 
     fn finish(self) {
-        for (from, (mut target, filled)) in self.blocks {
-            self.call.check_length(from, filled as u64, target.bytes().len());
-            target.finish();
+        for (from, Incoming { bytes, filled, target }) in self.blocks {
+            self.call.check_length(from, filled as u64, bytes);
+            target.into_iter().for_each(Target::finish);
         }
     }
 }
