@@ -4,4 +4,5 @@ pub mod broadcast;
 pub mod demand;
 pub mod descent;
 pub mod exchange;
+pub mod plan;
 pub mod reduce;

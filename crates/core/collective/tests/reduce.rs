@@ -1,35 +1,7 @@
-mod common;
-
-use common::{halvard, site};
-use gridspan_collective::reduce::{
-    GroupedTree, Grouping, Member, OwnerPicker, Prefixes, Segments, Stage, shares,
-};
-use gridspan_model::{ChunkSet, Network, PartialId, Rate, Tree};
+use gridspan_collective::reduce::{GroupedTree, Grouping, Prefixes, Segments, Stage};
+use gridspan_model::{ChunkSet, PartialId, Tree};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-
-const SITES: [&str; 6] = ["bergen", "oslo", "aberdeen", "delft", "halifax", "luanda"];
-
-fn owned_of_sixty(network: &Network) -> [usize; 6] {
-    let members = SITES.map(|name| Member { site: site(name), brings: 1.0, takes: 1.0 });
-    let (shares, mut seeder, mut owned) =
-        (shares(network, &members), OwnerPicker::default(), [0; 6]);
-    (0..60).for_each(|_| owned[seeder.assign(&shares)] += 1);
-    owned
-}
-
-#[test]
-fn owners_fill_the_poorest_site_s_links_and_follow_a_drop() {
-    let mut network = halvard();
-    assert_eq!(owned_of_sixty(&network), [10, 10, 10, 20, 10, 0]);
-    for link in &mut network.links {
-        if [link.from, link.to] == [site("luanda"), site("delft")] {
-            link.capacity = Rate::from_mbit(1.0);
-        }
-    }
-    assert!(owned_of_sixty(&network)[3] <= 1);
-    assert_eq!(owned_of_sixty(&Network::default()), [10; 6]);
-}
 
 #[test]
 fn leaves_in_any_placement_are_combined_in_the_tree_s_order() {

@@ -17,7 +17,12 @@ use gridspan_model::Site;
 use gridspan_rank::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::{collectives::Orders, process::Process, requests::background::Queue, vendor::*};
+use crate::{
+    collectives::{Orders, Plans},
+    process::Process,
+    requests::background::Queue,
+    vendor::*,
+};
 
 /// Identifies a communicator. It is the same at all members, and never reused in an incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,6 +72,7 @@ pub struct Communicator {
     pub sites: Vec<SiteCommunicator>,
     pub positions: Vec<Position>,
     pub orders: Orders,
+    pub plans: Plans,
     pub queue: Arc<Queue>,
     pub name: OnceLock<CommunicatorId>,
     /// A duplicate's is not known until the program first uses it.
@@ -154,6 +160,7 @@ impl Communicator {
             sites: self.sites.clone(),
             positions: self.positions.clone(),
             orders: Orders::default(),
+            plans: Plans::default(),
             queue: Arc::default(),
             name: self.name_child(self.in_world[0]).into(),
             handle: OnceLock::new(),
@@ -199,6 +206,7 @@ impl Communicator {
             sites,
             positions,
             orders: Orders::default(),
+            plans: Plans::default(),
             handle: handle.into(),
             queue: Arc::default(),
             name: if handle == MPI.world { CommunicatorId::WORLD.into() } else { OnceLock::new() },

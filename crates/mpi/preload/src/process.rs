@@ -4,13 +4,14 @@ use std::{
     ffi::{c_int, c_void},
     ptr::null_mut,
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
+    time::{Duration, Instant},
 };
 
+use gridspan_collective::plan::Measurements;
 use gridspan_interpose::timing;
-use gridspan_model::Network;
 use gridspan_rank::protocol::Request;
 use gridspan_rank::{Node, Rank, World};
 
@@ -22,6 +23,9 @@ use crate::{
     log::Log,
     vendor::*,
 };
+
+/// How old the measurements of the links may get.
+const MEASUREMENTS_EVERY: Duration = Duration::from_millis(250);
 
 static PROCESS: OnceLock<Process> = OnceLock::new();
 
@@ -51,6 +55,8 @@ pub struct Process {
     /// Outlives the world's attributes, since the callback of one may still make a collective call.
     pub world_communicator: OnceLock<Arc<Communicator>>,
     transport: OnceLock<Transport>,
+    /// With the time when they were asked for.
+    measurements: Mutex<Option<(Instant, Arc<Measurements>)>>,
 }
 
 impl Process {
@@ -67,9 +73,13 @@ impl Process {
         })
     }
 
-    /// The measured links. Only speed depends on them, so a failed request gives an empty network.
-    pub fn network(&self) -> Network {
-        self.node.network().unwrap_or_default()
+    /// The links as this site has lately measured them. Only speed depends on them, so a failed
+    /// request gives none.
+    pub fn measurements(&self) -> Arc<Measurements> {
+        let mut latest = self.measurements.lock().expect("a panic aborts");
+        latest.take_if(|(asked, _)| asked.elapsed() >= MEASUREMENTS_EVERY);
+        let ask = || Arc::new(Measurements::of(&self.node.network().unwrap_or_default()));
+        latest.get_or_insert_with(|| (Instant::now(), ask())).1.clone()
     }
 
     /// An id that no rank has given before, or will.
@@ -108,6 +118,7 @@ impl Process {
             communicators_named: AtomicU64::new(0),
             world_communicator: OnceLock::new(),
             transport: OnceLock::new(),
+            measurements: Mutex::default(),
         }
     }
 }

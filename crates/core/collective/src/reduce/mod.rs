@@ -1,15 +1,12 @@
-//! Reductions: each stripe goes to one owner site, which combines the sites' values in a fixed
-//! order and sends the result to the sites that take it.
-//!
-//! Cost: two wide-area steps, pipelined. A site that owns nothing sends each byte once and receives
-//! what it takes once, both at the same time. Owners follow the links; the bits never do.
+//! The order of a reduction: which values are combined with which. Nothing here depends on the
+//! links, so no measurement can change a bit. [`crate::plan`] chooses only where that happens.
 
-mod owners;
 mod prefix;
+mod sites;
 mod stage;
 
 pub use self::{
-    owners::{Member, OwnerPicker, shares},
     prefix::{Grouping, Prefixes, Segments},
+    sites::{Merges, runs_of_sites, split_of},
     stage::{GroupedTree, Stage, WrongLength},
 };

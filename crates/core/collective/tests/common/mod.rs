@@ -12,8 +12,11 @@ pub fn link(from: Site, to: Site, mbit: f64, round_trip_ms: f64) -> Link {
 }
 
 pub fn halvard() -> Network {
-    let text = include_str!("../../../../../workloads/halvard.toml");
-    let topology = Topology::parse("halvard.toml", text).unwrap();
+    network_of(include_str!("../../../../../workloads/halvard.toml"))
+}
+
+pub fn network_of(topology: &str) -> Network {
+    let topology = Topology::parse("topology.toml", topology).unwrap();
     let links =
         topology.directed_links().map(|lane| link(lane.from, lane.to, lane.mbit, lane.rtt_ms));
     Network { links: links.collect(), measured: true, ..Network::default() }

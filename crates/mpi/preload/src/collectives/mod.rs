@@ -4,6 +4,7 @@ mod allgather;
 mod barrier;
 mod broadcast;
 mod exchange;
+mod plans;
 mod reduce;
 mod share;
 
@@ -11,6 +12,7 @@ pub use self::{
     allgather::Allgather,
     barrier::barrier,
     exchange::Exchange,
+    plans::Plans,
     reduce::{Orders, Recipients, Reduction},
 };
 use crate::{buffer::Buffer, call::Call};

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gridspan_collective::broadcast::Piece;
+use gridspan_collective::{broadcast::Piece, plan::Label};
 use gridspan_model::{Priority, Route, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -25,6 +25,7 @@ pub enum Lane {
     Return,
     /// The direct link, for a collective that does its own relaying.
     Direct,
+    DirectReturn,
     /// To a rank of the same site.
     Local,
 }
@@ -38,7 +39,7 @@ impl Lane {
         match self {
             Self::Quick | Self::Local => (Priority::Interactive, Route::Any),
             Self::Wide | Self::Return => (Priority::Urgent, Route::Any),
-            Self::Direct => (Priority::Urgent, Route::Direct),
+            Self::Direct | Self::DirectReturn => (Priority::Urgent, Route::Direct),
         }
     }
 }
@@ -54,7 +55,7 @@ pub struct PartId(pub usize);
 /// What a frame's body is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Topic {
-    /// Nothing: the sender's site has entered the call.
+    /// The sender's site has entered the call. From the first site it may have new measurements.
     Opening,
     /// All that the sender's site shares.
     Whole,
@@ -63,10 +64,10 @@ pub enum Topic {
     Piece(PartId, Piece),
     /// The sender's value for a stripe.
     Value(Stripe),
-    /// What the receiver's site takes of a stripe's result, which may be nothing.
-    Result(Stripe),
-    /// The owners of the next stripes.
-    Owners,
+    /// A value on its way along a stripe's route.
+    Carried(Label),
+    /// Nothing: all sites' values for this stripe have been combined, so there is room for more.
+    Combined(Stripe),
     Bundle,
     /// Nothing: a bundle has been passed on, so there is room for another.
     Taken,

@@ -3,9 +3,13 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use gridspan_collective::plan::{Agreement, Measurements};
 use gridspan_model::ChunkSet;
 
-use super::frame::{Frame, Header, Topic};
+use super::{
+    ANNOUNCER, CALLS_AHEAD,
+    frame::{Frame, Header, Topic},
+};
 use crate::{
     call::{CallId, Claim},
     communicator::CommunicatorId,
@@ -17,6 +21,7 @@ pub struct Mailbox {
     calls: HashMap<CallId, CallState>,
     /// For each communicator, the numbers of its calls that have returned here.
     returned: HashMap<CommunicatorId, ChunkSet>,
+    agreements: HashMap<CommunicatorId, Agreement>,
     /// From ranks of this site, and blocks from any rank. Every one of them is taken.
     local: HashMap<CallId, VecDeque<Frame>>,
 }
@@ -35,9 +40,15 @@ impl Mailbox {
     }
 
     pub fn deliver(&mut self, frame: Frame) {
-        let Header { claim, topic, .. } = frame.header;
+        let Header { claim, topic, site_index } = frame.header;
         if matches!(topic, Topic::Local | Topic::LocalTaken | Topic::Block) {
             return self.local.entry(claim.call).or_default().push_back(frame);
+        }
+        if (topic, site_index) == (Topic::Opening, ANNOUNCER) {
+            let decode =
+                |body| Measurements::decode(body).unwrap_or_else(|| claim.garbled()).into();
+            let news = (!frame.body.is_empty()).then(|| decode(&frame.body));
+            self.agreement(claim.call.communicator).hear(claim.call.number, news);
         }
         let returned = self.has_returned(claim.call);
         if returned && !self.calls.contains_key(&claim.call) {
@@ -71,8 +82,16 @@ impl Mailbox {
         self.calls.get(&call).is_none_or(|state| Some(state.openings) == state.others)
     }
 
+    pub fn agreement(&mut self, communicator: CommunicatorId) -> &mut Agreement {
+        self.agreements.entry(communicator).or_default()
+    }
+
     pub fn close(&mut self, call: CallId) {
-        self.returned.entry(call.communicator).or_default().insert(call.number..call.number + 1);
+        let returned = self.returned.entry(call.communicator).or_default();
+        returned.insert(call.number..call.number + 1);
+        let first_run = returned.ranges().next().filter(|calls| calls.start == 0);
+        let oldest_open = first_run.map_or(0, |calls| calls.end);
+        self.agreement(call.communicator).forget_before(oldest_open.saturating_sub(CALLS_AHEAD));
         self.calls.entry(call).and_modify(|state| state.frames = VecDeque::new());
         self.remove_if_done(call);
     }

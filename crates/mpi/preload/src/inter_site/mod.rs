@@ -7,9 +7,13 @@ mod mailbox;
 mod planted;
 mod transport;
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
+use gridspan_collective::plan::Measurements;
 
 use self::mailbox::Mailbox;
 pub use self::{
@@ -22,8 +26,12 @@ use crate::{
 };
 
 /// How many calls a site that only sends may be ahead. Enough for a run of small broadcasts to
-/// overlap, and with half a megabyte each they fit in any rank's memory.
+/// overlap.
 const CALLS_AHEAD: u64 = 64;
+/// And how many bytes, which a late site has to hold. One call may always be ahead.
+const BYTES_AHEAD: usize = 32 << 20;
+/// The site whose measurements all sites plan from.
+const ANNOUNCER: usize = 0;
 /// A waiting leader lets MPI progress this often at first, and ever less often down to the second.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(200);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
@@ -45,15 +53,46 @@ impl<'a> InterSite<'a> {
     pub fn open(communicator: &'a Communicator, claim: Claim) -> Self {
         let inter_site = Self { communicator, claim, me: communicator.position().site_index };
         if communicator.spans_sites() {
+            let news =
+                if inter_site.me == ANNOUNCER { inter_site.announce() } else { Bytes::new() };
             inter_site.transport().inbox.open(claim, inter_site.others().count());
             inter_site.others().for_each(|site_index| {
-                inter_site.send(site_index, Lane::Quick, Topic::Opening, Bytes::new())
+                inter_site.send(site_index, Lane::Quick, Topic::Opening, news.clone())
             });
             if let Some(number) = claim.call.number.checked_sub(CALLS_AHEAD) {
                 inter_site.wait_for_all_in(CallId { number, ..claim.call });
             }
         }
         inter_site
+    }
+
+    /// The measurements that all sites plan this call from, which moves so many bytes. They are
+    /// those of the latest call that every site must have entered before this one may send.
+    pub fn agreed_measurements(&self, bytes: usize) -> Arc<Measurements> {
+        let call = self.claim.call;
+        let ahead = ((BYTES_AHEAD / bytes) as u64).clamp(1, CALLS_AHEAD);
+        let entered = call.number.checked_sub(ahead);
+        entered.inspect(|&number| self.wait_for_all_in(CallId { number, ..call }));
+        let agreed = |mailbox: &mut Mailbox| {
+            mailbox.agreement(call.communicator).as_of(entered.unwrap_or(0))
+        };
+        loop {
+            let outcome = agreed(&mut self.transport().inbox.mailbox());
+            match outcome {
+                Ok(measurements) => return measurements,
+                Err(number) => self.wait(CallId { number, ..call }, |mailbox| {
+                    (agreed(mailbox).err() != Some(number)).then_some(())
+                }),
+            }
+        }
+    }
+
+    /// The body of this call's openings.
+    fn announce(&self) -> Bytes {
+        let CallId { communicator, number, .. } = self.claim.call;
+        let fresh = self.communicator.process.measurements();
+        let news = self.transport().inbox.mailbox().agreement(communicator).announce(number, fresh);
+        news.map(|news| news.encode().into()).unwrap_or_default()
     }
 
     pub fn others(&self) -> impl Iterator<Item = usize> + use<> {

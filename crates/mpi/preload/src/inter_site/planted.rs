@@ -15,7 +15,9 @@ impl StaleMessage {
     }
 
     pub fn swap(&mut self, mut frame: Frame) -> Frame {
-        if self.armed && matches!(frame.header.topic, Topic::Whole | Topic::Value(_)) {
+        if self.armed
+            && matches!(frame.header.topic, Topic::Whole | Topic::Value(_) | Topic::Carried(_))
+        {
             let previous = std::mem::replace(&mut self.previous, frame.body.clone());
             if previous.len() == frame.body.len() && previous != frame.body {
                 (frame.body, self.armed) = (previous, false);

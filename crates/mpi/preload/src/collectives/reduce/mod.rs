@@ -1,12 +1,12 @@
 //! Reduce, all-reduce and reduce-scatter. The scans share their pipeline.
 //!
-//! Cost: a small one sends each site's value to every site that takes the result, in one wide-area
-//! step. A large one costs what [`gridspan_collective::reduce`] does. Its stripes go up the site's
-//! binomial tree, between sites, and down again, all three at the same time.
+//! Cost: the less predicted of two. Each site's value may go to every site that takes the result, in
+//! one wide-area step, or stripes are added up on the trees of [`gridspan_collective::plan`]. They go
+//! up the site's binomial tree, between sites, and down again, all three at the same time.
 
+mod on_trees;
 mod one_site;
 mod order;
-mod owners;
 mod scalars;
 mod scan;
 mod stripes;
@@ -16,20 +16,21 @@ use std::{mem::take, ops::Range};
 use bytes::Bytes;
 use gridspan_collective::{
     descent::Descent,
-    reduce::{Member, Stage},
+    plan::{self, Arithmetic, Traffic},
+    reduce::Stage,
 };
 use gridspan_rank::Rank;
 
-pub use self::order::Orders;
+pub use self::order::{Groups, Orders};
 use self::{
-    order::{CombineOrder, Groups},
+    order::CombineOrder,
     scan::Scan,
     stripes::{Striped, Stripes},
 };
 use crate::{
     buffer::Buffer,
     call::Call,
-    communicator::{Communicator, SiteCommunicator},
+    communicator::Communicator,
     inter_site::Stripe,
     intra_site::LEADER,
     operator::{Operator, order_matters},
@@ -115,6 +116,7 @@ impl Reduction {
 struct Work<'a> {
     call: &'a Call<'a>,
     task: &'a Reduction,
+    groups: Groups,
     order: &'a CombineOrder,
     stripes: Stripes,
     descent: Descent,
@@ -122,11 +124,12 @@ struct Work<'a> {
 
 impl<'a> Work<'a> {
     fn new(call: &'a Call, task: &'a Reduction) -> Self {
-        let order = call.communicator.orders.of_reduction(call, task.groups(call.communicator));
+        let groups = task.groups(call.communicator);
+        let order = call.communicator.orders.of_reduction(call, groups);
         let stripes = Stripes::new(task.input, order.inter_site.widths());
-        let stripe_bytes = stripes.elements(Stripe(0)).len() * task.input.datatype.bytes;
+        let stripe_bytes = stripes.bytes(Stripe(0));
         let descent = Descent::in_batches(call.intra_site.size, task.input.bytes(), stripe_bytes);
-        Self { call, task, order, stripes, descent }
+        Self { call, task, groups, order, stripes, descent }
     }
 
     fn elements(&self, stripe: Stripe) -> Range<usize> {
@@ -138,7 +141,7 @@ impl<'a> Work<'a> {
     }
 
     fn combine(&self, stage: &Stage, stripe: Stripe, inputs: Vec<Vec<u8>>) -> Vec<u8> {
-        let value_bytes = self.bytes(self.elements(stripe).len());
+        let value_bytes = self.stripes.bytes(stripe);
         (stage.combine(inputs, value_bytes, |left, right| self.task.operator.apply(left, right)))
             .unwrap_or_else(|_| self.call.claim.garbled())
     }
@@ -157,8 +160,7 @@ impl<'a> Work<'a> {
         site_index: usize,
     ) -> impl Iterator<Item = (usize, Range<usize>)> {
         let ranks = &self.call.communicator.sites[site_index].ranks;
-        let recipients =
-            if matches!(self.task.recipients, Recipients::All) { 1 } else { ranks.len() };
+        let recipients = if self.is_for_all() { 1 } else { ranks.len() };
         (0..recipients).filter_map(move |index| Some((index, self.overlap(stripe, ranks[index])?)))
     }
 
@@ -182,32 +184,58 @@ impl<'a> Work<'a> {
     }
 }
 
+impl Arithmetic for Work<'_> {
+    fn merge(&self, stripe: usize, split: Option<usize>, left: Bytes, right: Bytes) -> Bytes {
+        let stripe = Stripe(stripe);
+        let merged = match split {
+            Some(split) => self.combine(
+                self.order.merges.stage(split),
+                stripe,
+                vec![left.into(), right.into()],
+            ),
+            None if [left.len(), right.len()] == [self.stripes.bytes(stripe); 2] => {
+                self.task.operator.apply(left.into(), right.into())
+            }
+            None => self.call.claim.garbled(),
+        };
+        merged.into()
+    }
+
+    fn cut(&self, stripe: usize, whole: Bytes) -> impl FnMut(usize) -> Bytes {
+        if whole.len() != self.stripes.bytes(Stripe(stripe)) {
+            self.call.claim.garbled();
+        }
+        move |site_index| self.share_of(Stripe(stripe), site_index, &whole)
+    }
+}
+
 impl Striped for Work<'_> {
     fn call(&self) -> &Call<'_> {
         self.call
     }
 
-    fn stripes(&self) -> usize {
-        self.stripes.count()
+    fn stripes(&self) -> &Stripes {
+        &self.stripes
     }
 
-    fn members(&self) -> Vec<Member> {
-        let member = |(members, width): (&SiteCommunicator, usize)| {
-            let taken: usize =
-                members.ranks.iter().map(|&rank| self.task.taken_by(rank).len()).sum();
-            let takes = match self.task.recipients {
-                Recipients::All => 1.0,
-                _ => taken as f64 / self.task.input.count as f64,
-            };
-            Member { site: members.site, brings: width as f64, takes }
-        };
-        self.call
-            .communicator
-            .sites
-            .iter()
-            .zip(self.order.inter_site.widths())
-            .map(member)
-            .collect()
+    fn groups(&self) -> Groups {
+        self.groups
+    }
+
+    fn is_for_all(&self) -> bool {
+        matches!(self.task.recipients, Recipients::All)
+    }
+
+    fn taken(&self, stripe: Stripe, site_index: usize) -> usize {
+        self.bytes(self.portions(stripe, site_index).map(|(_, elements)| elements.len()).sum())
+    }
+
+    fn traffic(&self, stripes: Vec<plan::Stripe>) -> Traffic {
+        let sites = self.call.communicator.sites.len();
+        match self.groups {
+            Groups::Sites => Traffic::in_any_order(stripes),
+            _ => Traffic::in_order(stripes, sites, |run| self.order.merges.width(run)),
+        }
     }
 
     fn needs(&self, stripe: Stripe, site_index: usize, _from: usize) -> bool {
@@ -227,14 +255,13 @@ impl Striped for Work<'_> {
         None
     }
 
-    fn shares(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> impl FnMut(usize) -> Bytes {
+    fn share(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> Bytes {
         let result = Bytes::from(self.combine(&self.order.inter_site, stripe, values));
-        move |site_index| self.share_of(stripe, site_index, &result)
+        self.share_of(stripe, self.call.communicator.position().site_index, &result)
     }
 
     fn go_down(&self, stripe: Stripe, share: Option<Bytes>) {
-        let (intra_site, all) =
-            (&self.call.intra_site, matches!(self.task.recipients, Recipients::All));
+        let (intra_site, all) = (&self.call.intra_site, self.is_for_all());
         let Some(mut share) = share else {
             if let Some(elements) = self.overlap(stripe, self.call.communicator.me) {
                 let bytes = if all {

@@ -2,7 +2,7 @@
 
 use std::{iter, ops::Range, sync::OnceLock};
 
-use gridspan_collective::reduce::{GroupedTree, Grouping, Segments, Stage};
+use gridspan_collective::reduce::{GroupedTree, Grouping, Merges, Segments, Stage};
 use gridspan_model::ChunkSet;
 use gridspan_rank::Rank;
 
@@ -38,6 +38,8 @@ pub struct CombineOrder {
     pub intra_site: Stage,
     /// The sites.
     pub inter_site: Stage,
+    /// The same, two runs of sites at a time.
+    pub merges: Merges,
 }
 
 /// What each group of ranks brings to a scan and takes from it.
@@ -81,6 +83,7 @@ impl Orders {
             CombineOrder {
                 intra_site: Stage::with_gaps(tree, &within, &gaps),
                 inter_site: Stage::with_gaps(tree, &sites, &gaps),
+                merges: Merges::new(tree, &sites, &gaps),
             }
         })
     }

@@ -6,14 +6,17 @@
 use std::{cell::RefCell, collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
-use gridspan_collective::reduce::{Member, Prefixes, Segments};
+use gridspan_collective::{
+    plan::{self, Arithmetic, Traffic},
+    reduce::{Prefixes, Segments},
+};
 
 use super::{
-    Reduction,
+    Groups, Reduction,
     order::ScanOrder,
     stripes::{Striped, Stripes},
 };
-use crate::{call::Call, communicator::SiteCommunicator, inter_site::Stripe};
+use crate::{call::Call, inter_site::Stripe};
 
 /// A scan cut into stripes, alike at every rank.
 pub struct Scan<'a> {
@@ -36,7 +39,7 @@ impl<'a> Scan<'a> {
 
     /// `values` are those of the ranges, end to end.
     fn learn(&self, known: &mut Prefixes<Bytes>, stripe: Stripe, of: &[Range<u64>], values: Bytes) {
-        let each = self.stripes.elements(stripe).len() * self.task.input.datatype.bytes;
+        let each = self.stripes.bytes(stripe);
         if values.len() != each * of.len() {
             self.call.claim.garbled();
         }
@@ -64,22 +67,45 @@ impl<'a> Scan<'a> {
     }
 }
 
+/// Runs of sites pass their values on side by side, and one site works out all the prefixes.
+impl Arithmetic for Scan<'_> {
+    fn merge(&self, _: usize, _: Option<usize>, left: Bytes, right: Bytes) -> Bytes {
+        [left, right].concat().into()
+    }
+
+    fn cut(&self, stripe: usize, whole: Bytes) -> impl FnMut(usize) -> Bytes {
+        let mut known = Prefixes::new(self.order.grouping.clone());
+        let brought = self.order.sites.iter().flat_map(|site| site.brings.iter().cloned());
+        self.learn(&mut known, Stripe(stripe), &Vec::from_iter(brought), whole);
+        move |site_index| self.work_out(&mut known, &self.order.sites[site_index].takes)
+    }
+}
+
 impl Striped for Scan<'_> {
     fn call(&self) -> &Call<'_> {
         self.call
     }
 
-    fn stripes(&self) -> usize {
-        self.stripes.count()
+    fn stripes(&self) -> &Stripes {
+        &self.stripes
     }
 
-    fn members(&self) -> Vec<Member> {
-        let member = |(members, segments): (&SiteCommunicator, &Segments)| Member {
-            site: members.site,
-            brings: segments.brings.len() as f64,
-            takes: segments.takes.len() as f64,
-        };
-        self.call.communicator.sites.iter().zip(&self.order.sites).map(member).collect()
+    fn groups(&self) -> Groups {
+        self.task.groups(self.call.communicator)
+    }
+
+    fn is_for_all(&self) -> bool {
+        false
+    }
+
+    fn taken(&self, stripe: Stripe, site_index: usize) -> usize {
+        self.order.sites[site_index].takes.len() * self.stripes.bytes(stripe)
+    }
+
+    fn traffic(&self, stripes: Vec<plan::Stripe>) -> Traffic {
+        let sites = &self.order.sites;
+        let width = |run: Range<usize>| sites[run].iter().map(|site| site.brings.len()).sum();
+        Traffic::in_order(stripes, sites.len(), width)
     }
 
     fn needs(&self, _: Stripe, site_index: usize, from: usize) -> bool {
@@ -104,12 +130,13 @@ impl Striped for Scan<'_> {
         None
     }
 
-    fn shares(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> impl FnMut(usize) -> Bytes {
+    fn share(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> Bytes {
         let mut known = Prefixes::new(self.order.grouping.clone());
         for (site, value) in self.order.sites.iter().zip(values).filter(|it| !it.1.is_empty()) {
             self.learn(&mut known, stripe, &site.brings, value.into());
         }
-        move |site_index| self.work_out(&mut known, &self.order.sites[site_index].takes)
+        let here = self.call.communicator.position().site_index;
+        self.work_out(&mut known, &self.order.sites[here].takes)
     }
 
     fn go_down(&self, stripe: Stripe, share: Option<Bytes>) {

@@ -1,25 +1,30 @@
 //! The data movement of broadcast and all-gather: from some sites' leaders to every rank.
 //!
-//! Cost: small parts go straight to every site, in one wide-area step. Large ones cost what
-//! [`gridspan_collective::broadcast`] does, and the pieces go down the site's tree as they come.
-//! Either way each byte enters each site once.
+//! Cost: the least predicted of three. Short parts may go straight to every site, in one wide-area
+//! step. Stripes may be pushed down the trees of [`gridspan_collective::plan`], or pieces pulled as in
+//! [`gridspan_collective::broadcast`]. Either go down the site's tree as they come.
 
 mod descending;
 mod pipelined;
+mod pushed;
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use gridspan_collective::descent::Descent;
+use gridspan_collective::{
+    descent::Descent,
+    plan::{Algorithm, Allowed},
+};
 
 use self::{descending::Descending, pipelined::PipelinedBroadcast};
+use super::plans::Plan;
 use crate::{
     call::Call,
     inter_site::{InterSite, Lane, Topic},
 };
 
-/// Asking for pieces costs two round trips, in which even a slow link carries more than this.
-const SMALL_BYTES: usize = 512 << 10;
+/// A leader may have to hold a copy of all that is pushed, and of the call before it.
+const MOST_PUSHED_BYTES: usize = 128 << 20;
 
 /// A range of the payload, and the site whose leader holds it at first.
 pub struct Part {
@@ -64,12 +69,24 @@ impl Payload<'_> {
 
 /// The parts cover the payload.
 pub fn share(call: &Call, payload: Payload, parts: &[Part]) {
-    match &call.inter_site {
-        None => follow(call, payload),
-        Some(inter_site) if parts.iter().all(|part| part.range.len() <= SMALL_BYTES) => {
-            lead_at_once(call, inter_site, payload, parts);
+    let Some(inter_site) = &call.inter_site else { return follow(call, payload) };
+    let bytes = payload.bytes().len();
+    let stripes = pushed::stripes(parts, bytes);
+    let allowed = Allowed {
+        // A part that goes at once is not passed down the site's tree until all of it has come.
+        at_once: stripes.len() == parts.iter().filter(|part| !part.range.is_empty()).count(),
+        on_trees: bytes <= MOST_PUSHED_BYTES,
+        pulled: true,
+    };
+    let plan = Plan::of(call, inter_site, bytes, None, || (pushed::traffic(&stripes), allowed));
+    match plan.as_deref().map(|plan| (plan, &plan.algorithm)) {
+        None | Some((_, Algorithm::AtOnce)) => lead_at_once(call, inter_site, payload, parts),
+        Some((plan, Algorithm::OnTrees(trees))) => {
+            pushed::run(call, inter_site, (plan, trees), payload, &stripes);
         }
-        Some(inter_site) => PipelinedBroadcast::new(call, inter_site, payload, parts).run(),
+        Some((_, Algorithm::Pulled)) => {
+            PipelinedBroadcast::new(call, inter_site, payload, parts).run();
+        }
     }
 }
 

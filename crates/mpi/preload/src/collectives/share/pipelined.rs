@@ -1,23 +1,21 @@
-//! A leader's work on large parts: one broadcast for each.
+//! A leader's work on parts whose pieces are pulled: one broadcast for each.
 
-use std::{
-    ops::Range,
-    time::{Duration, Instant},
-};
+use std::{ops::Range, sync::Arc, time::Instant};
 
 use bytes::Bytes;
-use gridspan_collective::broadcast::{Broadcast, Effect, Piece, Pieces, Plan, TICK};
+use gridspan_collective::{
+    broadcast::{Broadcast, Effect, Piece, Pieces, Plan, TICK},
+    plan::Hops,
+};
 use gridspan_model::{Site, Time, codec};
 
 use super::{Descending, Part, Payload};
 use crate::{
     call::Call,
+    collectives::plans::hops_of,
     inter_site::{Frame, InterSite, Lane, PartId, Topic},
     vendor,
 };
-
-/// How old the measurements of the links may get.
-const NETWORK_EVERY: Duration = Duration::from_millis(250);
 
 /// A leader's pipelined broadcasts of large parts, between sites and down its own site's tree.
 pub struct PipelinedBroadcast<'a> {
@@ -62,11 +60,13 @@ impl<'a> PipelinedBroadcast<'a> {
     /// Stays until no site lacks anything, since afterwards the buffer is the program's again.
     pub fn run(mut self) {
         let process = self.call.communicator.process;
-        let (mut network, mut measured) = (process.network(), Instant::now());
+        let mut measurements = process.measurements();
+        let mut hops = hops_of(self.call, &measurements);
+        let mut network = hops.as_network();
         loop {
             let now = self.now();
             self.broadcasts.iter_mut().for_each(|broadcast| broadcast.advance(now, &network));
-            (0..self.parts.len()).for_each(|part| self.carry_out(part));
+            (0..self.parts.len()).for_each(|part| self.carry_out(part, &hops));
             self.descending.advance(&self.payload);
             if self.broadcasts.iter().all(Broadcast::released) {
                 return self.descending.finish(&self.payload);
@@ -78,13 +78,16 @@ impl<'a> PipelinedBroadcast<'a> {
                 self.take(frame).unwrap_or_else(|| self.call.claim.garbled());
             }
             vendor::progress(process);
-            if measured.elapsed() >= NETWORK_EVERY {
-                (network, measured) = (process.network(), Instant::now());
+            let fresh = process.measurements();
+            if !Arc::ptr_eq(&fresh, &measurements) {
+                measurements = fresh;
+                hops = hops_of(self.call, &measurements);
+                network = hops.as_network();
             }
         }
     }
 
-    fn carry_out(&mut self, part: usize) {
+    fn carry_out(&mut self, part: usize, hops: &Hops) {
         while let Some(effect) = self.broadcasts[part].poll() {
             match effect {
                 Effect::Tell(site, message) => {
@@ -99,12 +102,10 @@ impl<'a> PipelinedBroadcast<'a> {
                 Effect::Send(site, piece) => {
                     let place = self.parts[part].place(piece).expect("only held pieces are sent");
                     let body = Bytes::copy_from_slice(&self.payload.bytes()[place]);
-                    self.inter_site.send(
-                        self.index_of(site),
-                        Lane::Direct,
-                        Topic::Piece(PartId(part), piece),
-                        body,
-                    );
+                    let to = self.index_of(site);
+                    let has_relays = hops.has_relays(self.inter_site.me, to);
+                    let lane = if has_relays { Lane::Wide } else { Lane::Direct };
+                    self.inter_site.send(to, lane, Topic::Piece(PartId(part), piece), body);
                 }
             }
         }

@@ -1,0 +1,98 @@
+//! The algorithm for each call between sites, kept for the next call of the same shape.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use gridspan_collective::plan::{Algorithm, Allowed, Hops, Label, Measurements, Traffic, choose};
+
+use super::reduce::Groups;
+use crate::{
+    call::{Call, Signature},
+    inter_site::{InterSite, Lane, Topic},
+};
+
+/// The shapes of call that one communicator remembers.
+const MOST_PLANS: usize = 32;
+/// A call that fits in a packet gains nothing from a plan, and so need not wait for measurements.
+const PACKET_BYTES: usize = 1 << 10;
+
+/// All that a plan follows from, beside the communicator.
+#[derive(PartialEq)]
+struct Shape {
+    signature: Signature,
+    groups: Option<Groups>,
+    measurements: Arc<Measurements>,
+}
+
+/// How one call crosses the wide area. It is the same at every site.
+pub struct Plan {
+    shape: Shape,
+    hops: Arc<Hops>,
+    pub algorithm: Algorithm,
+}
+
+/// A communicator's plans, the last used first.
+#[derive(Default)]
+pub struct Plans(Mutex<VecDeque<Arc<Plan>>>);
+
+impl Plan {
+    /// `None` for a call that simply goes at once. `bytes` is the most that a site sends for it, and
+    /// `groups` are a reduction's.
+    pub fn of(
+        call: &Call,
+        inter_site: &InterSite,
+        bytes: usize,
+        groups: Option<Groups>,
+        describe: impl FnOnce() -> (Traffic, Allowed),
+    ) -> Option<Arc<Self>> {
+        let communicator = call.communicator;
+        (bytes > PACKET_BYTES && communicator.spans_sites()).then_some(())?;
+        let measurements = inter_site.agreed_measurements(bytes);
+        let shape = Shape { signature: call.claim.signature, groups, measurements };
+        let mut plans = communicator.plans.0.lock().expect("a panic aborts");
+        let known = plans.iter().position(|plan| plan.shape == shape);
+        let plan = known.and_then(|place| plans.remove(place)).unwrap_or_else(|| {
+            let alike = plans.iter().find(|plan| plan.shape.measurements == shape.measurements);
+            let new_hops = || Arc::new(hops_of(call, &shape.measurements));
+            let hops = alike.map_or_else(new_hops, |plan| plan.hops.clone());
+            let (traffic, allowed) = describe();
+            let (algorithm, p) = choose(&hops, &traffic, allowed);
+            if inter_site.me == 0 && std::env::var("XSAY").is_ok() {
+                eprintln!("plan {} {} {p:.3?}", shape.signature, &format!("{algorithm:?}")[..6]);
+            }
+            Arc::new(Self { shape, hops, algorithm })
+        });
+        plans.truncate(MOST_PLANS - 1);
+        plans.push_front(plan.clone());
+        Some(plan)
+    }
+
+    /// Sends a value on along its route. `is_own` is as for the effect that asks for it.
+    pub fn send(
+        &self,
+        inter_site: &InterSite,
+        to: usize,
+        label: Label,
+        bytes: Bytes,
+        is_own: bool,
+    ) {
+        static WIDE: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("XWIDE").is_ok());
+        let lane = match (*WIDE || self.hops.has_relays(inter_site.me, to), is_own) {
+            (true, true) => Lane::Wide,
+            (true, false) => Lane::Return,
+            (false, true) => Lane::Direct,
+            (false, false) => Lane::DirectReturn,
+        };
+        inter_site.send(to, lane, Topic::Carried(label), bytes);
+    }
+}
+
+/// Between the sites of a call's communicator.
+pub fn hops_of(call: &Call, measurements: &Measurements) -> Hops {
+    let sites = call.communicator.sites.iter().map(|members| members.site);
+    Hops::new(measurements, &Vec::from_iter(sites))
+}

@@ -1,0 +1,81 @@
+//! A leader's work on parts whose stripes are pushed down planned trees.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use gridspan_collective::{
+    broadcast::TICK,
+    plan::{Carrier, Copying, Effect, Flow, Stripe, Traffic, Trees, stripe_bytes},
+};
+
+use super::{Descending, Part, Payload};
+use crate::{
+    call::Call,
+    collectives::plans::Plan,
+    inter_site::{InterSite, Topic},
+    vendor,
+};
+
+/// Cuts the parts into stripes. They take turns, so that all sites start to send at once.
+pub fn stripes(parts: &[Part], bytes: usize) -> Vec<Part> {
+    let mut stripes = Vec::new();
+    for &Part { site_index, range: Range { start, end } } in parts {
+        let count = (end - start).div_ceil(stripe_bytes(bytes));
+        let bound = |number: usize| start + (end - start) * number / count;
+        let stripe =
+            |number| (number, Part { site_index, range: bound(number)..bound(number + 1) });
+        stripes.extend((0..count).map(stripe));
+    }
+    stripes.sort_by_key(|(number, _)| *number);
+    stripes.into_iter().map(|(_, stripe)| stripe).collect()
+}
+
+pub fn traffic(stripes: &[Part]) -> Traffic {
+    let stripe =
+        |part: &Part| Stripe { bytes: part.range.len(), flow: Flow::From(part.site_index) };
+    Traffic::in_any_order(stripes.iter().map(stripe).collect())
+}
+
+/// Returns once this site has all stripes and has passed them on. It waits for no other site to
+/// have them, since the streams hold copies.
+pub fn run(
+    call: &Call,
+    inter_site: &InterSite,
+    (plan, trees): (&Plan, &Trees),
+    mut payload: Payload,
+    stripes: &[Part],
+) {
+    let mut carrier = Carrier::new(trees, inter_site.me);
+    let mut descending = Descending::new(call, &payload, stripes.iter());
+    let mut own = (0..stripes.len()).filter(|&stripe| stripes[stripe].site_index == inter_site.me);
+    let mut missing = stripes.len();
+    while missing > 0 {
+        if let Some(stripe) = own.next() {
+            let bytes = Bytes::copy_from_slice(&payload.bytes()[stripes[stripe].range.clone()]);
+            carrier.bring(stripe, bytes, &Copying);
+            missing -= 1;
+        } else if let Some(frame) = inter_site.arrived().next().or_else(|| {
+            descending.advance(&payload);
+            vendor::progress(call.communicator.process);
+            inter_site.receive_within(descending.patience(TICK))
+        }) {
+            let Topic::Carried(label) = frame.header.topic else { call.claim.garbled() };
+            (carrier.arrived(frame.header.site_index, label, frame.body.into(), &Copying))
+                .unwrap_or_else(|_| call.claim.garbled());
+        }
+        while let Some(effect) = carrier.poll() {
+            match effect {
+                Effect::Send { to, label, bytes, is_own } => {
+                    plan.send(inter_site, to, label, bytes, is_own);
+                }
+                Effect::Keep { stripe, bytes } => {
+                    payload.store(call, stripes[stripe].range.clone(), &bytes);
+                    descending.add(stripes[stripe].range.clone());
+                    missing -= 1;
+                }
+                Effect::Whole { .. } => {}
+            }
+        }
+    }
+    descending.finish(&payload);
+}
