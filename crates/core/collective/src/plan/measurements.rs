@@ -72,6 +72,17 @@ impl Measurements {
         (found.links.iter().all(is_sane) && has_no_cap_of_zero).then_some(found)
     }
 
+    /// Whether the link from one site to another has lost a third of what it carried `earlier`.
+    pub fn has_slowed(&self, earlier: &Self, from: Site, to: Site) -> bool {
+        let kbit = |measurements: &Self| {
+            let name = |index: usize| measurements.sites[index].name;
+            let mut links = measurements.links.iter();
+            let link = links.find(|link| (name(link.from), name(link.to)) == (from, to));
+            link.map_or(0, |link| u64::from(link.kbit))
+        };
+        3 * kbit(self) < 2 * kbit(earlier)
+    }
+
     /// Whether the plans made from one would serve as well for the other.
     pub fn resembles(&self, other: &Self) -> bool {
         let is_near =

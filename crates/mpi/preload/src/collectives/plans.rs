@@ -5,13 +5,12 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use bytes::Bytes;
-use gridspan_collective::plan::{Algorithm, Allowed, Hops, Label, Measurements, Traffic, choose};
+use gridspan_collective::plan::{Algorithm, Allowed, Hops, Measurements, Traffic, choose};
 
 use super::reduce::Groups;
 use crate::{
     call::{Call, Signature},
-    inter_site::{InterSite, Lane, Topic},
+    inter_site::{InterSite, Lane},
 };
 
 /// The shapes of call that one communicator remembers.
@@ -59,10 +58,7 @@ impl Plan {
             let new_hops = || Arc::new(hops_of(call, &shape.measurements));
             let hops = alike.map_or_else(new_hops, |plan| plan.hops.clone());
             let (traffic, allowed) = describe();
-            let (algorithm, p) = choose(&hops, &traffic, allowed);
-            if inter_site.me == 0 && std::env::var("XSAY").is_ok() {
-                eprintln!("plan {} {} {p:.3?}", shape.signature, &format!("{algorithm:?}")[..6]);
-            }
+            let (algorithm, _) = choose(&hops, &traffic, allowed);
             Arc::new(Self { shape, hops, algorithm })
         });
         plans.truncate(MOST_PLANS - 1);
@@ -70,24 +66,17 @@ impl Plan {
         Some(plan)
     }
 
-    /// Sends a value on along its route. `is_own` is as for the effect that asks for it.
-    pub fn send(
-        &self,
-        inter_site: &InterSite,
-        to: usize,
-        label: Label,
-        bytes: Bytes,
-        is_own: bool,
-    ) {
-        static WIDE: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("XWIDE").is_ok());
-        let lane = match (*WIDE || self.hops.has_relays(inter_site.me, to), is_own) {
-            (true, true) => Lane::Wide,
-            (true, false) => Lane::Return,
-            (false, true) => Lane::Direct,
-            (false, false) => Lane::DirectReturn,
+    /// The lane for a broadcast's stripes to each site. It is the direct link, so that they enter no
+    /// site twice, unless the plan counts on relays or the link has slowed since it was made.
+    pub fn lanes_of_copies(&self, call: &Call, me: usize) -> Vec<Lane> {
+        let sites = &call.communicator.sites;
+        let fresh = call.communicator.process.measurements();
+        let lane = |to: usize| {
+            let has_slowed =
+                fresh.has_slowed(&self.shape.measurements, sites[me].site, sites[to].site);
+            if has_slowed || self.hops.has_relays(me, to) { Lane::Wide } else { Lane::Direct }
         };
-        inter_site.send(to, lane, Topic::Carried(label), bytes);
+        (0..sites.len()).map(lane).collect()
     }
 }
 

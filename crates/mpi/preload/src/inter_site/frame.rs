@@ -21,11 +21,10 @@ pub enum Lane {
     Quick,
     /// All routes at once.
     Wide,
-    /// The same, for results, which must not queue behind a window of values.
+    /// The same, for sums and results, which must not queue behind a window of own values.
     Return,
     /// The direct link, for a collective that does its own relaying.
     Direct,
-    DirectReturn,
     /// To a rank of the same site.
     Local,
 }
@@ -39,7 +38,7 @@ impl Lane {
         match self {
             Self::Quick | Self::Local => (Priority::Interactive, Route::Any),
             Self::Wide | Self::Return => (Priority::Urgent, Route::Any),
-            Self::Direct | Self::DirectReturn => (Priority::Urgent, Route::Direct),
+            Self::Direct => (Priority::Urgent, Route::Direct),
         }
     }
 }

@@ -6,16 +6,12 @@ use bytes::Bytes;
 use gridspan_collective::plan::{Carrier, Effect, Trees};
 
 use super::stripes::Striped;
-use crate::{
-    collectives::plans::Plan,
-    inter_site::{Frame, InterSite, Lane, Stripe, Topic},
-};
+use crate::inter_site::{Frame, InterSite, Lane, Stripe, Topic};
 
 /// A leader's state in such a reduction.
 pub struct OnTrees<'a, W> {
     work: &'a W,
     inter_site: &'a InterSite<'a>,
-    plan: &'a Plan,
     carrier: Carrier<'a>,
     /// This site's shares, until they go down.
     shares: BTreeMap<Stripe, Bytes>,
@@ -24,9 +20,9 @@ pub struct OnTrees<'a, W> {
 }
 
 impl<'a, W: Striped> OnTrees<'a, W> {
-    pub fn new(work: &'a W, inter_site: &'a InterSite, plan: &'a Plan, trees: &'a Trees) -> Self {
+    pub fn new(work: &'a W, inter_site: &'a InterSite, trees: &'a Trees) -> Self {
         let carrier = Carrier::new(trees, inter_site.me);
-        Self { work, inter_site, plan, carrier, shares: BTreeMap::new(), combined: BTreeSet::new() }
+        Self { work, inter_site, carrier, shares: BTreeMap::new(), combined: BTreeSet::new() }
     }
 
     pub fn offer(&mut self, stripe: Stripe, value: Vec<u8>) {
@@ -73,7 +69,9 @@ impl<'a, W: Striped> OnTrees<'a, W> {
         while let Some(effect) = self.carrier.poll() {
             match effect {
                 Effect::Send { to, label, bytes, is_own } => {
-                    self.plan.send(self.inter_site, to, label, bytes, is_own);
+                    // On these lanes the fabric goes round a link that slows in mid-call.
+                    let lane = if is_own { Lane::Wide } else { Lane::Return };
+                    self.inter_site.send(to, lane, Topic::Carried(label), bytes);
                 }
                 Effect::Keep { stripe, bytes } => _ = self.shares.insert(Stripe(stripe), bytes),
                 Effect::Whole { stripe } => self.tell_of(Stripe(stripe)),

@@ -146,8 +146,8 @@ enum InterSiteStep<'a, W> {
 impl<'a, W: Striped> InterSiteStep<'a, W> {
     fn new(work: &'a W, inter_site: &'a InterSite, plan: Option<&'a Plan>) -> Self {
         match plan {
-            Some(plan @ Plan { algorithm: Algorithm::OnTrees(trees), .. }) => {
-                Self::OnTrees(OnTrees::new(work, inter_site, plan, trees))
+            Some(Plan { algorithm: Algorithm::OnTrees(trees), .. }) => {
+                Self::OnTrees(OnTrees::new(work, inter_site, trees))
             }
             _ => Self::AtOnce { work, inter_site, mine: VecDeque::new() },
         }

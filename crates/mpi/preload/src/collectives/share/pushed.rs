@@ -48,6 +48,7 @@ pub fn run(
     let mut carrier = Carrier::new(trees, inter_site.me);
     let mut descending = Descending::new(call, &payload, stripes.iter());
     let mut own = (0..stripes.len()).filter(|&stripe| stripes[stripe].site_index == inter_site.me);
+    let lanes = plan.lanes_of_copies(call, inter_site.me);
     let mut missing = stripes.len();
     while missing > 0 {
         if let Some(stripe) = own.next() {
@@ -65,8 +66,8 @@ pub fn run(
         }
         while let Some(effect) = carrier.poll() {
             match effect {
-                Effect::Send { to, label, bytes, is_own } => {
-                    plan.send(inter_site, to, label, bytes, is_own);
+                Effect::Send { to, label, bytes, .. } => {
+                    inter_site.send(to, lanes[to], Topic::Carried(label), bytes);
                 }
                 Effect::Keep { stripe, bytes } => {
                     payload.store(call, stripes[stripe].range.clone(), &bytes);
