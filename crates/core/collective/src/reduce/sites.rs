@@ -14,7 +14,7 @@ pub fn split_of(sites: &Range<usize>) -> Option<usize> {
 /// The nodes of the combine tree over so many sites, each before its halves. No two have the same
 /// [`split_of`].
 pub fn runs_of_sites(sites: usize) -> Vec<Range<usize>> {
-    let mut runs = Vec::from_iter([0..sites]);
+    let mut runs = Vec::from_iter(std::iter::once(0..sites));
     let mut next = 0;
     while let Some(run) = runs.get(next).cloned() {
         runs.extend(
