@@ -72,17 +72,12 @@ impl Client<'_> {
             format!("--reduce=sum:{}", workload.image.dtype.as_str()),
             format!("--cells={}", workload.image_geometry().cells()),
         ]);
-        let model = workload.model;
-        if workload.model_geometry().is_cropped() {
-            let sides = workload.model_geometry().shape();
-            let shape = Vec::from_iter(sides.iter().map(u64::to_string)).join("x");
-            words.push(format!("--crop=model=u8:{shape}:{}/{BOXES_FILE}", at(model.at)));
-        }
+        words.extend(crop_option(night, folder));
         if let Some(batch) = night.batch() {
             let ranges = batch.ranges().map(|range| format!("{}-{}", range.start, range.end - 1));
             words.push(format!("--chunks={}", Vec::from_iter(ranges).join(",")));
         }
-        if model.edit.is_some() {
+        if workload.model.edit.is_some() {
             words.push(format!("--incremental=bench-{}", night.seed));
             words.push(format!("--env={CHUNKS_VARIABLE}={}", workload.survey.chunks()));
         }
@@ -94,7 +89,11 @@ impl Client<'_> {
 
     /// Returns what the command printed. Caches that are too small for the survey are no failure.
     pub fn stage(&self, night: &Night, folder: &str) -> Result<String> {
-        self.call(&[vec!["stage".to_owned()], survey_options(night, folder)].concat())
+        let mut words = [vec!["stage".to_owned()], survey_options(night, folder)].concat();
+        words.extend(
+            crop_option(night, folder).filter(|_| night.workload.image_geometry().is_cropped()),
+        );
+        self.call(&words)
     }
 
     /// Returns when the result is saved.
@@ -160,6 +159,13 @@ fn survey_options(night: &Night, folder: &str) -> Vec<String> {
         format!("--input={site}:{folder}/{}", Night::survey_files(share))
     });
     inputs.chain([format!("--split=bytes:{}", night.workload.survey.chunk_bytes())]).collect()
+}
+
+fn crop_option(night: &Night, folder: &str) -> Option<String> {
+    let model = night.workload.model_geometry();
+    let shape = Vec::from_iter(model.shape().iter().map(u64::to_string)).join("x");
+    let folder = folder.replace(SITE_PLACEHOLDER, &night.workload.model.at.to_string());
+    model.is_cropped().then(|| format!("--crop=model=u8:{shape}:{folder}/{BOXES_FILE}"))
 }
 
 pub(crate) fn kernel() -> Result<PathBuf> {

@@ -92,7 +92,7 @@ struct Reference {
 /// One chunk's output.
 #[derive(Clone, Copy)]
 struct Leaf {
-    /// Its place in the combine tree. In a batch, that is not the chunk's number.
+    /// Its place in the combine tree. In a batch or on a map, that is not the chunk's number.
     index: usize,
     windows: Windows,
     key: Key,
@@ -102,7 +102,8 @@ impl Reference {
     fn new(night: &Night, cells: &Range<u64>) -> Self {
         let image = night.workload.image_geometry();
         let chunks = night.batch().unwrap_or((0..night.workload.survey.chunks()).into());
-        let chunks = Vec::from_iter(chunks.ranges().flatten());
+        let order = night.workload.order(Some(&chunks));
+        let chunks = order.arrange(Vec::from_iter(chunks.ranges().flatten()));
         let leaf = |(index, &chunk)| {
             let windows = image.windows(chunk);
             touches(windows, cells).then(|| Leaf { index, windows, key: key(night, chunk) })

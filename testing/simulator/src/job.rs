@@ -97,14 +97,14 @@ pub fn describe(
     })
 }
 
-/// Some of a survey's chunks, as `--chunks` gives them. Their own manifest is too long to ride in the
+/// A survey's chunks as `--chunks` and `--order` give them. Their own manifest is too long to ride in the
 /// description, which is the simulator's only way to the sites. So they have the whole survey's,
 /// under their own digest.
-pub fn batch_of(whole: &Survey, chosen: &ChunkSet) -> Survey {
+pub fn arranged(whole: &Survey, chosen: Option<&ChunkSet>, order: Order) -> Survey {
     let bytes = whole.manifest.inline.as_ref().expect("a simulated survey has few files");
     let (listing, selection) = whole.manifest.parse(bytes).expect("it is sound");
     let (batch, _) =
-        Survey::choosing(&listing, &selection, Some(chosen)).expect("it has these chunks");
+        Survey::choosing(&listing, &selection, chosen, order).expect("it has these chunks");
     let mut manifest = whole.manifest.clone();
     manifest.blob.digest = batch.manifest.blob.digest;
     Survey { manifest, ..batch }
@@ -114,10 +114,7 @@ pub fn batch_of(whole: &Survey, chosen: &ChunkSet) -> Survey {
 pub fn crop(work: &mut Divisible, model: Geometry) {
     let array = work.files[0].clone();
     let tiling = Tiling::new(1, model.shape());
-    let text = model.boxes_text();
-    let boxes = Boxes::parse(text.as_bytes(), &tiling.shape, work.survey.input_chunks());
-    let chosen = work.survey.numbers_of(&(0..work.chunks()).into());
-    let crop = Crop::new(array.name, tiling, &boxes.expect("they fit"), &chosen);
+    let crop = Crop::new(array.name, tiling, &model.boxes(), &work.survey.leaf_numbers());
     // The list of boxes is too small to matter. Its stamp changes when they do.
     let Origin::Exported(file) = array.origin else { panic!("simulated jobs upload nothing") };
     let list = SiteFile { bytes: 1, stamp: model.windows(0).cells(), ..file };

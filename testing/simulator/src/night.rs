@@ -24,7 +24,7 @@ use gridspan_protocol::request::{Request, Response};
 
 use crate::{
     hardware::Hardware,
-    job::{Outputs, SimulatedJob, batch_of, crop, describe},
+    job::{Outputs, SimulatedJob, arranged, crop, describe},
     timeline::Timeline,
     totals::{CpuTime, SiteTotals, Totals, Transfers},
     world::{Shape, Trace, World},
@@ -413,9 +413,7 @@ fn job(workload: &Workload, seed: u64, run: u32, batch: Option<ChunkSet>) -> Sim
     let model = Some((workload.model.at, boxes.cells()));
     let mut work = describe(0, holdings, workload.survey.chunk_bytes(), model, None);
     let own = Arc::make_mut(&mut work);
-    if let Some(chosen) = batch {
-        own.survey = batch_of(&own.survey, &chosen);
-    }
+    own.survey = arranged(&own.survey, batch.as_ref(), workload.order(batch.as_ref()));
     if let Origin::Exported(model) = &mut own.files[0].origin {
         model.stamp = run.into();
     }

@@ -74,6 +74,7 @@ impl Client {
         if let Some(division) = work.chain.division.as_ref().filter(|_| !job.has_split) {
             job.split = division.split.clone();
         }
+        job.order.fit_split(&job.split)?;
         job.earlier.clone_from(&work.survey.earlier);
         job.chain.files.clone_from(&work.chain.files);
         job.chain.division = job.division();
@@ -129,6 +130,7 @@ impl Client {
             require_saved(&earlier, &status)?;
             job.chain.files.insert(name.clone(), earlier);
         }
+        job.order.fit_split(&job.split)?;
         job.require_meant(job.earlier.iter().chain(job.chain.files.values()))?;
         job.chain.division = job.division();
         job.chain.is_waiting = !needs_chunks && job.is_left_to_the_replicas();
@@ -179,9 +181,14 @@ impl Client {
         earlier: &[Earlier],
         split: &Split,
         hashes_chunks: bool,
+        needs_midpoints: bool,
     ) -> Result<Inspected, Error> {
-        let request =
-            ApiRequest::ListHeld { earlier: earlier.into(), split: split.clone(), hashes_chunks };
+        let request = ApiRequest::ListHeld {
+            earlier: earlier.into(),
+            split: split.clone(),
+            hashes_chunks,
+            needs_midpoints,
+        };
         self.retry_from_start(|| self.gateways.call_in_bulk(&request))
             .await
             .map_err(passing_if_lost)
@@ -247,7 +254,8 @@ impl Client {
                 job.inputs.push(copy);
                 continue;
             }
-            let listed = self.list_held(std::slice::from_ref(&earlier), &job.split, false).await?;
+            let listed =
+                self.list_held(std::slice::from_ref(&earlier), &job.split, false, false).await?;
             lineage.extend(listed.lineage);
             let outputs = listed.listing.segments().map(|segment| Ok(segment?.input.file));
             let mut outputs = outputs.collect::<Result<Vec<_>, Error>>()?;
@@ -261,12 +269,13 @@ impl Client {
                 job.inputs.push(copy);
             }
         }
+        job.order.fit_split(&job.split)?;
         // The copies no longer show which file each gather came from.
         if matches!(job.split, Split::Gathers(..)) && !inputs.is_empty() {
             let selection = Selection::of_held(job.split.clone());
             let wanted = WantedInput { earlier: inputs.clone(), ..WantedInput::whole(selection) };
-            let listed = self.list_held(&inputs, &job.split, false).await?;
-            wanted.admit(&listed.listing, &listed.keys)?;
+            let listed = self.list_held(&inputs, &job.split, false, false).await?;
+            wanted.admit(&listed.listing, &listed.keys, &[])?;
         }
         job.require_meant(inputs.iter().chain(&files))?;
         Earlier::lineage(inputs.iter().chain(&files), lineage).map_err(Error::Invalid)?;
@@ -275,9 +284,9 @@ impl Client {
 }
 
 impl ValidJob {
-    /// Boxes and costs are worked out by the client, chunk by chunk, as a series' keys are.
-    fn needs_chunks(&self) -> bool {
-        !self.crops.is_empty() || self.costs.is_some()
+    /// Boxes, costs and places are worked out by the client, chunk by chunk, as a series' keys are.
+    pub(crate) fn needs_chunks(&self) -> bool {
+        !self.crops.is_empty() || self.costs.is_some() || self.order.has_lines()
     }
 
     fn may_mean(&self, id: &str, found: Option<SubmissionId>) -> bool {

@@ -7,8 +7,8 @@ use gridspan_model::{
     Site,
     export::Rules,
     job::{
-        Blob, Crop, Divisible, Earlier, Listing, ListingWriter, NamedFile, Origin, Selection,
-        SiteFile, Split, Survey, Work,
+        Blob, Crop, Divisible, Earlier, Listing, ListingWriter, NamedFile, OrderedBy, Origin,
+        Selection, SiteFile, Split, Survey, Work,
     },
     software,
 };
@@ -27,7 +27,7 @@ use crate::{
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
 const INSPECTIONS_AT_ONCE: usize = 32;
 
-/// Lists a job file or a file of costs among a job's own files, so that no later output replaces it.
+/// Lists a job file or a file of costs or places among a job's own files, so that no later output replaces it.
 /// No file that is sent can have this name.
 const OPTION_FILE: &str = "=options";
 
@@ -118,10 +118,14 @@ impl Client {
                 return self.survey(wanted, Some(&job.id)).await;
             }
             if let Some(own) = &job.as_before {
-                return Ok((own.whole_survey().clone(), Inspected::default()));
+                let mut survey = own.whole_survey().clone();
+                survey.order = job.order.beside(&survey.order);
+                job.order.require_lines(survey.input_chunks())?;
+                return Ok((survey, Inspected::default()));
             }
             let (stand_in, _) = Survey::new(&Listing::of_tasks(self.site, 1), &wanted.selection)?;
-            Ok((Survey { earlier: job.earlier.clone(), ..stand_in }, Inspected::default()))
+            let order = job.order.order.clone();
+            Ok((Survey { earlier: job.earlier.clone(), order, ..stand_in }, Inspected::default()))
         };
         let ((survey, Inspected { listing, rules, .. }), files) =
             tokio::try_join!(survey, try_join_all(files))?;
@@ -167,7 +171,8 @@ impl Client {
         listed: &Inspected,
         wanted: &WantedInput,
     ) -> Result<Survey, Error> {
-        let (mut survey, manifest) = wanted.admit(&listed.listing, &listed.keys)?;
+        let (mut survey, manifest) =
+            wanted.admit(&listed.listing, &listed.keys, &listed.midpoints)?;
         survey.lineage.clone_from(&listed.lineage);
         if survey.manifest.stored().is_some() {
             self.upload_all(&manifest).await?;
@@ -189,10 +194,13 @@ impl Client {
         let rules = work.chain.keeping.as_ref().map_or(rules, |keeping| keeping.rules.clone());
         let is_same = work.survey.manifest.selection == asked.selection.digest()
             && work.survey.subset.as_ref().map(|it| &it.chosen) == asked.chosen.as_ref();
-        Ok(is_same.then(|| (work.survey.clone(), Inspected { rules, ..Inspected::default() })))
+        let order = asked.order.beside(&work.survey.order);
+        Ok(is_same.then(|| {
+            (Survey { order, ..work.survey.clone() }, Inspected { rules, ..Inspected::default() })
+        }))
     }
 
-    /// The whole input, and the digests of the job's own chunks. Every pattern must match. The inner
+    /// The whole input, and the digests of the job's own chunks in the survey's order. Every pattern must match. The inner
     /// error is for when none does.
     pub(crate) async fn list(
         &self,
@@ -201,7 +209,9 @@ impl Client {
     ) -> Result<Result<Inspected, Error>, Error> {
         let Selection { patterns, split } = &wanted.selection;
         if !wanted.earlier.is_empty() {
-            let held = self.list_held(&wanted.earlier, split, hashes_chunks).await?;
+            let needs_midpoints = wanted.order.order.by == OrderedBy::Midpoints;
+            let held =
+                self.list_held(&wanted.earlier, split, hashes_chunks, needs_midpoints).await?;
             return Ok(Ok(Inspected { digests: wanted.digests(held.digests), ..held }));
         }
         let each = patterns.iter().map(|&(site, ref pattern)| {
@@ -220,11 +230,13 @@ impl Client {
             (ListingWriter::default(), Vec::new(), Vec::new());
         let mut rules = Rules::default();
         let (mut keys, mut chunks) = (Vec::new(), 0u64);
+        let mut midpoints = Vec::new();
         for (site, pattern) in patterns {
             let answer = listings.try_next().await?.expect("each pattern has its answer");
             let listing = answer.listing;
             digests.extend(answer.digests);
             keys.extend(answer.keys);
+            midpoints.extend(answer.midpoints);
             rules = rules.and(answer.rules);
             unmatched.extend(listing.is_empty().then(|| self.no_match(*site, pattern)));
             for segment in listing.segments() {
@@ -245,7 +257,14 @@ impl Client {
                 let is_hashed = hashes_chunks && digests.len() as u64 == chunks;
                 let digests = if is_hashed { wanted.digests(digests) } else { Vec::new() };
                 let listing = tasks.unwrap_or(whole.finish());
-                Ok(Ok(Inspected { listing, digests, rules, keys, ..Inspected::default() }))
+                Ok(Ok(Inspected {
+                    listing,
+                    digests,
+                    rules,
+                    keys,
+                    midpoints,
+                    ..Inspected::default()
+                }))
             }
             Some(error) if unmatched.len() == patterns.len() => Ok(Err(error)),
             Some(error) => Err(error),

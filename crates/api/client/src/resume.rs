@@ -13,8 +13,8 @@ use gridspan_model::{
     Digest, FileId, InputDigest, Site,
     export::Rules,
     job::{
-        Divisible, Earlier, JobSpec, Listing, Made, Manifest, NamedFile, Origin, Selection,
-        SiteFile, Split, Survey, Work,
+        Divisible, Earlier, JobSpec, Listing, Made, Manifest, NamedFile, OrderedBy, Origin,
+        Selection, SiteFile, Split, Survey, Work,
     },
     status::Outcome,
 };
@@ -140,16 +140,21 @@ impl Client {
         require_same_input(id, (&earlier.survey, &listing), &now.listing)?;
         let warning = require_no_new_cut(id, &wanted, &listing, &now)?;
         // What was accepted goes on as it began, even if it is older than a check.
-        if warning.is_some() || now.listing == listing {
+        if warning.is_some()
+            || earlier.survey.subset.is_none()
+                && earlier.survey.part_of(&now.listing).as_ref() == Ok(&listing)
+        {
             now.keys.clear();
         }
-        let survey = self.save_survey(&now, &wanted).await?;
-        if !earlier.crops.is_empty() && survey.input_chunks() != earlier.survey.input_chunks() {
+        let has_lines =
+            !earlier.crops.is_empty() || earlier.survey.order.by == OrderedBy::GivenPlaces;
+        if has_lines && now.listing.chunks()? != earlier.survey.input_chunks() {
             return Err(Error::Invalid(format!(
-                "the input of job {id} now has another number of chunks, so its --crop no longer \
-                 fits: run the job again under another id"
+                "the input of job {id} now has another number of chunks, so its --crop or --place \
+                 no longer fits: run the job again under another id"
             )));
         }
+        let survey = self.save_survey(&now, &wanted).await?;
         let mut work =
             Divisible { survey, files, skip_failed, acceptance, ..Divisible::clone(earlier) };
         let rules = rules.clone().and(now.rules);
@@ -158,8 +163,12 @@ impl Client {
         }
         work.obey(&rules).map_err(Error::Forbidden)?;
         // Kernels are told how many chunks there are, so with another count all may differ.
-        let digests = if work.chunks() == earlier.chunks() { &now.digests[..] } else { &[] };
-        let digests = unless_moved(digests, &listing, &now.listing, &work)?;
+        // A repair may also have moved a chunk on the map, and so in the tree.
+        let order = &work.survey.order;
+        let has_same_leaves =
+            work.chunks() == earlier.chunks() && order.agrees_with(&earlier.survey.order);
+        let digests = if has_same_leaves { order.arrange(now.digests) } else { Vec::new() };
+        let digests = unless_moved(&digests, &listing, &now.listing, &work)?;
         let inheritance =
             Arc::new(Inheritance::new(status.job, kept.partials, work.tree(), &digests));
         let submitted_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -256,11 +265,11 @@ impl Client {
             })?;
         self.require_ranks_view_again(status, &selection.patterns).await?;
         let now = self.list(&WantedInput::of(work, selection), can_be_hashed(work)).await??;
-        let chosen = work.survey.subset.as_ref().map(|subset| now.listing.only(&subset.chosen));
-        let listing = chosen.transpose()?.map_or(now.listing, |(listing, _)| listing);
         let is_same = match status.job_record.progress.inputs {
-            Some(inputs) if !now.digests.is_empty() => InputDigest::of_all(&now.digests) == inputs,
-            _ => listing == earlier,
+            Some(inputs) if !now.digests.is_empty() => {
+                InputDigest::of_all(&work.survey.order.arrange(now.digests)) == inputs
+            }
+            _ => work.survey.part_of(&now.listing) == Ok(earlier),
         };
         if is_same { Ok(()) } else { Err(stale(&"its input has changed since")) }
     }
@@ -385,8 +394,7 @@ fn unless_moved(
     };
     let mut digests = digests.to_vec();
     if !(digests.is_empty() || work.survey.has_no_input) {
-        let chosen = work.survey.subset.as_ref().map(|it| now.only(&it.chosen)).transpose()?;
-        let now = names(chosen.as_ref().map_or(now, |(listing, _)| listing))?;
+        let now = names(&work.survey.part_of(now)?)?;
         for (digest, (old, new)) in digests.iter_mut().zip(names(earlier)?.into_iter().zip(now)) {
             if old != new {
                 *digest = Digest([0; 32]);

@@ -92,6 +92,17 @@ impl Client {
         }))
     }
 
+    /// Whether the job is in a series that an earlier release began, and says nothing of its order.
+    pub(crate) async fn continues_unstated_order(&self, job: &ValidJob) -> Result<bool, Error> {
+        let Some(name) = job.series.as_ref().filter(|_| job.order.may_give_way()) else {
+            return Ok(false);
+        };
+        match self.read(Request::Series(name.clone())).await? {
+            Response::Series(series) => Ok(series.has_unstated_order),
+            other => Err(unexpected(other)),
+        }
+    }
+
     async fn contents(
         &self,
         job: &ValidJob,
@@ -208,7 +219,7 @@ impl Client {
         chunks: &[ChunkLocation],
         offers: Vec<Candidates>,
     ) -> Result<Option<Inheritance>, Error> {
-        let numbers = numbers(work);
+        let numbers = work.survey.leaf_numbers();
         let mut digests = BTreeMap::<u64, Digest>::new();
         let mut files = Vec::new();
         let in_doubt = offers.iter().fold(ChunkSet::default(), |all, it| all.with(&it.in_doubt));
@@ -225,7 +236,7 @@ impl Client {
         if job.tasks.is_some() || files.len() > MOST_FILES_ONE_BY_ONE || !files.iter().all(is_plain)
         {
             let now = self.list(&job.wanted_input(self.site), true).await??;
-            digests.extend(numbers.iter().copied().zip(now.digests));
+            digests.extend(numbers.iter().copied().zip(work.survey.order.arrange(now.digests)));
         } else {
             let hash = async |(first, file)| {
                 let digests = self.digests_of(file, job.split.clone(), None).await?;
@@ -237,11 +248,6 @@ impl Client {
         }
         Ok(Candidates::best(offers, |chunk: Chunk| digests.get(&numbers[chunk as usize]).copied()))
     }
-}
-
-/// Of each of the job's chunks, in the whole input.
-fn numbers(work: &Divisible) -> Vec<u64> {
-    work.survey.numbers_of(&ChunkSet::from(0..work.chunks())).ranges().flatten().collect()
 }
 
 /// Stands for what all of the job's kernels see alike.
@@ -295,8 +301,8 @@ fn keys(
         let stamp = blake3::hash(&codec::encode(&(file.site, file.stamp, header_bytes, range)));
         (setting.finalize(), stamp)
     };
-    // A subset's chunk has both its number and its place in the tree.
-    let placed = (0..).zip(numbers(work)).map(|(chunk, number)| {
+    // A chunk has both its number and its place in the tree.
+    let placed = (0..).zip(work.survey.leaf_numbers()).map(|(chunk, number)| {
         let (setting, stamp) = key(number);
         let setting = blake3::keyed_hash(setting.as_bytes(), &number.to_le_bytes());
         let [setting, stamp] =

@@ -11,7 +11,11 @@ use std::{
 use gridspan_model::{Needs, Site, job::Split};
 use gridspan_protocol::{cache::Staging, client_api::ApiRequest};
 
-use crate::{Client, Error, Location, options::selection, survey::WantedInput};
+use crate::{
+    Client, Error, Location,
+    options::{WantedOrder, selection},
+    survey::WantedInput,
+};
 
 impl Client {
     /// Returns once every site has cached its share, or has no room for more. After a fault it
@@ -19,6 +23,7 @@ impl Client {
     pub async fn stage(
         &self,
         (inputs, split): &(Vec<Location>, Split),
+        order: WantedOrder,
         sites: BTreeSet<Site>,
         observe: impl FnMut(&Staging),
     ) -> Result<Staging, Error> {
@@ -27,7 +32,7 @@ impl Client {
         }
         let (observe, advances) = (Mutex::new(observe), AtomicU64::new(0));
         let selection = selection(inputs, split, self.site);
-        let wanted = WantedInput::whole(selection);
+        let wanted = WantedInput { order, ..WantedInput::whole(selection) };
         let attempt = || async {
             let (survey, listed) = self.survey(&wanted, None).await?;
             let mut needs = Needs { sites: sites.clone(), ..Needs::default() };

@@ -8,7 +8,7 @@ use std::{
 
 use gridspan_model::{
     InputDigest, Peer, Role, SubmissionId,
-    job::{Glob, Globs, JobSpec, NamedFile, Origin, Work},
+    job::{Glob, Globs, JobSpec, NamedFile, OrderedBy, Origin, Work},
     status::Outcome,
 };
 use gridspan_protocol::{
@@ -26,6 +26,7 @@ use crate::{
     describe::Described,
     identities::Proposal,
     installations::{Comparison, OwnPrograms, Purpose, unconfirmed},
+    options::WantedOrder,
     upload::carrying_small_files,
 };
 
@@ -76,7 +77,31 @@ impl Client {
     }
 
     async fn link_and_submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
-        let job = &Box::pin(self.linked(job)).await?;
+        let mut job = Box::pin(self.linked(job)).await?;
+        if self.continues_unstated_order(&job).await? {
+            job.order = WantedOrder::default();
+        }
+        match self.submit_linked(&job).await {
+            Err(Error::Invalid(why))
+                if is_different_job(&why)
+                    && job.order.may_give_way()
+                    && self.has_unstated_order(&job.id).await? =>
+            {
+                job.order = WantedOrder::default();
+                self.submit_linked(&job).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Whether the job of this id has its order from a release that knew only the survey's.
+    async fn has_unstated_order(&self, id: &str) -> Result<bool, Error> {
+        let existing = self.find(id).await?;
+        let work = existing.as_ref().and_then(|status| status.spec.work.divisible());
+        Ok(work.is_some_and(|work| work.survey.order.by == OrderedBy::Unstated))
+    }
+
+    async fn submit_linked(&self, job: &ValidJob) -> Result<Submitted, Error> {
         let submit = || again_if_files_are_wanted(|| self.submit_once(job));
         match submit().await {
             // Another job may have matched a file that came after this one's listing.
@@ -200,6 +225,7 @@ impl Client {
             .await?
             .unwrap_or_default()
             .digests;
+        let digests = work.survey.order.arrange(digests);
         if digests.len() as u64 == work.chunks() && InputDigest::of_all(&digests) != inputs {
             return Err(differs("an input file"));
         }

@@ -4,11 +4,11 @@ use std::{path::PathBuf, sync::Mutex};
 
 use gridspan_model::{
     ChunkSet, Digest,
-    job::{Divisible, Earlier, GatherKeys, Listing, Malformed, Selection, Survey},
+    job::{Divisible, Earlier, GatherKeys, Listing, Malformed, Midpoint, Selection, Survey},
 };
 use gridspan_storage::input::Asked;
 
-use crate::{Error, globs::Matched, replaced::Replaced};
+use crate::{Error, globs::Matched, options::WantedOrder, replaced::Replaced};
 
 /// A job's input as its user asks for it.
 pub struct WantedInput {
@@ -23,6 +23,7 @@ pub struct WantedInput {
     pub expected_chunks: Option<u64>,
     /// The jobs that have made it, in place of patterns.
     pub earlier: Vec<Earlier>,
+    pub order: WantedOrder,
 }
 
 impl WantedInput {
@@ -35,6 +36,7 @@ impl WantedInput {
             globs: Mutex::default(),
             expected_chunks: None,
             earlier: Vec::new(),
+            order: WantedOrder::default(),
         }
     }
 
@@ -48,6 +50,7 @@ impl WantedInput {
             chosen,
             expected_chunks: work.expected_chunks(),
             earlier: survey.earlier.clone(),
+            order: WantedOrder::recorded(survey.order.clone()),
             ..Self::whole(selection)
         }
     }
@@ -57,22 +60,28 @@ impl WantedInput {
         &self,
         listing: &Listing,
         keys: &[(PathBuf, GatherKeys)],
+        midpoints: &[Midpoint],
     ) -> Result<(Survey, Vec<u8>), Error> {
         for segment in listing.segments().filter(|_| self.earlier.is_empty()) {
             self.replaced.spare_listed(&segment?.input.file)?;
         }
+        if self.order.has_lines() {
+            self.order.require_lines(listing.chunks()?)?;
+        }
         let asked = Asked {
+            order: &self.order.order,
             selection: &self.selection,
             chosen: self.chosen.as_ref(),
             expected_chunks: self.expected_chunks,
             earlier: &self.earlier,
         };
-        let (mut survey, manifest) = asked.admit(listing, keys).map_err(Error::Invalid)?;
+        let (mut survey, manifest) =
+            asked.admit(listing, keys, midpoints).map_err(Error::Invalid)?;
         survey.has_no_input = self.tasks.is_some();
         Ok((survey, manifest))
     }
 
-    /// The digests of the job's chunks, given those of the whole input.
+    /// The digests of the job's chunks in the survey's order, given those of the whole input.
     pub fn digests(&self, mut all: Vec<Digest>) -> Vec<Digest> {
         all.resize(
             self.tasks.map_or(all.len(), |it| it as usize),

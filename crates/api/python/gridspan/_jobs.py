@@ -97,6 +97,8 @@ def submit(
     software: PathName | bool | None = None,
     warm: bool = False,
     costs: Iterable[float] | None = None,
+    place: PathName | Iterable[float] | Iterable[Iterable[float]] | None = None,
+    order: Literal["place", "survey"] | None = None,
     python: str = sys.executable,
     progress_bar: bool | None = None,
     local: bool = False,
@@ -131,6 +133,8 @@ def submit(
 
     `crop` gives a broadcast array a box for each chunk, such as `numpy.s_[10:90, :]`, or a broadcast file a
     `Crop`. The function then finds only its own box in `chunk.arrays`, and its place in `chunk.box(name)`.
+    `place` gives each chunk's one to three coordinates, as rows of an array or as a file. With `windows` the outputs are
+    combined by place, which `crop` and the traces' coordinates also give, unless `order` is `"survey"`.
     With `incremental`, the name of a series, only the chunks that differ from that series' last job are computed.
 
     With `warm`, the kernels then wait for your next job that has the same modules, software, `env` and
@@ -159,7 +163,7 @@ def submit(
         layout = layout.of_reduction(cells)
     optional: dict[str, object] = {"id": id, "chunk-timeout": chunk_timeout, "priority": priority, "split": split}
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list("chunks", chunks))
-    optional.update(array=_array_list(array))
+    optional.update(array=_array_list(array), order=order)
     optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
     optional.update(regroup=",".join(_words("regroup", regroup)) or None)
     if software is None and (local or python != sys.executable or is_lab(home)):
@@ -207,6 +211,8 @@ def submit(
             with argument("costs", "give a number for each chunk"):
                 (folder / "costs").write_text("".join(f"{float(cost)}\n" for cost in costs))
             options.append(f"--costs={folder / 'costs'}")
+        if place is not None:
+            options.append(f"--place={_place_file(place, folder)}")
         options += [f"--broadcast={name}={path}" for name, path in files.items()]
         options += ["--", "sh", "-c", _LAUNCH, *_words("python", python)]
         options += ["{}.{}".format(*sys.version_info), *(f"{name}={{{name}}}" for name in files)]
@@ -320,6 +326,17 @@ def _words(name: str, value: PathName | Iterable[PathName]) -> list[str]:
     with argument(name, "give a string, or a list of strings"):
         several = [value] if isinstance(value, (str, os.PathLike)) else value
         return [os.fsdecode(word) for word in several]
+
+
+def _place_file(place: Any, folder: Path) -> str:
+    """The user's own file, or one in `folder` that has the rows of their array."""
+    if isinstance(place, (str, os.PathLike)):
+        return os.fsdecode(place)
+    with argument("place", "give one to three numbers for each chunk, or a file's path"):
+        rows = numpy.asarray(place if hasattr(place, "__array__") else list(place), dtype=float)
+        lines = [" ".join(repr(float(coordinate)) for coordinate in numpy.atleast_1d(row)) for row in rows]
+    (folder / "places").write_text("".join(f"{line}\n" for line in lines))
+    return str(folder / "places")
 
 
 def _array_list(array: str | Iterable[int] | None) -> str | None:

@@ -1,6 +1,7 @@
 //! Divides a survey into chunks of whole traces.
 
 use crate::key::SHOT_WORDS;
+use crate::midpoints::Midpoints;
 use crate::order::ByteOrder;
 use crate::scalars::Scalars;
 use crate::traces::{Trace, Traces};
@@ -40,6 +41,17 @@ pub struct Layout {
     pub header_bytes: u64,
     /// Never empty.
     pub chunks: Vec<Run>,
+}
+
+/// All that one pass over a file's trace headers finds.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scanned {
+    pub layout: Layout,
+    /// Under [`By::Key`], each gather's value, in the file's order.
+    pub values: Vec<Value>,
+    /// For each chunk, the mean x and y of the points halfway between its traces' sources and
+    /// receivers. Empty if there are millions of chunks.
+    pub midpoints: Vec<[f32; 2]>,
 }
 
 /// `repeat` consecutive chunks of `bytes` each.
@@ -98,15 +110,11 @@ pub fn each_trace(
 
 /// Finds a file's chunks in one pass over its trace headers. The file needs no buffer of its own.
 pub fn scan(file: impl Read + Seek, format: Format, by: By) -> Result<Layout, Error> {
-    Ok(scan_with_keys(file, format, by)?.0)
+    Ok(scan_fully(file, format, by)?.layout)
 }
 
-/// As [`scan`]. Under [`By::Key`] it also gives each gather's value, in the file's order.
-pub fn scan_with_keys(
-    file: impl Read + Seek,
-    format: Format,
-    by: By,
-) -> Result<(Layout, Vec<Value>), Error> {
+/// As [`scan`], with what else the headers say of each chunk.
+pub fn scan_fully(file: impl Read + Seek, format: Format, by: By) -> Result<Scanned, Error> {
     let mut traces = Traces::open(file, format)?;
     let mut layout = Layout { header_bytes: traces.shape.first_trace, chunks: Vec::new() };
     let order = traces.shape.order;
@@ -115,6 +123,7 @@ pub fn scan_with_keys(
     let mut seen = HashSet::new();
     let mut values = Vec::new();
     let mut chunk_bytes = 0;
+    let mut midpoints = Midpoints::new();
     let mut unset_key = UnsetKey::watch(by, traces.shape.is_su());
     while let Some(trace) = traces.next()? {
         let starts_chunk = match by {
@@ -135,11 +144,15 @@ pub fn scan_with_keys(
         };
         if starts_chunk && chunk_bytes > 0 {
             layout.push(std::mem::take(&mut chunk_bytes))?;
+            midpoints.end_chunk();
         }
+        midpoints.add_trace(order, trace.headers);
         chunk_bytes += trace.bytes;
     }
     layout.push(chunk_bytes)?;
-    unset_key.and_then(|watch| watch.refusal).map_or(Ok((layout, values)), Err)
+    midpoints.end_chunk();
+    let scanned = Scanned { layout, values, midpoints: midpoints.finish() };
+    unset_key.and_then(|watch| watch.refusal).map_or(Ok(scanned), Err)
 }
 
 /// Tells a file of many shots, whose key is 0 throughout, from a file of the one shot numbered 0.

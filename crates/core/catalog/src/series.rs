@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use gridspan_model::{JobId, Peer, job::JobSpec};
+use gridspan_model::{
+    JobId, Peer,
+    job::{JobSpec, OrderedBy},
+};
 use gridspan_protocol::{
     recovery::Record,
     series::{Earlier, Keys, Reuse},
@@ -28,8 +31,12 @@ impl Entry {
         let work = spec.work.divisible()?;
         let mut keys =
             self.kept.keys.as_deref().filter(|keys| keys.are_for(work.chunks()))?.clone();
-        // The keys stand for what the job first allowed, so now they must match no later job's.
-        if work.acceptance != self.divisible()?.acceptance {
+        // The keys stand for what the job first allowed, and for its first order, so now they must
+        // match no later job's.
+        let first = self.divisible()?;
+        if work.acceptance != first.acceptance
+            || !work.survey.order.agrees_with(&first.survey.order)
+        {
             keys.blocks.iter_mut().for_each(|key| key.setting = <_>::default());
         }
         self.has_sound_blocks().then(|| Arc::new(Keys { trusts_stamps: false, ..keys }))
@@ -63,6 +70,16 @@ impl Catalog {
             .filter(|(_, entry)| is_offered(entry))
             .filter_map(describe)
             .collect()
+    }
+
+    /// Whether the series' latest job has its order from a release that knew only the survey's.
+    pub fn has_unstated_order(&self, user: Peer, name: &str) -> bool {
+        let mut ended = self.of_class(Class::HasBlocks).rev().map(|(_, entry)| entry);
+        let latest =
+            ended.find(|entry| entry.belongs_to(user) && entry.blocks_kept_for() == Some(name));
+        latest
+            .and_then(Entry::divisible)
+            .is_some_and(|work| work.survey.order.by == OrderedBy::Unstated)
     }
 
     /// A job inherits only from its own user's series, whatever its client asks for.

@@ -102,11 +102,14 @@ pub fn validate_survey(survey: &Survey) -> Result<(), String> {
     require(chunks > 0, "the inputs have no chunks")?;
     require(chunks <= MAX_CHUNKS, &format!("a job may have at most {MAX_CHUNKS} chunks"))?;
     require(survey.bytes() <= MAX_BYTES, "the inputs are too large")?;
-    let few = survey.stretches.len() <= most;
+    let few = survey.stretches.len() <= most + survey.order.runs().len();
     require(few, &format!("--input changes site more than {most} times: group files by site"))?;
     let filled = survey.stretches.iter().all(|it| it.chunks > 0 && it.bytes >= it.chunks);
     let is_chosen = survey.subset.iter().all(|it| it.chosen.count() == chunks);
-    require(filled && is_chosen && survey.manifest.is_sound(), &Malformed.to_string())
+    require(
+        filled && is_chosen && survey.order.fits(chunks) && survey.manifest.is_sound(),
+        &Malformed.to_string(),
+    )
 }
 
 fn validate_files(work: &Divisible) -> Result<(), String> {

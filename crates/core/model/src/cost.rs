@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, ChunkSet, Digest, Site, Tree, job::Divisible};
+use crate::{
+    Chunk, ChunkSet, Digest, Site, Tree,
+    job::{Divisible, Run},
+};
 
 /// Costs are kept as powers of two with this many steps to a doubling: to within about 2%.
 const LEVELS_PER_DOUBLING: f64 = 16.0;
@@ -133,6 +136,40 @@ impl Costs {
         Self::from_steps(ends.zip(means.into_iter().map(|mean| mean / ordinary)))
     }
 
+    /// For chunks of these sizes, if each cost what it weighs. That is only a guess, so it is coarse:
+    /// a chunk near the usual size costs 1, and none costs under half, since kernels take time to start.
+    pub fn from_sizes(runs: &[Run]) -> Self {
+        /// Keeps the job's description short.
+        const MOST_STEPS: u64 = 512;
+        let chunks = runs.iter().map(|run| run.repeat).fold(0, u64::saturating_add);
+        let width = chunks.div_ceil(MOST_STEPS);
+        let mut means = Vec::new();
+        let mut filled = 0;
+        let mut bytes = 0.0;
+        for run in runs {
+            let mut left = run.repeat;
+            while left > 0 && (means.len() as u64) < MOST_STEPS {
+                let taken = left.min(width - filled);
+                bytes += taken as f64 * run.bytes as f64;
+                left -= taken;
+                filled += taken;
+                if filled == width {
+                    means.push(std::mem::take(&mut bytes) / std::mem::take(&mut filled) as f64);
+                }
+            }
+        }
+        means.extend((filled > 0).then(|| bytes / filled as f64));
+        let mut sorted = means.clone();
+        sorted.sort_by(f64::total_cmp);
+        let usual = sorted.get(sorted.len() / 2).copied().unwrap_or(1.0);
+        let cost = |mean: &f64| (mean / usual).log2().round().max(-1.0).exp2();
+        if means.iter().all(|mean| cost(mean) == 1.0) {
+            return Self::default();
+        }
+        let ends = (1..).map(|step| chunks.min(width.saturating_mul(step)));
+        Self::from_steps(ends.zip(means.iter().map(cost)))
+    }
+
     fn push(&mut self, end: Chunk, level: i8) {
         let is_full = self.steps.len() >= Self::MAX_STEPS;
         match self.steps.last_mut() {
@@ -234,6 +271,20 @@ mod tests {
         assert_eq!(costs.total([1..3, 4..7]), 11.5);
         assert_eq!(Costs::from(Vec::from(costs.clone())), costs);
         assert!((costs.averaged(2).of(3) / 4.5 - 1.0).abs() < 0.03);
+    }
+
+    #[test]
+    fn sizes_give_costs_only_where_they_differ_much() {
+        let of = |runs: &[(u64, u64)]| {
+            Costs::from_sizes(&Vec::from_iter(
+                runs.iter().map(|&(bytes, repeat)| Run { bytes, repeat }),
+            ))
+        };
+        assert_eq!(of(&[(100, 5), (120, 2), (80, 1)]), Costs::default());
+        let costs = of(&[(100, 5), (850, 2), (1, 1)]);
+        assert_eq!([0, 5, 7].map(|chunk| costs.of(chunk)), [1.0, 8.0, 0.5]);
+        let costs = of(&[(100, 900_000), (400, 100_000)]);
+        assert_eq!([0, 999_999].map(|chunk| costs.of(chunk)), [1.0, 4.0]);
     }
 
     #[test]

@@ -48,7 +48,7 @@ pub struct Extent {
     pub bytes: u64,
     /// From its first written cell to its last. Under `concat`, its chunks.
     pub cells: Range<u64>,
-    /// The lowest of its chunks whose output held a NaN.
+    /// The first of its leaves whose output held a NaN.
     pub first_nan: Option<Chunk>,
     /// What its chunks held when they were computed.
     pub inputs: InputDigest,

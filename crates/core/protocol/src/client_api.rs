@@ -11,9 +11,7 @@ use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, Needs, PartialId, Peer, Site,
     base::Query,
     export::Rules,
-    job::{
-        Blob, Earlier, GatherKeys, Input, Listing, Run, Segment, SiteFile, Split, Survey, Tiling,
-    },
+    job::{Blob, Earlier, GatherKeys, Listing, Midpoint, Segment, SiteFile, Split, Survey, Tiling},
     mpi::Printer,
 };
 use serde::{Deserialize, Serialize};
@@ -92,7 +90,8 @@ pub enum ApiRequest {
     /// [`PresentEverywhere`](crate::reads::PresentEverywhere).
     Present(gridspan_model::job::Kernel, Vec<crate::reads::Use>),
     /// As `Inspect`, for what these jobs have made.
-    ListHeld { earlier: Vec<Earlier>, split: Split, hashes_chunks: bool },
+    /// A stage's headers are read again only for the sake of its chunks' midpoints.
+    ListHeld { earlier: Vec<Earlier>, split: Split, hashes_chunks: bool, needs_midpoints: bool },
     /// As `Chunk`, for the whole of one file in such a listing of this job alone.
     Held(Box<Earlier>, SiteFile),
     /// Answered in bulk with the job's [`Activity`](crate::activity::Activity) in its first so long.
@@ -118,6 +117,8 @@ pub struct Inspection {
     pub hashes_tiles: Option<Tiling>,
 }
 
+pub use gridspan_model::job::Divided;
+
 /// Links that a user has made, each of which leads to their name. One proves that they may write in
 /// its folder, and tells that folder from another of the same path.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,32 +139,13 @@ pub struct Inspected {
     /// Of each file, if they are split by a key that is sorted.
     #[serde(default)]
     pub keys: Vec<(PathBuf, GatherKeys)>,
+    /// Of each chunk of traces. There are fewer if some are not known.
+    pub midpoints: Vec<Midpoint>,
     /// Of the intermediate jobs whose outputs these are.
     pub lineage: gridspan_model::job::Lineage,
     /// The folder in which a glob's search began, as its matches name it and without links.
     #[serde(default)]
     pub real_folder: Option<(PathBuf, PathBuf)>,
-}
-
-/// One file's chunks. It begins like an [`Input`], which is what older builds send and read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Divided {
-    file: SiteFile,
-    header_bytes: u64,
-    runs: Vec<Run>,
-    #[serde(default)]
-    keys: Option<GatherKeys>,
-}
-
-impl Divided {
-    pub fn new(Input { file, header_bytes, runs }: Input, keys: Option<GatherKeys>) -> Self {
-        Self { file, header_bytes, runs, keys }
-    }
-
-    pub fn into_parts(self) -> (Input, Option<GatherKeys>) {
-        let Self { file, header_bytes, runs, keys } = self;
-        (Input { file, header_bytes, runs }, keys)
-    }
 }
 
 /// The partials that the replicas keep of a job.

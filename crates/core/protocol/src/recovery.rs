@@ -194,6 +194,8 @@ impl Inheritance {
         (&work.kernel, &work.output, &work.crops, files(work))
             == (&earlier.kernel, &earlier.output, &earlier.crops, files(earlier))
             && self.partials.len() <= Self::MAX_PARTIALS
-            && (self.partials.is_empty() || numbering(earlier) == numbering(work))
+            && (self.partials.is_empty()
+                || numbering(earlier) == numbering(work)
+                    && earlier.survey.order.agrees_with(&work.survey.order))
     }
 }

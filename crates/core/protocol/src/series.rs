@@ -50,6 +50,8 @@ pub struct Series {
     /// Stands for the hosts that have been revoked. It is part of every key, since nobody records
     /// which node computed what: so no work from before a revocation is reused.
     pub revocations: Digest,
+    /// An earlier release began it, so by default its jobs keep the survey's order, and their bits.
+    pub has_unstated_order: bool,
 }
 
 /// A job of a series that has ended.

@@ -8,7 +8,10 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_daemon::{calls, room};
 use gridspan_model::{
     ChunkSet, JobId, Peer, Priority, Site,
-    job::{Blob, Divisible, Division, Keeping, Made, Origin, Selection, Subset, Survey},
+    job::{
+        Blob, Divisible, Division, Keeping, Made, Order, OrderedBy, Origin, Selection, Subset,
+        Survey,
+    },
 };
 use gridspan_protocol::{
     call::Call,
@@ -115,10 +118,10 @@ async fn lost_chunks(
     let lost = (0..).zip(receipts).filter(|(_, receipt)| receipt.site == site || !has_any);
     let lost = ChunkSet::from_iter(lost.map(|(chunk, _)| chunk..chunk + 1));
     let (listing, selection) = held::load_manifest(&context.fabric, &whole.manifest).await?;
-    let summary = Survey::choosing(&listing, &selection, Some(&lost));
-    let Survey { stretches, manifest, .. } = saved(context, summary).await?;
-    let mut survey = Survey { stretches, manifest, ..whole.clone() };
-    survey.subset = Some(Subset { chosen: whole.numbers_of(&lost), of: whole.input_chunks() });
+    let summary = Survey::choosing(&listing, &selection, Some(&lost), Order::default());
+    let Survey { stretches, manifest, sizes, .. } = saved(context, summary).await?;
+    let mut survey = Survey { stretches, manifest, sizes, ..whole.clone() };
+    survey.subset = Some(Subset::new(whole.numbers_of(&lost), whole.input_chunks()));
     Ok(survey)
 }
 
@@ -148,15 +151,21 @@ async fn describe(
         && work.awaits_input()
     {
         let earlier = work.survey.earlier;
-        let listed = held::list(&context.fabric, owner.user(), &earlier, &split, false).await?;
+        let order = &work.survey.order;
+        let needs_midpoints = order.by == OrderedBy::Midpoints;
+        let listed =
+            held::list(&context.fabric, owner.user(), &earlier, &split, false, needs_midpoints)
+                .await?;
         let selection = Selection::of_held(split);
         let asked = Asked {
             selection: &selection,
             chosen: chosen.as_ref(),
             expected_chunks,
             earlier: &earlier,
+            order,
         };
-        let survey = saved(context, asked.admit(&listed.listing, &listed.keys)).await?;
+        let survey =
+            saved(context, asked.admit(&listed.listing, &listed.keys, &listed.midpoints)).await?;
         work.survey = Survey { earlier, lineage: listed.lineage, ..survey };
         work.obey(&listed.rules).map_err(ApiError::Forbidden)?;
     }

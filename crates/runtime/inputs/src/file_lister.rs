@@ -245,7 +245,7 @@ impl FileLister {
     pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Divided, ApiError> {
         let file_source = self.file_source.clone();
         let divided = blocking(move || file_source.divide(file, &split)).await;
-        divided.map(|(input, keys)| Divided::new(input, keys)).map_err(api_error)
+        divided.map_err(api_error)
     }
 }
 

@@ -63,8 +63,8 @@ pub struct View {
     pub(super) directory: Directory,
     /// They list the whole survey, also for a batch.
     pages: Vec<(Chunk, Page)>,
-    /// The numbers of a batch's chunks in the whole survey.
-    batch: Option<Vec<Chunk>>,
+    /// The numbers of the job's chunks in the whole survey.
+    numbers: Vec<u64>,
 }
 
 impl View {
@@ -79,17 +79,12 @@ impl View {
         Self {
             directory: Directory::default(),
             pages: table.pages().iter().map(page).collect(),
-            batch: job
-                .work
-                .survey
-                .subset
-                .as_ref()
-                .map(|subset| subset.chosen.ranges().flatten().collect()),
+            numbers: job.work.survey.leaf_numbers(),
         }
     }
 
     fn locate(&self, chunk: Chunk) -> ChunkLocation {
-        let chunk = self.batch.as_ref().map_or(chunk, |numbers| numbers[chunk as usize]);
+        let chunk = self.numbers[chunk as usize];
         let (first, page) = self.pages.iter().rfind(|it| it.0 <= chunk).expect("one begins at 0");
         page.locate(chunk - first).expect("only the job's chunks are fetched")
     }

@@ -159,7 +159,7 @@ async fn state_of_cluster(
         output_bytes,
         returned_bytes: work.output.returned_bytes(output_bytes, work.chunks()),
         sources: work.sources(),
-        costs: work.costs.clone().or(earlier.clone().map(|it| it.costs)).unwrap_or_default(),
+        costs: work.first_costs(earlier.as_ref()).clone(),
         files: (work.files_at().unwrap_or(client.site()), work.file_bytes()),
         overhead_s: earlier.as_ref().map_or(0.0, |earlier| earlier.overhead_s),
         cached: earlier.map(|earlier| earlier.cached).unwrap_or_default(),

@@ -27,7 +27,7 @@ Examples:
 /// staged chunks.
 #[derive(clap::Args)]
 pub struct Stage {
-    /// A job's file, whose input and split are used. A snapshot also keeps to its sites and its count of chunks
+    /// A job's file, whose input, split and order are used. A snapshot also keeps to its sites and its count of chunks
     #[arg(value_name = "JOB.toml")]
     file: Option<PathBuf>,
     /// Files to divide, as the job will name them
@@ -36,6 +36,15 @@ pub struct Stage {
     /// Where chunks end, as in the job
     #[arg(long, value_name = "HOW")]
     split: Option<String>,
+    /// The chunks' places, as in the job. Each site then gets a patch of the map
+    #[arg(long, value_name = "FILE", conflicts_with = "name")]
+    place: Option<PathBuf>,
+    /// The chunks' boxes, as in the job, which give their places too
+    #[arg(long, value_name = "NAME=TYPE:SHAPE:FILE", conflicts_with = "name")]
+    crop: Vec<String>,
+    /// The order in which the job combines its chunks [default: as the job's file says, or place with --place or --crop]
+    #[arg(long, value_name = "place|survey", conflicts_with = "name")]
+    order: Option<String>,
     /// Make a snapshot, which jobs read as `--input stage:NAME`
     #[arg(long)]
     name: Option<String>,
@@ -53,22 +62,44 @@ pub struct Stage {
 }
 
 pub async fn run(
-    Stage { file, input, split, name, copies, accept_lost_files, sites, common }: Stage,
+    Stage {
+        file,
+        input,
+        split,
+        place,
+        crop,
+        order,
+        name,
+        copies,
+        accept_lost_files,
+        sites,
+        common,
+    }: Stage,
 ) -> Result<(), Error> {
-    let mut options = JobOptions { file, input, split, accept_lost_files, ..JobOptions::default() };
+    let mut options = JobOptions {
+        file,
+        input,
+        split,
+        place,
+        crop,
+        order,
+        accept_lost_files,
+        ..JobOptions::default()
+    };
     if let Some(name) = name {
         options.needs.sites = sites.iter().map(Site::to_string).collect();
         let job = common.client()?.named_stage(&name, options, copies).await?;
         return super::run::run(job, &common).await;
     }
-    let inputs = options.check_inputs()?;
+    let inputs = options.clone().check_inputs()?;
+    let order = options.check_order()?;
     let bar = ProgressBar::new(0);
     let show = |staging: &Staging| {
         let sum = |figure: fn(&Staged) -> u64| staging.sites.values().map(figure).sum::<u64>();
         bar.set_length(sum(|it| it.fetched + it.left));
         bar.set_position(sum(|it| it.fetched));
     };
-    let staging = common.client()?.stage(&inputs, sites.into_iter().collect(), show).await;
+    let staging = common.client()?.stage(&inputs, order, sites.into_iter().collect(), show).await;
     bar.finish_and_clear();
     let sites = staging?.sites;
     let row = |(site, it): (&Site, &Staged)| {

@@ -303,8 +303,10 @@ impl Client {
             harvest.arrived.lock().unwrap().insert(span.start, id);
             let progress = &mut *step.progress.lock().unwrap();
             progress.computed += span.end - span.start;
-            let first_nan = extent.first_nan.map(|chunk| step.work.survey.number_of(chunk));
-            progress.first_nan = progress.first_nan.into_iter().chain(first_nan).min();
+            let survey = &step.work.survey;
+            let known = progress.first_nan.and_then(|number| survey.chunk_numbered(number));
+            let first_nan = known.into_iter().chain(extent.first_nan).min();
+            progress.first_nan = first_nan.map(|chunk| survey.number_of(chunk));
         }
     }
 

@@ -36,8 +36,8 @@ use gridspan_model::{
     Capacity, Chunk, ChunkSet, Digest, JobId, PartialId,
     config::NodeConfig,
     job::{
-        Blob, Boxes, ChunkLocation, Divisible, Input, Listing, ListingWriter, NamedFile, Origin,
-        Page, PageTable, Program, SiteFile, Split,
+        Blob, Boxes, ChunkLocation, Divided, Divisible, Input, Listing, ListingWriter, NamedFile,
+        Origin, Page, PageTable, Program, SiteFile, Split,
     },
     status::too_many_failures,
 };
@@ -139,21 +139,23 @@ impl LocalJob {
         let mut states = Originals::default();
         let mut inputs = Vec::new();
         let mut keys = Vec::new();
+        let mut midpoints = Vec::new();
         for location in &job.inputs {
             for file in find(&file_source, &location.path)? {
                 states.add(&file_source, &file, false)?;
                 originals.push(file.path.clone());
-                let (input, of_file) =
+                let Divided { input, keys: of_file, midpoints: of_chunks } =
                     file_source.divide(file, &job.split).map_err(Error::Invalid)?;
                 listing.push(&input);
                 keys.extend(of_file.map(|of_file| (input.file.path.clone(), of_file)));
+                midpoints.extend(of_chunks);
                 inputs.push(input);
             }
         }
         let tasks = job.tasks.map(|count| Listing::of_tasks(file_source.site, count));
         let listing = tasks.unwrap_or(listing.finish());
         let wanted = job.wanted_input(file_source.site);
-        let (survey, manifest) = wanted.admit(&listing, &keys)?;
+        let (survey, manifest) = wanted.admit(&listing, &keys, &midpoints)?;
         let table = PageTable::decode(&survey.manifest, part(&manifest, &survey.manifest.table))?;
         let mut files = Vec::new();
         for (name, location) in &job.files {
@@ -240,7 +242,7 @@ impl LocalJob {
         self.computed.load(Relaxed)
     }
 
-    /// The lowest chunk so far whose output held a NaN.
+    /// The first chunk so far, in the order of the leaves, whose output held a NaN.
     pub fn first_nan(&self) -> Option<Chunk> {
         self.first_nan.lock().expect("no holder panics").map(|it| self.work.survey.number_of(it))
     }

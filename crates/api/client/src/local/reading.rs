@@ -111,7 +111,7 @@ impl LocalJob {
             .try_for_each(|(file, digest)| require_same(file, used.chunks[file] == *digest))?;
         for input in self.inputs.iter().filter(|input| doubtful.contains(&input.file)) {
             let divided = self.file_source.divide(input.file.clone(), &self.split);
-            require_same(&input.file, divided.map_err(Error::Failed)?.0 == *input)?;
+            require_same(&input.file, divided.map_err(Error::Failed)?.input == *input)?;
         }
         for (&(index, tile), digest) in &used.tiles {
             let (file, _) = &self.crops[index];

@@ -2,10 +2,7 @@
 
 use std::{fs, num::NonZeroU64, path::PathBuf};
 
-use gridspan_model::{
-    ChunkSet,
-    job::{Boxes, Crop, NamedFile, Survey, Tiling},
-};
+use gridspan_model::job::{Boxes, Crop, NamedFile, Places, Survey, Tiling};
 
 use super::{Location, job::one};
 use crate::Error;
@@ -22,30 +19,45 @@ pub struct WantedCrop {
 impl WantedCrop {
     /// Adds the list of boxes to `files`, which must have the array.
     pub(super) fn new(option: &str, files: &mut Vec<(String, Location)>) -> Result<Self, Error> {
-        let (name, tiling, path) = one("--crop", option, |option| {
-            let (name, tiling, path) = parse(option)?;
+        let name = one("--crop", option, |option| {
+            let (name, ..) = parse(option)?;
             let has = |name: &str| files.iter().any(|(known, _)| known == name);
             match (has(name), has(&Crop::boxes_file(name))) {
                 (false, _) => {
                     Err(format!("no file is named {name}: give it with --broadcast {name}=PATH"))
                 }
                 (_, true) => Err(format!("{name} is cropped twice")),
-                _ => Ok((
-                    name.to_owned(),
-                    tiling,
-                    std::path::absolute(path).map_err(|it| it.to_string())?,
-                )),
+                _ => Ok(name.to_owned()),
             }
         })?;
+        let crop = Self::read(option)?;
+        files.push((Crop::boxes_file(&name), Location { site: None, path: crop.path.clone() }));
+        Ok(crop)
+    }
+
+    /// Reads the boxes, and does not ask for the array.
+    pub(super) fn read(option: &str) -> Result<Self, Error> {
+        let (name, tiling, path) = one("--crop", option, |option| {
+            let (name, tiling, path) = parse(option)?;
+            let path = std::path::absolute(path).map_err(|error| error.to_string())?;
+            Ok((name.to_owned(), tiling, path))
+        })?;
         let text = fs::read(&path).map_err(|error| Error::in_file(&path, error))?;
-        files.push((Crop::boxes_file(&name), Location { site: None, path: path.clone() }));
         Ok(Self { name, tiling, path, text })
     }
 
     pub(crate) fn boxes(&self, survey: &Survey) -> Result<Boxes, Error> {
-        Boxes::parse(&self.text, &self.tiling.shape, survey.input_chunks()).map_err(|why| {
-            Error::Invalid(format!("--crop {}: {}: {why}", self.name, self.path.display()))
-        })
+        Boxes::parse(&self.text, &self.tiling.shape, survey.input_chunks())
+            .map_err(|why| Error::Invalid(format!("{}: {why}", self.source())))
+    }
+
+    /// The option and its file of boxes, for the user.
+    pub(super) fn source(&self) -> String {
+        format!("--crop {}: {}", self.name, self.path.display())
+    }
+
+    pub(super) fn places(&self) -> Result<Places, String> {
+        Ok(Places::of_boxes(&Boxes::parse_any_number(&self.text, &self.tiling.shape)?))
     }
 
     /// Checks it against the job's input and files.
@@ -59,8 +71,7 @@ impl WantedCrop {
                 tiling.bytes()
             )));
         }
-        let numbers = survey.numbers_of(&ChunkSet::from(0..survey.chunks()));
-        Ok(Crop::new(name.clone(), tiling.clone(), &self.boxes(survey)?, &numbers))
+        Ok(Crop::new(name.clone(), tiling.clone(), &self.boxes(survey)?, &survey.leaf_numbers()))
     }
 }
 

@@ -19,8 +19,8 @@ use gridspan_model::{
 use rand::{TryRngCore, rngs::OsRng};
 
 use super::{
-    JobOptions, Location, acceptance::acceptance, collecting::collecting, crop::WantedCrop,
-    task_array::wanted_array, values,
+    JobOptions, Location, WantedOrder, acceptance::acceptance, collecting::collecting,
+    crop::WantedCrop, task_array::wanted_array, values,
 };
 use crate::{Error, environment::NO_SOFTWARE, replaced::Replaced, survey::WantedInput};
 
@@ -53,6 +53,7 @@ pub struct ValidJob {
     /// Of the folders with Python's modules, by name. Known once they are packed.
     pub folder_essences: Vec<(String, Digest)>,
     pub crops: Vec<WantedCrop>,
+    pub order: WantedOrder,
     pub series: Option<String>,
     pub kernel: Kernel,
     pub needs: Needs,
@@ -67,7 +68,7 @@ pub struct ValidJob {
     pub folder: PathBuf,
     /// What the user expects each chunk to cost.
     pub costs: Option<Vec<f64>>,
-    /// The job file and the file of costs, which have been read already.
+    /// The job file and the files of costs and places, which have been read already.
     pub option_files: Vec<PathBuf>,
     /// False if it is to be split as its stage was.
     pub has_split: bool,
@@ -129,15 +130,17 @@ impl ValidJob {
         }
         let mut files = broadcasts(&options.broadcast)?;
         let crops = options.crop.iter().map(|option| WantedCrop::new(option, &mut files));
-        let crops = crops.collect::<Result<_, _>>()?;
+        let crops: Vec<_> = crops.collect::<Result<_, _>>()?;
         let series = options.incremental.as_deref();
         let mut kernel = Kernel { array, ..kernel(&options, &mut files)? };
         kernel.collecting = collecting(&options, &options.folder, &files)?;
         let keeping = super::intermediate::keeping(&options, &id, &output)?;
         // All that such a job combines is its outputs' receipts.
         let output = if keeping.is_some() { Output::Concat } else { output };
+        let order = WantedOrder::new(&options, Some(&output), &crops, chosen.as_ref())?;
         Ok(Self {
             id,
+            order,
             has_split: options.split.is_some(),
             earlier: Vec::new(),
             chain: Chain { keeping, ..Chain::default() },
@@ -166,7 +169,12 @@ impl ValidJob {
             skip_failed: options.skip_failed.unwrap_or(0),
             accepts_lost_files: options.accept_lost_files || options.expect_chunks.is_some(),
             costs: options.costs.as_deref().map(costs).transpose()?,
-            option_files: options.file.into_iter().chain(options.costs).collect(),
+            option_files: options
+                .file
+                .into_iter()
+                .chain(options.costs)
+                .chain(options.place)
+                .collect(),
             output_path: options.output,
             folder: options.folder,
         })
@@ -191,6 +199,7 @@ impl ValidJob {
             chosen: self.chosen.clone(),
             earlier: self.earlier.clone(),
             replaced,
+            order: self.order.clone(),
             ..WantedInput::whole(selection)
         }
     }
@@ -220,7 +229,7 @@ impl ValidJob {
             survey.require_chunks(self.expected_chunks).map_err(Error::Invalid)?;
         }
         let mut chain = self.chain.clone();
-        if !self.crops.is_empty() || self.costs.is_some() {
+        if self.needs_chunks() {
             // They would not fit an input that has been computed again, and has other chunks.
             chain.division.iter_mut().for_each(|division| division.expected_chunks = Some(chunks));
         }
@@ -235,7 +244,10 @@ impl ValidJob {
             chain,
             crops: crops.collect::<Result<_, _>>()?,
             series: self.series.clone(),
-            costs: self.costs.clone().map(|all| Costs::from_figures(&chosen(all))),
+            costs: self
+                .costs
+                .clone()
+                .map(|all| Costs::from_figures(&survey.order.arrange(chosen(all)))),
             survey,
             files,
             kernel: self.kernel.clone(),

@@ -7,6 +7,7 @@ mod file;
 mod intermediate;
 mod job;
 mod needs;
+mod order;
 mod packing;
 mod script;
 mod task_array;
@@ -20,6 +21,7 @@ pub use acceptance::{AllowanceOptions, ResumeOptions};
 pub use job::ValidJob;
 pub(crate) use job::{one, selection};
 pub use needs::NeedsOptions;
+pub use order::WantedOrder;
 pub(crate) use packing::software_error;
 pub use values::Location;
 pub(crate) use values::{site_prefix, variable, word};
@@ -91,6 +93,13 @@ pub struct JobOptions {
     /// The kernel writes windows (u64 first cell, u64 count, the cells) instead of a whole array
     #[arg(long)]
     pub windows: bool,
+    /// A text file with a line for each chunk: its one to three coordinates on the map
+    #[arg(long, value_name = "FILE")]
+    pub place: Option<PathBuf>,
+    /// The order in which outputs are combined. Neighbours on the map add up to fewer bytes [default:
+    /// place with --windows, if --place, --crop or the traces' coordinates give the places]
+    #[arg(long, value_name = "place|survey")]
+    pub order: Option<String>,
     /// With concat: leave the outputs at the sites that made them, for jobs with --input job:ID
     #[arg(long)]
     pub intermediate: bool,
@@ -165,6 +174,13 @@ impl JobOptions {
         job::inputs(&self.with_file()?)
     }
 
+    /// The order in which the job will take its chunks, so that a stage gives each site its own.
+    pub fn check_order(self) -> Result<WantedOrder, Error> {
+        let options = self.with_file()?;
+        let crops = options.crop.iter().map(|option| crop::WantedCrop::read(option));
+        WantedOrder::new(&options, None, &crops.collect::<Result<Vec<_>, _>>()?, None)
+    }
+
     pub(crate) fn with_file(self) -> Result<Self, Error> {
         match &self.file {
             Some(path) => Ok(Self::from_file(path)?.overridden_by(self)),
@@ -228,6 +244,8 @@ impl JobOptions {
             cells: other.cells.or(self.cells),
             result: either(self.result, other.result),
             windows: other.windows || self.windows,
+            place: other.place.or(self.place),
+            order: other.order.or(self.order),
             intermediate: other.intermediate || self.intermediate,
             output: other.output.or(self.output),
             id: other.id.or(self.id),

@@ -9,7 +9,6 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkSet,
     blocks::{Block, Blocks},
     typed,
 };
@@ -35,7 +34,7 @@ pub struct Crop {
     pub tiling: Tiling,
     /// For the plan: the bytes of the tiles that one chunk reads, on average.
     pub box_bytes: u64,
-    /// And the bytes that a chunk reads and the one before it does not.
+    /// And the bytes that a chunk reads and that its site is not expected to have by then.
     pub step_bytes: u64,
 }
 
@@ -236,17 +235,28 @@ fn runs(
 }
 
 impl Crop {
-    /// `chosen` are the numbers of the chunks that the job runs.
-    pub fn new(name: String, tiling: Tiling, boxes: &Boxes, chosen: &ChunkSet) -> Self {
-        let (mut tiles, mut new_tiles) = (0, 0);
-        let mut before = None;
-        for number in chosen.ranges().flatten() {
-            let own = ChunkSet::from_iter(tiling.tiles_of(boxes.of(number)));
-            tiles += own.count();
-            new_tiles += before.replace(own.clone()).map_or(0, |it| own.without(&it).count());
+    /// `leaves` are the numbers of the chunks that the job runs, in its order.
+    pub fn new(name: String, tiling: Tiling, boxes: &Boxes, leaves: &[u64]) -> Self {
+        /// A site's share is about such a part of a job, or several such parts.
+        const STRETCHES: usize = 8;
+        let mut tiles = 0;
+        let mut new_tiles = 0;
+        for stretch in leaves.chunks(leaves.len().div_ceil(STRETCHES).next_power_of_two()) {
+            let mut is_fetched = vec![false; tiling.tiles() as usize];
+            for (index, &number) in stretch.iter().enumerate() {
+                for run in tiling.tiles_of(boxes.of(number)) {
+                    let run = &mut is_fetched[run.start as usize..run.end as usize];
+                    tiles += run.len() as u64;
+                    // The plan pays for a stretch's first box by itself.
+                    if index > 0 {
+                        new_tiles += run.iter().filter(|&&is_fetched| !is_fetched).count() as u64;
+                    }
+                    run.fill(true);
+                }
+            }
         }
         let mean_bytes = |tiles: u64| {
-            (tiles as f64 / chosen.count() as f64 * tiling.tile_bytes() as f64).ceil() as u64
+            (tiles as f64 / leaves.len() as f64 * tiling.tile_bytes() as f64).ceil() as u64
         };
         Self { box_bytes: mean_bytes(tiles), step_bytes: mean_bytes(new_tiles), name, tiling }
     }
@@ -269,6 +279,17 @@ impl Crop {
 impl Boxes {
     /// From a line for each of so many `chunks`, such as `0:80,120:200,0:400`.
     pub fn parse(text: &[u8], shape: &[u64], chunks: u64) -> Result<Self, String> {
+        let boxes = Self::parse_any_number(text, shape)?;
+        match boxes.count() {
+            lines if lines == chunks => Ok(boxes),
+            lines => Err(format!(
+                "it has {lines} boxes, and the input has {chunks} chunks: give a line for each"
+            )),
+        }
+    }
+
+    /// As [`parse`](Self::parse), before the input's chunks have been counted.
+    pub fn parse_any_number(text: &[u8], shape: &[u64]) -> Result<Self, String> {
         let mut boxes = Self { axes: shape.len(), ranges: Vec::new() };
         for (line, number) in typed::lines(text)? {
             let fault = |why| format!("line {number}: `{line}` {why}");
@@ -296,12 +317,11 @@ impl Boxes {
             }
             boxes.ranges.extend(region);
         }
-        match (boxes.ranges.len() / boxes.axes) as u64 {
-            lines if lines == chunks => Ok(boxes),
-            lines => Err(format!(
-                "it has {lines} boxes, and the input has {chunks} chunks: give a line for each"
-            )),
-        }
+        Ok(boxes)
+    }
+
+    pub fn count(&self) -> u64 {
+        (self.ranges.len() / self.axes) as u64
     }
 
     /// By the number that kernels know the chunk by.

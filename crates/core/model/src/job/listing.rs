@@ -1,11 +1,11 @@
 //! A list of input files and their chunks, in compact pages that can be read one at a time.
 
-use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt};
+use std::{borrow::Cow, ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Input, Run, SiteFile};
+use super::{Input, Order, Run, SiteFile};
 use crate::{ChunkSet, Site};
 
 /// A page of about 25 kB: enough that a site seldom waits for one, and quick on the thinnest link.
@@ -150,6 +150,41 @@ impl Listing {
             first = end;
         }
         Ok((writer.finish(), first))
+    }
+
+    /// The same chunks, as the leaves of a job with this order. It fails unless that fits them.
+    pub(super) fn in_order(&self, order: &Order) -> Result<Cow<'_, Self>, Malformed> {
+        if order.is_plain() {
+            return Ok(Cow::Borrowed(self));
+        }
+        // Each segment, with the positions of its chunks.
+        let mut segments = Vec::new();
+        let mut chunks = 0u64;
+        for segment in self.segments() {
+            let segment = segment?;
+            let end = chunks.checked_add(segment.input.chunks()).ok_or(Malformed)?;
+            segments.push((chunks..end, segment));
+            chunks = end;
+        }
+        order.fits(chunks).then_some(()).ok_or(Malformed)?;
+        let mut writer = ListingWriter::default();
+        for run in order.runs() {
+            let first = segments.partition_point(|(own, _)| own.end <= run.start);
+            for (own, segment) in
+                segments[first..].iter().take_while(|(own, _)| own.start < run.end)
+            {
+                let places = run.start.saturating_sub(own.start)..run.end - own.start;
+                writer.push_segment(&segment.part(places));
+            }
+        }
+        Ok(Cow::Owned(writer.finish()))
+    }
+
+    /// How many it lists.
+    pub fn chunks(&self) -> Result<u64, Malformed> {
+        let add =
+            |chunks: u64, page: &ByteBuf| Ok(chunks.saturating_add(Page::decode(page)?.count()));
+        self.pages.iter().try_fold(0, add)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -7,8 +7,11 @@ mod gather_keys;
 mod growth;
 mod listing;
 mod matches;
+mod order;
+mod places;
 mod release;
 mod results;
+mod runs;
 mod survey;
 mod task_array;
 
@@ -21,14 +24,19 @@ pub use gather_keys::GatherKeys;
 pub use growth::Growth;
 pub use listing::*;
 pub use matches::{Glob, Globs};
+pub use order::{Order, OrderedBy};
+pub use places::{Midpoint, Places};
 pub use results::*;
 use serde::{Deserialize, Serialize};
 pub use survey::*;
 pub use task_array::{Collecting, TaskArray};
 
 use crate::{
-    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree, cost::Costs,
-    folder::RawPath, mpi::Mpi, software::Software,
+    ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree,
+    cost::{Costs, Measurements},
+    folder::RawPath,
+    mpi::Mpi,
+    software::Software,
 };
 
 /// A job as it was submitted: who owns it, and what it is to do.
@@ -154,6 +162,16 @@ pub struct Input {
     pub header_bytes: u64,
     /// The chunks that follow the header, back to back.
     pub runs: Vec<Run>,
+}
+
+/// One file's chunks, and what was found in its traces' headers if those were read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Divided {
+    pub input: Input,
+    /// If it is split by a key that is sorted.
+    pub keys: Option<GatherKeys>,
+    /// Of each chunk, or of none.
+    pub midpoints: Vec<Midpoint>,
 }
 
 /// Where an input's chunks begin and end.
@@ -357,6 +375,12 @@ impl Kernel {
     }
 }
 
+impl From<Input> for Divided {
+    fn from(input: Input) -> Self {
+        Self { input, keys: None, midpoints: Vec::new() }
+    }
+}
+
 impl Input {
     pub fn chunks(&self) -> u64 {
         self.runs.iter().map(|run| run.repeat).sum()
@@ -394,6 +418,12 @@ impl Divisible {
 
     pub fn tree(&self) -> Tree {
         Tree::new(self.chunks())
+    }
+
+    /// What its chunks are taken to cost before any of them has run. The user's word outweighs what an
+    /// `earlier` job has measured, and that outweighs the chunks' sizes.
+    pub fn first_costs<'a>(&'a self, earlier: Option<&'a Measurements>) -> &'a Costs {
+        self.costs.as_ref().or(earlier.map(|earlier| &earlier.costs)).unwrap_or(&self.survey.sizes)
     }
 
     pub fn mean_chunk_bytes(&self) -> u64 {

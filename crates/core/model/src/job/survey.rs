@@ -4,12 +4,15 @@
 //! small one rides in the description. A large one is a blob on the replicas, of which each site
 //! reads the table and the pages of its own share.
 
-use std::{ops::Range, path::PathBuf};
+use std::{borrow::Cow, ops::Range, path::PathBuf, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Blob, Earlier, Input, Lineage, Listing, Malformed, Page, Source, Split, TraceFormat};
-use crate::{Chunk, ChunkSet, Digest, Site};
+use super::{
+    Blob, Earlier, Input, Lineage, Listing, Malformed, Order, Page, Source, Split, TraceFormat,
+    runs::Runs,
+};
+use crate::{Chunk, ChunkSet, Digest, Site, cost::Costs};
 
 /// A manifest this small, of about a hundred files, is put in the job's description. That saves
 /// round trips to the replicas.
@@ -22,7 +25,7 @@ const MAX_SECTION_BYTES: u64 = 8 << 20;
 /// number of files.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Survey {
-    /// In the order of the chunks' numbers. Neighbours are at different sites.
+    /// In the order of the combine tree's leaves, as the manifest is. Neighbours are at different sites.
     pub stretches: Vec<Stretch>,
     pub manifest: Manifest,
     /// If the job runs on only some of its input's chunks. The rest of the survey lists only those.
@@ -41,15 +44,23 @@ pub struct Survey {
     /// Those of them that are intermediate.
     #[serde(default)]
     pub lineage: Lineage,
+    #[serde(default)]
+    pub order: Order,
+    /// What its chunks would cost if that went by their sizes.
+    #[serde(default)]
+    pub sizes: Costs,
 }
 
 /// Chosen chunks of an input. The scheduler and the combine tree count them from 0, while kernels
 /// and users know each by its number in the whole input.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subset {
     pub chosen: ChunkSet,
     /// How many chunks the whole input has.
     pub of: u64,
+    /// `chosen` again, so that a chunk's number is found without counting from the first.
+    #[serde(skip)]
+    numbers: OnceLock<Runs>,
 }
 
 /// Consecutive chunks that one site holds.
@@ -95,12 +106,13 @@ impl Survey {
     /// A hundred times the largest night that is foreseen.
     pub const MAX_CHUNKS: u64 = 1 << 27;
 
-    /// The most stretches that a description may have.
+    /// The most stretches that an input may have. Each run of its order may add one.
     pub const MAX_STRETCHES: usize = 1024;
 
     /// The survey, and its manifest's bytes, which must be saved unless they are inline.
     pub fn new(listing: &Listing, selection: &Selection) -> Result<(Self, Vec<u8>), Malformed> {
         let (mut stretches, mut sizes) = (Vec::<Stretch>::new(), Vec::new());
+        let mut runs = Vec::new();
         for bytes in &listing.pages {
             let page = Page::decode(bytes)?;
             sizes.push((page.count(), bytes.len() as u64));
@@ -112,6 +124,7 @@ impl Survey {
                 let last = stretches.last_mut().expect("one was just added");
                 last.chunks = last.chunks.saturating_add(segment.input.chunks());
                 last.bytes = last.bytes.saturating_add(segment.chunk_bytes());
+                runs.extend(&segment.input.runs);
             }
         }
         let pages = Vec::from_iter(listing.pages.iter().map(|page| &page[..])).concat();
@@ -129,6 +142,8 @@ impl Survey {
                 has_no_input: false,
                 earlier: Vec::new(),
                 lineage: Lineage::new(),
+                order: Order::default(),
+                sizes: Costs::from_sizes(&runs),
                 gathers: match &selection.split {
                     Split::Gathers(format, key) => Some((*format, key.clone())),
                     _ => None,
@@ -138,30 +153,48 @@ impl Survey {
         ))
     }
 
-    /// As [`new`](Self::new), for a job that may run on only some `chosen` chunks of the `listing`.
+    /// As [`new`](Self::new), for a job that may run on only some `chosen` chunks of the `listing`, and
+    /// takes them in this `order`.
     pub fn choosing(
         listing: &Listing,
         selection: &Selection,
         chosen: Option<&ChunkSet>,
+        order: Order,
     ) -> Result<(Self, Vec<u8>), String> {
         let malformed = |error: Malformed| error.to_string();
-        let Some(chosen) = chosen else { return Self::new(listing, selection).map_err(malformed) };
-        let (listing, of) = listing.only(chosen).map_err(malformed)?;
-        if let Some(beyond) = chosen.within(of..u64::MAX).next() {
-            let last = of.saturating_sub(1);
-            return Err(format!(
-                "--chunks: there is no chunk {}; choose from 0-{last}",
-                beyond.start
-            ));
+        let mut listing = Cow::Borrowed(listing);
+        let mut subset = None;
+        if let Some(chosen) = chosen {
+            let (part, of) = listing.only(chosen).map_err(malformed)?;
+            if let Some(beyond) = chosen.within(of..u64::MAX).next() {
+                let last = of.saturating_sub(1);
+                return Err(format!(
+                    "--chunks: there is no chunk {}; choose from 0-{last}",
+                    beyond.start
+                ));
+            }
+            listing = Cow::Owned(part);
+            subset = Some(Subset::new(chosen.clone(), of));
         }
-        let (mut survey, manifest) = Self::new(&listing, selection).map_err(malformed)?;
-        survey.subset = Some(Subset { chosen: chosen.clone(), of });
-        Ok((survey, manifest))
+        let listing = listing.in_order(&order).map_err(malformed)?;
+        let (survey, manifest) = Self::new(&listing, selection).map_err(malformed)?;
+        Ok((Self { subset, order, ..survey }, manifest))
+    }
+
+    /// What it would list of the whole input as that is now, if that has as many chunks as before.
+    pub fn part_of(&self, whole: &Listing) -> Result<Listing, Malformed> {
+        let chosen = self.subset.as_ref().map(|subset| whole.only(&subset.chosen)).transpose()?;
+        let listing = chosen.as_ref().map_or(whole, |(listing, _)| listing);
+        Ok(listing.in_order(&self.order)?.into_owned())
     }
 
     /// Holds the input to `--expect-chunks`.
     pub fn require_chunks(&self, expected: Option<u64>) -> Result<(), String> {
-        let chunks = self.input_chunks();
+        Self::require_count(self.input_chunks(), expected)
+    }
+
+    /// The same for an input of so many `chunks`.
+    pub fn require_count(chunks: u64, expected: Option<u64>) -> Result<(), String> {
         match expected.filter(|&expected| expected != chunks) {
             Some(expected) => Err(format!("--expect-chunks {expected}: the input has {chunks}")),
             None => Ok(()),
@@ -205,28 +238,29 @@ impl Survey {
 
     /// The number by which kernels and users know a chunk of the job.
     pub fn number_of(&self, chunk: Chunk) -> u64 {
-        let number = |it: &Subset| it.chosen.ranges().flatten().nth(chunk as usize);
-        self.subset.as_ref().and_then(number).unwrap_or(chunk)
+        let position = self.order.position_of(chunk);
+        self.subset.as_ref().and_then(|subset| subset.numbers().get(position)).unwrap_or(position)
     }
 
     /// The job's chunk that users know by this number, if the job has it.
     pub fn chunk_numbered(&self, number: u64) -> Option<Chunk> {
-        let Some(Subset { chosen, .. }) = &self.subset else {
-            return (number < self.chunks()).then_some(number);
+        let position = match &self.subset {
+            Some(subset) => subset.numbers().index_of(number),
+            None => (number < self.chunks()).then_some(number),
         };
-        chosen.contains(number).then(|| chosen.within(0..number).map(|it| it.end - it.start).sum())
+        position.map(|position| self.order.chunk_at(position))
     }
 
     /// As [`number_of`](Self::number_of), for several.
     pub fn numbers_of(&self, chunks: &ChunkSet) -> ChunkSet {
-        let Some(subset) = &self.subset else { return chunks.clone() };
-        let (mut numbers, mut first) = (ChunkSet::default(), 0);
-        for range in subset.chosen.ranges() {
-            let (shift, end) = (range.start - first, first + (range.end - range.start));
-            numbers.extend(chunks.within(first..end).map(|it| it.start + shift..it.end + shift));
-            first = end;
-        }
-        numbers
+        let positions = self.order.positions_of(chunks);
+        let Some(subset) = &self.subset else { return positions };
+        positions.ranges().flat_map(|range| subset.numbers().at(range)).collect()
+    }
+
+    /// The number of each of the job's chunks, in the order of the leaves.
+    pub fn leaf_numbers(&self) -> Vec<u64> {
+        (0..self.chunks()).map(|chunk| self.number_of(chunk)).collect()
     }
 
     /// How many chunks the whole input has, which is what kernels are told.
@@ -252,6 +286,22 @@ impl Survey {
             }
         }
         sources
+    }
+}
+
+impl Subset {
+    pub fn new(chosen: ChunkSet, of: u64) -> Self {
+        Self { chosen, of, numbers: OnceLock::new() }
+    }
+
+    fn numbers(&self) -> &Runs {
+        self.numbers.get_or_init(|| self.chosen.ranges().collect())
+    }
+}
+
+impl PartialEq for Subset {
+    fn eq(&self, other: &Self) -> bool {
+        self.chosen == other.chosen && self.of == other.of
     }
 }
 
@@ -330,7 +380,7 @@ gridspan_schema::keep!(manifest_selection, Fixed: Selection);
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::job::{ListingWriter, Run, SiteFile};
+    use crate::job::{ListingWriter, OrderedBy, Places, Run, SiteFile};
 
     fn input(site: &str, number: u64, runs: Vec<Run>) -> Input {
         let bytes = 7 + runs.iter().map(|run| run.bytes * run.repeat).sum::<u64>();
@@ -396,9 +446,42 @@ mod tests {
         assert_eq!((chunks(&listing), of), (wanted.collect(), 21));
 
         let mut survey = Survey::new(&listing, &selection()).unwrap().0;
-        survey.subset = Some(Subset { chosen, of });
+        survey.subset = Some(Subset::new(chosen, of));
         assert_eq!([0, 1, 4, 6].map(|chunk| survey.number_of(chunk)), [1, 3, 13, 20]);
         assert_eq!(survey.numbers_of(&(3..5).into()), ChunkSet::from_iter([5..6, 13..14]));
+    }
+
+    #[test]
+    fn an_ordered_subset_lists_each_leaf_where_the_chunk_of_its_number_lies() {
+        let runs = |n| vec![Run { bytes: 5, repeat: 4 }, Run { bytes: n, repeat: 3 }];
+        let whole: Listing =
+            (0..400).map(|n| input(["a", "b"][n / 200], n as u64, runs(9))).collect();
+        let chunks = |listing: &Listing| {
+            Vec::from_iter(
+                listing.segments().flat_map(|part| Vec::from_iter(part.unwrap().chunks())),
+            )
+        };
+        let text =
+            String::from_iter((0..2800).map(|n| format!("{} {}\n", n % 50, n / 50 * 9 % 56)));
+        let chosen = ChunkSet::from_iter((0..2800).step_by(10).map(|first| first..first + 7));
+        let places = Places::parse(text.as_bytes()).unwrap();
+        let order = Order::along(&places, Some(&chosen), OrderedBy::GivenPlaces);
+        let (survey, bytes) = Survey::choosing(&whole, &selection(), Some(&chosen), order).unwrap();
+        let survey: Survey = crate::codec::decode(&crate::codec::encode(&survey)).unwrap();
+        assert!(!survey.order.is_plain() && survey.order.fits(1960) && !survey.order.fits(1961));
+
+        let numbered = chunks(&whole);
+        let leaves = chunks(&survey.manifest.parse(&bytes).unwrap().0);
+        for (leaf, location) in (0..).zip(leaves) {
+            let number = survey.number_of(leaf);
+            assert_eq!(location, numbered[number as usize]);
+            assert_eq!(survey.site_of(leaf), Some(location.file.site));
+            assert_eq!(survey.chunk_numbered(number), Some(leaf));
+        }
+        let some = (100..300).map(|leaf| survey.number_of(leaf)).map(|number| number..number + 1);
+        assert_eq!(survey.numbers_of(&(100..300).into()), some.collect());
+        assert_eq!(survey.numbers_of(&(0..1960).into()), chosen);
+        assert_eq!(survey.chunk_numbered(7), None);
     }
 
     #[test]

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use super::Map;
-use crate::ChunkSet;
+use crate::{ChunkSet, job::Boxes};
 
 /// An array on a map has cubic cells, and is about this many places deep: 13 km, under places of 400 m.
 const DEPTH_IN_PLACES: f64 = 32.0;
@@ -101,6 +101,11 @@ impl Geometry {
             Vec::from_iter(ranges.map(|range| format!("{}:{}", range.start, range.end))).join(",")
         };
         (0..self.chunks).map(|chunk| line(chunk) + "\n").collect()
+    }
+
+    /// The same, as a job reads that file.
+    pub fn boxes(&self) -> Boxes {
+        Boxes::parse(self.boxes_text().as_bytes(), &self.shape(), self.chunks).expect("they fit")
     }
 
     pub fn windows(&self, chunk: u64) -> Windows {

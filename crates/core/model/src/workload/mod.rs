@@ -22,7 +22,10 @@ pub use map::{Map, ShotOrder};
 use serde::{Deserialize, Serialize};
 pub use topology::*;
 
-use crate::Site;
+use crate::{
+    ChunkSet, Site,
+    job::{Order, OrderedBy, Places},
+};
 
 /// One night: a topology, a job and events. `T` is the topology itself, or in a file the name of
 /// the file that holds it.
@@ -114,6 +117,16 @@ impl Workload {
     /// What each chunk adds to.
     pub fn image_geometry(&self) -> Geometry {
         self.image.geometry(self.map, self.survey.chunks())
+    }
+
+    /// The order that a job has by default, on the `chosen` chunks or on all. Its places are those of
+    /// the model's boxes.
+    pub fn order(&self, chosen: Option<&ChunkSet>) -> Order {
+        let model = self.model_geometry();
+        match model.is_cropped() && self.image_geometry().is_cropped() {
+            true => Order::along(&Places::of_boxes(&model.boxes()), chosen, OrderedBy::GivenPlaces),
+            false => Order::plain(OrderedBy::Survey),
+        }
     }
 
     /// Divides every size and every time by `factor`. The number of chunks stays.

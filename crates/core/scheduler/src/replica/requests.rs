@@ -302,6 +302,7 @@ impl Pass<'_> {
                 return Step::End(Response::Series(Series {
                     jobs,
                     revocations: self.known.revocations(),
+                    has_unstated_order: self.catalog().has_unstated_order(open.user, name),
                 }));
             }
             Request::Resume(resumption) => return self.resume(open, resumption),

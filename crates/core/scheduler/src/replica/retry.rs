@@ -1,10 +1,12 @@
 //! Tells a retry from a different job under the same name.
 
 use gridspan_model::{
-    job::{Blob, Divisible, Earlier, Origin, Stage, Work},
+    job::{Blob, Divisible, Earlier, OrderedBy, Origin, Stage, Work},
     mpi::{Mpi, SOFTWARE_PATH},
     software::FILE_NAME,
 };
+
+const ORDER_DIFFERS: &str = "its --order, or the order of its chunks' places, differs";
 
 /// What differs, in a user's words, unless the two are the same job.
 pub fn difference(earlier: &Work, now: &Work) -> Option<String> {
@@ -33,6 +35,15 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
         {
             return Err("its input, --split or --chunks differs".into());
         }
+        // Midpoints give an order only once the input has been listed.
+        let then = &earlier.survey.order;
+        let asked = &now.survey.order;
+        let is_same_order = match [then, asked].map(|order| order.by == OrderedBy::Midpoints) {
+            [true, true] => true,
+            [false, false] => then.agrees_with(asked),
+            _ => false,
+        };
+        is_same_order.then_some(()).ok_or(ORDER_DIFFERS)?;
         match now.expected_chunks() {
             expected if expected.is_none() || expected == earlier.expected_chunks() => {}
             _ if earlier.awaits_input() => return Err("its --expect-chunks differs".into()),
@@ -60,12 +71,10 @@ fn in_same_chain(earlier: &Divisible, now: &Divisible) -> Result<Divisible, Stri
         }
     }
     now.chain.unconfined.clone_from(&earlier.chain.unconfined);
-    if earlier
-        .chain
-        .whole
-        .as_deref()
-        .is_some_and(|whole| *whole == now.survey || !now.survey.earlier.is_empty())
-    {
+    if earlier.chain.whole.as_deref().is_some_and(|whole| {
+        (&whole.manifest, &whole.subset) == (&now.survey.manifest, &now.survey.subset)
+            || !now.survey.earlier.is_empty()
+    }) {
         now.survey.clone_from(&earlier.survey);
         now.costs.clone_from(&earlier.costs);
         now.chain.whole.clone_from(&earlier.chain.whole);
@@ -98,6 +107,11 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
     if earlier.survey.subset != now.survey.subset {
         return Some("its --chunks or its input differs".into());
     }
+    // Another input has another order too, and is the likelier cause.
+    let size = |work: &Divisible| (work.chunks(), work.survey.bytes());
+    if size(earlier) == size(now) && !earlier.survey.order.agrees_with(&now.survey.order) {
+        return Some(ORDER_DIFFERS.into());
+    }
     // Tasks are the same from whichever site they are submitted.
     let are_tasks = earlier.survey.has_no_input && now.survey.has_no_input;
     if earlier.survey.manifest != now.survey.manifest && !are_tasks {
@@ -114,6 +128,10 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
     now.software_essence = earlier.software_essence;
     if let Some(file) = now.files.iter().find(|file| !earlier.files.contains(file)) {
         return Some(format!("the file `{}` is new or has changed", file.name));
+    }
+    // It only steers the plan, and earlier releases have counted it otherwise.
+    for (own, known) in now.crops.iter_mut().zip(&earlier.crops) {
+        own.step_bytes = known.step_bytes;
     }
     // It depends on who has the files open just now.
     now.needs.verifies_input = earlier.needs.verifies_input;

@@ -119,7 +119,7 @@ impl ScheduledJob {
         inherited: bool,
     ) -> Self {
         let earlier = earlier.map(|earlier| earlier.for_job(work));
-        let costs = work.costs.as_ref().or(earlier.as_ref().map(|earlier| &earlier.costs));
+        let costs = work.first_costs(earlier.as_ref());
         let has_each_cost =
             work.costs.is_some() || earlier.as_ref().is_some_and(|it| it.has_each_cost);
         // Samples split the blocks that move, which is not worth a second look at known costs if
@@ -127,11 +127,7 @@ impl ScheduledJob {
         let is_costly = |it: &Measurements| it.output_bytes > work.mean_chunk_bytes();
         let is_sampling =
             !has_each_cost && !earlier.as_ref().is_some_and(is_costly) && !has_large_boxes(work);
-        let prior = Estimate {
-            costs: costs.cloned().unwrap_or_default(),
-            has_each_cost,
-            ..Estimate::default()
-        };
+        let prior = Estimate { costs: costs.clone(), has_each_cost, ..Estimate::default() };
         let learner = Learner::new(work.chunks(), prior, is_sampling);
         Self {
             work: work.clone(),

@@ -27,6 +27,7 @@ pub async fn list(
     mut earlier: Vec<Earlier>,
     split: Split,
     hashes_chunks: bool,
+    needs_midpoints: bool,
 ) -> Result<Inspected, ApiError> {
     require_own(context, user, &earlier).await?;
     for job in &mut earlier {
@@ -36,7 +37,9 @@ pub async fn list(
             *named = Keeping { repair: named.repair.take(), ..present };
         }
     }
-    let list = || held::list(&context.fabric, user.user(), &earlier, &split, hashes_chunks);
+    let list = || {
+        held::list(&context.fabric, user.user(), &earlier, &split, hashes_chunks, needs_midpoints)
+    };
     unless_lost(context, user, &earlier, list).await
 }
 

@@ -14,7 +14,7 @@ use gridspan_io::{tasks::blocking, transfer::within};
 use gridspan_model::{
     Digest, HostPart, Peer, Priority, Route,
     export::Rules,
-    job::{GatherKeys, Input, ListingWriter, Segment, SiteFile, Split},
+    job::{Divided, Input, ListingWriter, Segment, SiteFile, Split},
 };
 use gridspan_protocol::{
     call::{Call, Machine},
@@ -109,21 +109,24 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
         hosts.rotate_left(first);
         let what = &what;
         async move {
-            let (input, keys) = divide(context, file, &hosts, &what.split).await?;
+            let divided = divide(context, file, &hosts, &what.split).await?;
+            let input = &divided.input;
             chunks.fetch_add(input.chunks().min(MAX_HASHED_CHUNKS + 1), Relaxed);
             let digests = match are_too_many() {
                 true => Vec::new(),
-                false => hash_parts(context, &input, &hosts, what).await?,
+                false => hash_parts(context, input, &hosts, what).await?,
             };
-            Ok::<_, ApiError>((input, keys, digests))
+            Ok::<_, ApiError>((divided, digests))
         }
     });
     let mut inputs = stream::iter(divisions).buffered(SCANS_AT_ONCE).boxed();
     let (mut listing, mut digests) = (ListingWriter::default(), Vec::new());
     let mut keys = Vec::new();
-    while let Some((input, of_file, of_chunks)) = inputs.try_next().await? {
-        listing.push(&input);
-        keys.extend(of_file.map(|of_file| (input.file.path, of_file)));
+    let mut midpoints = Vec::new();
+    while let Some((divided, of_chunks)) = inputs.try_next().await? {
+        listing.push(&divided.input);
+        keys.extend(divided.keys.map(|of_file| (divided.input.file.path, of_file)));
+        midpoints.extend(divided.midpoints);
         digests.extend(of_chunks);
         // Division by size never waits, and the caller needs its heartbeats.
         consume_budget().await;
@@ -135,6 +138,7 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
         digests,
         rules,
         keys,
+        midpoints,
         real_folder,
         ..Inspected::default()
     })
@@ -312,13 +316,13 @@ async fn divide(
     file: SiteFile,
     hosts: &[Host],
     split: &Split,
-) -> Result<(Input, Option<GatherKeys>), ApiError> {
+) -> Result<Divided, ApiError> {
     if let Some(input) = input::divide_by_size(&file, split) {
-        return Ok((input, None));
+        return Ok(input.into());
     }
     let question = HostQuery::Divide(file.clone(), split.clone());
     let own = context.file_lister.divide(file, split.clone());
-    Ok(Box::pin(ask_any(context, hosts, question, own)).await?.into_parts())
+    Box::pin(ask_any(context, hosts, question, own)).await
 }
 
 /// Asks each host in turn until one answers. `own` is this gateway's answer.

@@ -42,8 +42,8 @@ pub async fn serve(
         ApiRequest::Inspect(what) => {
             heartbeat::answer_in_bulk(stream, inspect::for_user(context, user, what)).await
         }
-        ApiRequest::ListHeld { earlier, split, hashes_chunks } => {
-            let listing = held::list(context, user, earlier, split, hashes_chunks);
+        ApiRequest::ListHeld { earlier, split, hashes_chunks, needs_midpoints } => {
+            let listing = held::list(context, user, earlier, split, hashes_chunks, needs_midpoints);
             heartbeat::answer_in_bulk(stream, listing).await
         }
         ApiRequest::Held(earlier, file) => {

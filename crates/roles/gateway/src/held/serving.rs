@@ -77,21 +77,21 @@ pub async fn divide(
     let mut file = opened.into_file(whole.file.bytes);
     blocking(move || {
         let divide = || {
-            let (input, keys) = match input::divide_bytes(whole.file.clone(), &mut file, &split) {
+            let divided = match input::divide_bytes(whole.file.clone(), &mut file, &split) {
                 // A filter may leave nothing of a shot. That would add nothing to a saved result either.
                 Err(why) if is_kept && why == gridspan_seismic::Error::NoTraces.to_string() => {
                     let nothing =
                         Input { file: whole.chunk.file, header_bytes: 0, runs: Vec::new() };
-                    return Ok((Divided::new(nothing, None), Vec::new()));
+                    return Ok((nothing.into(), Vec::new()));
                 }
                 divided => divided?,
             };
-            let all = Segment { offset: input.header_bytes, input };
+            let all = Segment { offset: divided.input.header_bytes, input: divided.input };
             let digests = match hashes_chunks && all.input.chunks() <= MAX_HASHED_CHUNKS {
                 true => input::hash_bytes(&all, &mut file).map_err(|error| error.to_string())?,
                 false => Vec::new(),
             };
-            Ok((Divided::new(all.input, keys), digests))
+            Ok((Divided { input: all.input, ..divided }, digests))
         };
         let divided = divide().map_err(ApiError::Invalid);
         file.trouble.map_or(divided, |trouble| Err(ApiError::Unavailable(trouble)))

@@ -194,13 +194,20 @@ impl<'a> Verifier<'a> {
                 let own = || context.file_lister.divide(file.clone(), split.clone());
                 let question = HostQuery::Divide(file.clone(), split.clone());
                 let now: Option<Input> = match is_new {
-                    true => Some(self.ask(&file, question, own).await?.into_parts().0),
+                    true => Some(self.ask(&file, question, own).await?.input),
                     false => None,
                 };
                 Ok::<_, String>((listed, now))
             }
         };
-        let mut divided = self.segments().map_ok(divide).try_buffered(FILES_AT_ONCE).boxed();
+        let mut segments = self.segments().boxed();
+        if !job.work.survey.order.is_plain() {
+            // Such a manifest comes back to each file many times, and its headers are to be read once.
+            let mut all: Vec<_> = segments.try_collect().await?;
+            all.sort_by(|(_, one), (_, other)| one.input.file.path.cmp(&other.input.file.path));
+            segments = stream::iter(all).map(Ok).boxed();
+        }
+        let mut divided = segments.map_ok(divide).try_buffered(FILES_AT_ONCE).boxed();
         // The listing has all of a file's chunks, or those of a subset, and each must still be one.
         let (mut header_bytes, mut ranges) = (0, Vec::new());
         while let Some((listed, now)) = divided.try_next().await? {

@@ -10,7 +10,8 @@ use std::{
 use gridspan_model::{
     ChunkSet, Tree,
     job::{
-        Earlier, GatherKeys, Input, Listing, MAX_CHUNK_BYTES, Segment, Selection, Split, Survey,
+        Earlier, GatherKeys, Input, Listing, MAX_CHUNK_BYTES, Midpoint, Order, OrderedBy, Places,
+        Segment, Selection, Split, Survey,
     },
 };
 use gridspan_seismic::By;
@@ -22,22 +23,34 @@ pub struct Asked<'a> {
     pub expected_chunks: Option<u64>,
     /// The jobs that have made it, in place of the selection's patterns.
     pub earlier: &'a [Earlier],
+    /// If it goes by the traces' midpoints, it is worked out anew.
+    pub order: &'a Order,
 }
 
 impl Asked<'_> {
     /// The survey and its manifest's bytes, or why the user cannot have meant this input. `listing` has
-    /// all of it, and `keys` has the gathers of each file.
+    /// all of it, `keys` has the gathers of each file, and `midpoints` has those of its chunks.
     pub fn admit(
         &self,
         listing: &Listing,
         keys: &[(PathBuf, GatherKeys)],
+        midpoints: &[Midpoint],
     ) -> Result<(Survey, Vec<u8>), String> {
         // A file that is named twice has its gathers twice, and is refused here in plainer words.
         require_sound_files(listing)?;
         self.require_whole_gathers(keys)?;
-        let (mut survey, manifest) = Survey::choosing(listing, self.selection, self.chosen)?;
+        let chunks = listing.chunks().map_err(|error| error.to_string())?;
+        // An order that is given fits only as many chunks as before, so this is said first.
+        Survey::require_count(chunks, self.expected_chunks)?;
+        let order = match self.order.by {
+            by @ OrderedBy::Midpoints if midpoints.len() as u64 == chunks => {
+                Order::along(&Places::of_midpoints(midpoints), self.chosen, by)
+            }
+            by @ OrderedBy::Midpoints => Order::plain(by),
+            _ => self.order.clone(),
+        };
+        let (mut survey, manifest) = Survey::choosing(listing, self.selection, self.chosen, order)?;
         survey.earlier = self.earlier.into();
-        survey.require_chunks(self.expected_chunks)?;
         match survey.chunks() {
             ..=Tree::MAX_CHUNKS => Ok((survey, manifest)),
             chunks => Err(format!("--split: {chunks} chunks are too many")),
@@ -192,7 +205,8 @@ mod tests {
     fn refusal(key: &str, files: &[&str]) -> String {
         let split = Split::Gathers(TraceFormat::Segy, key.into());
         let selection = &Selection { patterns: Vec::new(), split };
-        let asked = Asked { selection, chosen: None, expected_chunks: None, earlier: &[] };
+        let order = &Order::default();
+        let asked = Asked { selection, chosen: None, expected_chunks: None, earlier: &[], order };
         let value = |text: &str| text.split(',').map(|number| number.parse().unwrap()).collect();
         let keys =
             |file: &str| GatherKeys::of(&Vec::from_iter(file.split(' ').map(value))).unwrap();

@@ -4,32 +4,32 @@ use std::io::{Read, Seek, SeekFrom};
 
 use gridspan_model::{
     Digest,
-    job::{GatherKeys, Input, Run, Segment, SiteFile, Split},
+    job::{Divided, GatherKeys, Input, Run, Segment, SiteFile, Split},
 };
-use gridspan_seismic::{By, Format};
+use gridspan_seismic::{By, Format, Scanned};
 
 use super::divide_by_size;
 use crate::seismic_format;
 
-/// The chunks of a file with these bytes, and its gathers' values if it is split by a sorted key.
+/// The chunks of a file with these bytes, and what its traces' headers say of them.
 pub fn divide_bytes(
     file: SiteFile,
     bytes: impl Read + Seek,
     split: &Split,
-) -> Result<(Input, Option<GatherKeys>), String> {
+) -> Result<Divided, String> {
     let (format, by) = match split {
         Split::File | Split::Bytes(_) => {
-            return Ok((divide_by_size(&file, split).expect("it is by size"), None));
+            return Ok(divide_by_size(&file, split).expect("it is by size").into());
         }
         Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),
         Split::Gathers(format, key) => (seismic_format(*format), By::key(key)),
     };
-    let scanned = by.and_then(|by| gridspan_seismic::scan_with_keys(bytes, format, by));
-    let (layout, values) = scanned.map_err(|error| error.to_string())?;
+    let scanned = by.and_then(|by| gridspan_seismic::scan_fully(bytes, format, by));
+    let Scanned { layout, values, midpoints } = scanned.map_err(|error| error.to_string())?;
     let runs = layout.chunks.iter().map(|run| Run { bytes: run.bytes, repeat: run.repeat });
     let input = Input { file, header_bytes: layout.header_bytes, runs: runs.collect() };
     let values = Vec::from_iter(values.iter().map(|value| value.numbers().collect()));
-    Ok((input, GatherKeys::of(&values)))
+    Ok(Divided { input, keys: GatherKeys::of(&values), midpoints })
 }
 
 /// The digest of each chunk as a kernel gets it, from one pass over the bytes.

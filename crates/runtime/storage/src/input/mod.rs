@@ -22,7 +22,7 @@ use gridspan_model::{
     Digest, Site,
     blocks::Blocks,
     export::Rules,
-    job::{GatherKeys, Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
+    job::{Divided, Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
     volume::MARKER,
 };
 
@@ -282,14 +282,10 @@ impl FileSource {
         })
     }
 
-    /// The file's chunks, and its gathers' values if it is split by a key that is sorted.
-    pub fn divide(
-        &self,
-        file: SiteFile,
-        split: &Split,
-    ) -> Result<(Input, Option<GatherKeys>), String> {
+    /// The file's chunks, and what its traces' headers say of them.
+    pub fn divide(&self, file: SiteFile, split: &Split) -> Result<Divided, String> {
         if let Some(input) = divide_by_size(&file, split) {
-            return Ok((input, None));
+            return Ok(input.into());
         }
         let failed = |why| format!("{}: {why}", file.path.display());
         self.read_steadily(&file, |opened| {

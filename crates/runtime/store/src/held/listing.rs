@@ -51,6 +51,7 @@ pub async fn list(
     all: &[Earlier],
     split: &Split,
     hashes_chunks: bool,
+    needs_midpoints: bool,
 ) -> Result<Inspected, Trouble> {
     let mut inspected = Inspected::default();
     let mut listing = ListingWriter::default();
@@ -69,7 +70,8 @@ pub async fn list(
         let is_divided = stage.is_some_and(|stage| stage.split == *split);
         // A stage's own gathers were checked as it was made, but not against another input's.
         let needs_keys = all.len() > 1 && matches!(split, Split::Gathers(..));
-        let split = if is_divided && !needs_keys { &Split::File } else { split };
+        let split =
+            if is_divided && !needs_keys && !needs_midpoints { &Split::File } else { split };
         let question = Question { fabric, user, earlier, split, hashes_chunks };
         let files = files_of(fabric, earlier).await?;
         if let Some(keeping) = earlier.keeping().filter(|_| earlier.is_intermediate()) {
@@ -88,7 +90,7 @@ pub async fn list(
         let divisions = files.into_iter().map(move |(file, held)| question.divide(file, held));
         let mut divisions = stream::iter(divisions).buffered(FILES_AT_ONCE).boxed();
         while let Some((divided, digests)) = divisions.try_next().await? {
-            let (input, keys) = divided.into_parts();
+            let Divided { input, keys, midpoints } = divided;
             if input.runs.is_empty() {
                 continue;
             }
@@ -101,6 +103,7 @@ pub async fn list(
                 }
             }
             listing.push(&input);
+            inspected.midpoints.extend(midpoints);
             inspected.digests.extend(digests);
         }
         if is_empty {
@@ -149,10 +152,10 @@ impl Question<'_> {
         let Self { fabric, user, earlier, split, hashes_chunks } = self;
         match (divide_by_size(&file, split), &held.held) {
             (Some(input), _) if !hashes_chunks => {
-                return Ok((Divided::new(input, None), Vec::new()));
+                return Ok((input.into(), Vec::new()));
             }
             (Some(input), Held::Kept { output, .. }) if input.chunks() == 1 => {
-                return Ok((Divided::new(input, None), vec![output.digest]));
+                return Ok((input.into(), vec![output.digest]));
             }
             _ => {}
         }
