@@ -26,6 +26,7 @@ nav:
           - docs/guide/task-arrays.md
           - docs/guide/seismic-files.md
           - docs/guide/chains.md
+          - docs/guide/combine-order.md
           - docs/guide/large-models.md
           - docs/guide/large-results.md
           - docs/guide/watching.md

@@ -199,6 +199,21 @@ def test_a_function_runs_in_each_rank_with_its_own_software(survey, tmp_path):
     assert future.result().tolist() == [4 * CHUNK_CELLS, 0, 0, 3] * len(survey)
 
 
+@pytest.mark.parametrize("local", [False, True])
+def test_windows_are_added_in_the_order_of_their_places(local):
+    def add(**options):
+        def shot(chunk):
+            return [(0, numpy.float32([[1e8, 1, -1e8, 1][chunk.number]]))]
+
+        return gridspan.submit(shot, tasks=4, dtype="f4", shape=1, windows=True, local=local, **options).result()[0]
+
+    places = numpy.array([[0, 5], [2, 5], [1, 5], [3, 5]])
+    assert add(place=places) == add(place=[0, 2, 1, 3]) == 2
+    assert add(place=places, order="survey") == 0
+    with pytest.raises(gridspan.InvalidJob, match="3 places"):
+        add(place=places[:3])
+
+
 def test_costly_chunks_start_first_and_the_result_is_the_same():
     numpy.arange(64, dtype="u1").tofile("shots.bin")
     job = dict(input="shots.bin", split="bytes:1", dtype="i8", reduce="concat", sites=["west"])

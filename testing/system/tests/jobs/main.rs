@@ -21,6 +21,7 @@ mod node_sets;
 mod odd_sites;
 mod old_machines;
 mod one_chunk;
+mod order;
 mod own_files;
 mod pipelines;
 mod prefixes;

@@ -188,9 +188,23 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use gridspan_catalog::examples::spec;
-    use gridspan_model::job::{Keeping, Split, Stage};
+    use gridspan_model::job::{Keeping, Order, Places, Split, Stage};
 
     use super::*;
+
+    #[test]
+    fn a_job_is_the_same_only_if_its_leaves_are_whatever_has_ordered_them() {
+        let ordered = |order: Order| spec("night", |work| work.survey.order = order).work.clone();
+        let by_place = |text: &str| {
+            let places = Places::parse(text.as_bytes()).unwrap();
+            ordered(Order::along(&places, None, OrderedBy::GivenPlaces))
+        };
+        let stored = ordered(Order::default());
+        assert_eq!(difference(&stored, &ordered(Order::plain(OrderedBy::Survey))), None);
+        assert_eq!(difference(&stored, &by_place("1\n2\n3")), None);
+        assert_eq!(difference(&stored, &by_place("2\n1\n3")).as_deref(), Some(ORDER_DIFFERS));
+        assert_eq!(difference(&by_place("5\n4\n6"), &by_place("2\n1\n3")), None);
+    }
 
     #[test]
     fn a_stage_of_release_0_5_is_attached_to() {
