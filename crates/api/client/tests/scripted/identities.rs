@@ -11,7 +11,7 @@ use gridspan_protocol::{
 use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::{io::AsyncWriteExt, sync::Notify};
 
-use crate::with_gateway;
+use crate::{new_status, with_gateway};
 
 /// A consortium with room for one job.
 #[derive(Default)]
@@ -110,26 +110,7 @@ impl Scheduler {
         match (request, &mut *job) {
             (Request::Confirm, _) => return Some(Response::Confirmed),
             (Request::Submit(spec), None) => {
-                *job = Some(JobStatus {
-                    carried: Default::default(),
-                    job: JobId(1),
-                    spec,
-                    outcome: None,
-                    is_salvaging: false,
-                    file_digests: Vec::new(),
-                    programs: Default::default(),
-                    named_files: Default::default(),
-                    has_reads: false,
-                    has_compared_reads: false,
-                    exclusions: Vec::new(),
-                    began_as: JobId(1),
-                    removed_sources: <_>::default(),
-                    sharings: 0,
-                    forerunners: Vec::new(),
-                    is_result_lost: false,
-                    reads: None,
-                    job_record: Default::default(),
-                });
+                *job = Some(new_status(spec));
                 self.submitted.notify_one();
                 if self.hangs_up {
                     return None;

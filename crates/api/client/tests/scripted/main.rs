@@ -3,16 +3,18 @@
 mod folders;
 mod identities;
 mod inspections;
+mod orders;
 mod outcomes;
 
-use std::{io, net::TcpListener, time::Duration};
+use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
 use gridspan_client::Client;
 use gridspan_model::{
-    Peer, Role,
+    JobId, Peer, Role,
     config::{Config, GatewayConfig, SiteConfig},
+    job::JobSpec,
 };
-use gridspan_protocol::call::Call;
+use gridspan_protocol::{call::Call, request::JobStatus};
 use gridspan_transport::{Authority, Fabric, Home, Stream, wire};
 
 /// More than the client waits for a gateway that brings nothing.
@@ -38,6 +40,30 @@ async fn with_gateway<T>(
     tokio::select! {
         outcome = call(Client::from_home(folder.path()).unwrap()) => outcome,
         () = serve => panic!("the gateway has stopped"),
+    }
+}
+
+/// Of a job that has just been submitted.
+fn new_status(spec: Arc<JobSpec>) -> JobStatus {
+    JobStatus {
+        carried: Default::default(),
+        job: JobId(1),
+        spec,
+        outcome: None,
+        is_salvaging: false,
+        file_digests: Vec::new(),
+        programs: Default::default(),
+        named_files: Default::default(),
+        has_reads: false,
+        has_compared_reads: false,
+        exclusions: Vec::new(),
+        began_as: JobId(1),
+        removed_sources: <_>::default(),
+        sharings: 0,
+        forerunners: Vec::new(),
+        is_result_lost: false,
+        reads: None,
+        job_record: Default::default(),
     }
 }
 

@@ -1,6 +1,6 @@
 use gridspan_model::{
     InputDigest,
-    job::{Earlier, Keeping},
+    job::{Earlier, Keeping, OrderedBy},
 };
 use gridspan_protocol::{
     chain::ChainStep,
@@ -142,6 +142,25 @@ fn the_exporting_site_becomes_the_reserve_of_a_stage_of_release_0_5() {
         stage.present_holders(|site| site == leaving, |_| false),
         [staying, exporter].into()
     );
+}
+
+#[test]
+fn a_series_has_an_earlier_releases_order_until_one_of_its_jobs_states_another() {
+    let mut catalog = Catalog::default();
+    for (job, by) in [(1, OrderedBy::Unstated), (2, OrderedBy::Survey)] {
+        let spec = spec(&job.to_string(), |work| {
+            work.series = Some("night".into());
+            work.survey.order.by = by;
+        });
+        let keys = Some(Arc::new(Keys { chunks: 10, blocks: Vec::new(), trusts_stamps: true }));
+        let reuse = Reuse { keys, inheritance: None, file_digests: <_>::default() };
+        catalog.apply(Command::SubmitToSeries(spec.clone(), reuse));
+        end(&mut catalog, job, SAVED);
+        // As an upgrade leaves it.
+        catalog.discredit_series(JobId(job));
+        assert_eq!(catalog.has_unstated_order(spec.owner, "night"), job == 1);
+        assert!(!catalog.has_unstated_order(spec.owner, "another"));
+    }
 }
 
 #[test]
