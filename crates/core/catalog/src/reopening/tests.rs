@@ -1,6 +1,7 @@
 use gridspan_model::{
     InputDigest,
     job::{Earlier, Keeping, OrderedBy},
+    version::ProtocolVersion,
 };
 use gridspan_protocol::{
     chain::ChainStep,
@@ -156,8 +157,7 @@ fn a_series_has_an_earlier_releases_order_until_one_of_its_jobs_states_another()
         let reuse = Reuse { keys, inheritance: None, file_digests: <_>::default() };
         catalog.apply(Command::SubmitToSeries(spec.clone(), reuse));
         end(&mut catalog, job, SAVED);
-        // As an upgrade leaves it.
-        catalog.discredit_series(JobId(job));
+        catalog.apply(Command::TakeOverAt(ProtocolVersion::NEWEST, Vec::new()));
         assert_eq!(catalog.has_unstated_order(spec.owner, "night"), job == 1);
         assert!(!catalog.has_unstated_order(spec.owner, "another"));
     }
