@@ -61,29 +61,16 @@ pub struct Stage {
     common: CommonOptions,
 }
 
-pub async fn run(
-    Stage {
-        file,
-        input,
-        split,
-        place,
-        crop,
-        order,
-        name,
-        copies,
-        accept_lost_files,
-        sites,
-        common,
-    }: Stage,
-) -> Result<(), Error> {
+pub async fn run(stage: Stage) -> Result<(), Error> {
+    let Stage { name, copies, sites, common, .. } = stage;
     let mut options = JobOptions {
-        file,
-        input,
-        split,
-        place,
-        crop,
-        order,
-        accept_lost_files,
+        file: stage.file,
+        input: stage.input,
+        split: stage.split,
+        place: stage.place,
+        crop: stage.crop,
+        order: stage.order,
+        accept_lost_files: stage.accept_lost_files,
         ..JobOptions::default()
     };
     if let Some(name) = name {
