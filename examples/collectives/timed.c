@@ -1,11 +1,12 @@
 /* timed CALL BYTES RUNS [FORMS]: times one call, with rank 0 as its root, and checks its result.
+ * CALL and BYTES may be lists of one length, with commas. Sums are of doubles, whose order is fixed.
  *
  * BYTES is the largest buffer at any rank. Each run makes the call once for each letter of FORMS:
  * blocking (b, the default), non-blocking (n), persistent (p), or non-blocking while the ranks
  * compute (c) for as long as the form before took. That last time leaves out the computing.
  *
  * All ranks start at one reading of the wall clock, so they must share a machine, as in the lab.
- * Rank 0 prints "ready", and then for each call that reading and how long the slowest rank took. */
+ * Rank 0 prints "ready" and each rank's site, and then for each call that reading and how long the slowest rank took. */
 
 #include <mpi.h>
 #include <stdbool.h>
@@ -28,9 +29,10 @@
 #define WORLD MPI_COMM_WORLD
 
 /* Long enough for every rank to hear of the start before it comes. */
-static const double NOTICE_S = 1.0;
+static double notice_s = 1.0;
 
 static const char *call;
+static bool is_sum;
 static int rank, ranks;
 
 static double now(void) {
@@ -49,6 +51,12 @@ static uint64_t noise(uint64_t at) {
     at = (at ^ at >> 30) * 0xbf58476d1ce4e5b9u + 0x9e3779b97f4a7c15u;
     at = (at ^ at >> 27) * 0x94d049bb133111ebu;
     return at ^ at >> 31;
+}
+
+/* A word of a buffer. A double has few enough digits that its sums are exact. */
+static uint64_t word(size_t at, uint64_t factor) {
+    union { double real; uint64_t bits; } term = {(noise(at) >> 36) * factor};
+    return is_sum ? term.bits : noise(at) * factor;
 }
 
 /* Ranks that would take the emulated network's cores sleep instead. Neither way calls MPI. */
@@ -90,6 +98,11 @@ static size_t source_of(size_t at, size_t each) {
     return strstr(call, "Alltoall") ? (at / each * ranks + rank) * each + at % each : at;
 }
 
+/* The words that one rank sends to another. Only Alltoallv has uneven blocks. */
+static size_t block(int from, int to, size_t each) {
+    return IS(Alltoallv) ? each * ((from + 2 * to) % 4) / 3 : each;
+}
+
 #define COLLECTIVE(name, non_blocking, ...)                         \
     if (IS(name) && form == 'b')                                    \
         return MPI_##name(__VA_ARGS__);                             \
@@ -98,20 +111,20 @@ static size_t source_of(size_t at, size_t each) {
     if (IS(name))                                                   \
         return MPI_##non_blocking(__VA_ARGS__, request)
 
-/* Each rank's block in the uneven calls: its count, its place in words and in bytes, and its type. */
-static int *counts, *places, *bytes_at;
+/* Each rank's block in the uneven calls: its count, the count that it sends, its place in words and in bytes, and its type. */
+static int *counts, *due_counts, *places, *bytes_at;
 static MPI_Datatype *types;
 static MPI_Comm made = MPI_COMM_NULL;
 
 static int make(char form, uint64_t *from, uint64_t *to, int words, int each, MPI_Request *request) {
     COLLECTIVE(Barrier, Ibarrier, WORLD);
     COLLECTIVE(Bcast, Ibcast, rank == 0 ? from : to, words, WORD, 0, WORLD);
-    COLLECTIVE(Reduce, Ireduce, from, to, words, WORD, MPI_SUM, 0, WORLD);
-    COLLECTIVE(Allreduce, Iallreduce, from, to, words, WORD, MPI_SUM, WORLD);
-    COLLECTIVE(Scan, Iscan, from, to, words, WORD, MPI_SUM, WORLD);
-    COLLECTIVE(Exscan, Iexscan, from, to, words, WORD, MPI_SUM, WORLD);
-    COLLECTIVE(Reduce_scatter, Ireduce_scatter, from, to, counts, WORD, MPI_SUM, WORLD);
-    COLLECTIVE(Reduce_scatter_block, Ireduce_scatter_block, from, to, each, WORD, MPI_SUM, WORLD);
+    COLLECTIVE(Reduce, Ireduce, from, to, words, MPI_DOUBLE, MPI_SUM, 0, WORLD);
+    COLLECTIVE(Allreduce, Iallreduce, from, to, words, MPI_DOUBLE, MPI_SUM, WORLD);
+    COLLECTIVE(Scan, Iscan, from, to, words, MPI_DOUBLE, MPI_SUM, WORLD);
+    COLLECTIVE(Exscan, Iexscan, from, to, words, MPI_DOUBLE, MPI_SUM, WORLD);
+    COLLECTIVE(Reduce_scatter, Ireduce_scatter, from, to, counts, MPI_DOUBLE, MPI_SUM, WORLD);
+    COLLECTIVE(Reduce_scatter_block, Ireduce_scatter_block, from, to, each, MPI_DOUBLE, MPI_SUM, WORLD);
     COLLECTIVE(Scatter, Iscatter, from, each, WORD, to, each, WORD, 0, WORLD);
     COLLECTIVE(Scatterv, Iscatterv, from, counts, places, WORD, to, each, WORD, 0, WORLD);
     COLLECTIVE(Gather, Igather, from, each, WORD, to, each, WORD, 0, WORLD);
@@ -119,7 +132,7 @@ static int make(char form, uint64_t *from, uint64_t *to, int words, int each, MP
     COLLECTIVE(Allgather, Iallgather, from, each, WORD, to, each, WORD, WORLD);
     COLLECTIVE(Allgatherv, Iallgatherv, from, each, WORD, to, counts, places, WORD, WORLD);
     COLLECTIVE(Alltoall, Ialltoall, from, each, WORD, to, each, WORD, WORLD);
-    COLLECTIVE(Alltoallv, Ialltoallv, from, counts, places, WORD, to, counts, places, WORD, WORLD);
+    COLLECTIVE(Alltoallv, Ialltoallv, from, counts, places, WORD, to, due_counts, places, WORD, WORLD);
     COLLECTIVE(Alltoallw, Ialltoallw, from, counts, bytes_at, types, to, counts, bytes_at, types, WORLD);
     if (IS(Comm_dup))
         return MPI_Comm_dup(WORLD, &made);
@@ -157,21 +170,23 @@ static struct timing run(char form, size_t words, size_t salt, double computing_
     struct stretch sent, due;
     size_t each = words < (size_t)ranks ? 1 : words / ranks;
     describe(words, each, &sent, &due);
-    for (int at = 0; at < ranks; at++)
-        counts[at] = each, places[at] = at * each, bytes_at[at] = 8 * at * each, types[at] = WORD;
+    for (int at = 0; at < ranks; at++) {
+        counts[at] = block(rank, at, each), due_counts[at] = block(at, rank, each);
+        places[at] = at * each, bytes_at[at] = 8 * at * each, types[at] = WORD;
+    }
     if (strstr(call, "Alltoall"))
         sent.first = rank * sent.count;
     if (IS(Bcast) && rank > 0)
         sent.count = 0;
     uint64_t *from = malloc(8 * sent.count + 8), *to = malloc(8 * due.count + 8);
     for (size_t at = 0; at < sent.count; at++)
-        from[at] = noise(salt + sent.first + at) * sent.factor;
+        from[at] = word(salt + sent.first + at, sent.factor);
     memset(to, 1, 8 * due.count);
     MPI_Request request = MPI_REQUEST_NULL;
     if (form == 'p')
         make(form, from, to, words, each, &request);
 
-    double start = latest(now()) + NOTICE_S;
+    double start = latest(now()) + notice_s;
     sleep_until(start);
     form == 'p' ? MPI_Start(&request) : make(form, from, to, words, each, &request);
     if (computing_s > 0)
@@ -179,11 +194,12 @@ static struct timing run(char form, size_t words, size_t salt, double computing_
     MPI_Wait(&request, MPI_STATUS_IGNORE);
     double end = now();
     /* Early ranks keep off the links while a short call ends elsewhere. */
-    sleep_until(start + NOTICE_S / 2);
+    sleep_until(start + notice_s / 2);
     end = latest(end);
 
     for (size_t at = 0; at < due.count; at++)
-        if (to[at] != noise(salt + due.first + source_of(at, each)) * due.factor) {
+        if (to[at] != word(salt + due.first + source_of(at, each), due.factor) &&
+            (!IS(Alltoallv) || at % each < (size_t)due_counts[at / each])) {
             fprintf(stderr, "%s: word %zu is wrong at rank %d\n", call, at, rank);
             MPI_Abort(WORLD, 1);
         }
@@ -195,6 +211,28 @@ static struct timing run(char form, size_t words, size_t salt, double computing_
     return (struct timing){start, end - start - computing_s};
 }
 
+static void choose(const char *name) {
+    call = name;
+    is_sum = strstr(call, "educe") || IS(Scan) || IS(Exscan);
+}
+
+/* Two steps of all ranks, and some to spare. */
+static void shorten_the_notice(void) {
+    double start = latest(now()) + notice_s;
+    sleep_until(start);
+    latest(0);
+    notice_s = 0.05 + 2 * latest(now() - start);
+}
+
+static void say_ready(void) {
+    char own[64] = "", (*sites)[64] = calloc(ranks, sizeof own);
+    snprintf(own, sizeof own, "%s", getenv("GRIDSPAN_SITE") ? getenv("GRIDSPAN_SITE") : "");
+    MPI_Gather(own, sizeof own, MPI_CHAR, sites, sizeof own, MPI_CHAR, 0, WORLD);
+    for (int at = 0; at < ranks && rank == 0; at++)
+        printf("%s %s%s", at == 0 ? "ready" : "", sites[at], at == ranks - 1 ? "\n" : "");
+    free(sites);
+}
+
 int main(int count, char **arguments) {
     if (count != 4 && count != 5) {
         fprintf(stderr, "usage: timed CALL BYTES RUNS [FORMS], as in `timed Bcast 8000000 3 bnpc`\n");
@@ -204,23 +242,29 @@ int main(int count, char **arguments) {
     MPI_Comm_rank(WORLD, &rank);
     MPI_Comm_size(WORLD, &ranks);
     setvbuf(stdout, NULL, _IOLBF, 0);
-    call = arguments[1];
     const char *forms = count == 5 ? arguments[4] : "b";
-    size_t words = atoll(arguments[2]) / 8, salt = 0;
-    counts = calloc(3 * ranks, sizeof(int)), places = counts + ranks, bytes_at = places + ranks;
+    size_t salt = 0;
+    counts = calloc(4 * ranks, sizeof(int)), due_counts = counts + ranks;
+    places = due_counts + ranks, bytes_at = places + ranks;
     types = calloc(ranks, sizeof *types);
+    say_ready();
+    shorten_the_notice();
 
-    /* Tiny calls first, so that no run pays for connections being made. */
-    for (const char *form = forms; *form == 'b' || *form == 'n'; form++)
-        run(*form, words < (size_t)ranks ? words : (size_t)ranks, 0, 0);
-    if (rank == 0)
-        printf("ready\n");
-    struct timing timing = {0};
-    for (int done = 0; done < atoi(arguments[3]); done++)
-        for (const char *form = forms; *form; form++) {
-            timing = run(*form, words, salt += words, *form == 'c' ? timing.seconds : 0);
-            if (rank == 0)
-                printf("%.4f %.4f\n", timing.start, timing.seconds);
-        }
+    for (char *calls = arguments[1], *sizes = arguments[2]; calls && sizes;) {
+        const char *last = call;
+        choose(strsep(&calls, ","));
+        size_t words = atoll(strsep(&sizes, ",")) / 8;
+        /* Tiny calls first, so that the runs pay for few connections being made. */
+        bool is_new = !last || strcmp(last, call) != 0;
+        for (const char *form = forms; is_new && (*form == 'b' || *form == 'n'); form++)
+            run(*form, words < (size_t)ranks ? words : (size_t)ranks, 0, 0);
+        struct timing timing = {0};
+        for (int done = 0; done < atoi(arguments[3]); done++)
+            for (const char *form = forms; *form; form++) {
+                timing = run(*form, words, salt += words, *form == 'c' ? timing.seconds : 0);
+                if (rank == 0)
+                    printf("%.4f %.4f\n", timing.start, timing.seconds);
+            }
+    }
     MPI_Finalize();
 }

@@ -1,12 +1,12 @@
 //! One table of every call in every form, beside its bound and the stock Open MPI.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, slice::from_ref};
 
 use anyhow::Result;
 use gridspan_lab::{Options, RankOrder};
 use gridspan_model::{Site, mpi::Abi};
 
-use super::{Case, Runs, bound, launcher, measure, median, start};
+use super::{COUNTED_BYTES, Case, Runs, bound, launcher, measure, median, start, write_cells};
 use crate::Contender;
 
 const COLLECTIVES: &str = "Bcast Reduce Allreduce Scan Exscan Reduce_scatter Reduce_scatter_block \
@@ -14,8 +14,6 @@ const COLLECTIVES: &str = "Bcast Reduce Allreduce Scan Exscan Reduce_scatter Red
 const SIZES: [u64; 3] = [8, 64 << 10, 8_000_000];
 /// The calls that have only a blocking form.
 const OTHERS: [&str; 5] = ["Comm_split", "Comm_dup", "Cart_create", "Window", "Send"];
-/// Below this, the consortium's own chatter is much of what enters a site.
-const COUNTED_BYTES: u64 = 1 << 20;
 
 /// One case in all its forms. It prints as a row under [`Row::HEADING`].
 pub struct Row<'a> {
@@ -47,15 +45,15 @@ pub fn time(
         let (_root, lab, program) = start(options.clone(), Contender::StockMpi, Abi::OpenMpi)?;
         for case in cases {
             let mpirun = launcher(&lab, Contender::StockMpi, RankOrder::Site, &program)?;
-            stock.push(measure(&lab, mpirun, case, stock_runs, forms(case, "bn"))?);
+            stock.extend(measure(&lab, mpirun, from_ref(case), stock_runs, forms(case, "bn"))?);
         }
     }
     let (_root, lab, program) = start(options, Contender::Gridspan, mpi)?;
     let mut stock = stock.into_iter();
     for case in cases {
         let mpirun = launcher(&lab, Contender::Gridspan, RankOrder::Site, &program)?;
-        let ours = measure(&lab, mpirun, case, runs, forms(case, "bnpc"))?;
-        let bound_seconds = bound::seconds(&lab.options().topology, case);
+        let ours = measure(&lab, mpirun, from_ref(case), runs, forms(case, "bnpc"))?.remove(0);
+        let bound_seconds = bound::seconds(&lab.options().topology, &ours.placement, case);
         report(Row { case, bound_seconds, ours, stock: stock.next() });
     }
     Ok(())
@@ -107,9 +105,6 @@ impl fmt::Display for Row<'_> {
         write!(f, "| {} | {} |", self.case.call, self.case.bytes)?;
         let times = [Some(self.bound_seconds), ours('b'), ours('n'), ours('p'), slowest];
         let rest = [hidden, self.bytes_over_blocking(), stock('b'), stock('n')];
-        times.into_iter().chain(rest).try_for_each(|cell| match cell {
-            Some(number) => write!(f, " {number:.3} |"),
-            None => f.write_str(" |"),
-        })
+        write_cells(f, times.into_iter().chain(rest))
     }
 }
