@@ -20,7 +20,7 @@ pub const LEADER: usize = 0;
 #[derive(Clone, Copy)]
 pub struct IntraSite<'a> {
     communicator: &'a Communicator,
-    /// It is even. The next is for the blocks of an all-to-all.
+    /// It is even. The next is for blocks that go from rank to rank.
     tag: c_int,
     streams: Option<Streams<'a>>,
     pub me: usize,
@@ -57,7 +57,7 @@ impl<'a> IntraSite<'a> {
     /// A message of any length is a run of full batches and then a shorter one.
     pub fn send(&self, to: usize, bytes: &[u8]) {
         if self.streams.is_some() {
-            return self.start([to].into_iter(), Bytes::copy_from_slice(bytes)).finish();
+            return self.start_sending(to, Bytes::copy_from_slice(bytes)).finish();
         }
         let (to, site) = (self.in_site(to), self.communicator.process.site);
         for batch in batches(bytes) {
@@ -66,6 +66,11 @@ impl<'a> IntraSite<'a> {
                 PMPI_Send(batch.as_ptr(), batch.len() as _, MPI.byte, to, self.tag, site)
             });
         }
+    }
+
+    /// Returns at once.
+    pub fn start_sending(&self, to: usize, bytes: Bytes) -> Sending<'a> {
+        self.start([to].into_iter(), bytes)
     }
 
     pub fn receive(&self, from: usize) -> Vec<u8> {

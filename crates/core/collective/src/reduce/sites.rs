@@ -40,8 +40,18 @@ pub struct Merges {
 impl Merges {
     /// Takes each site's leaves. The rest is as for [`Stage::with_gaps`].
     pub fn new(tree: Tree, sites: &[ChunkSet], gaps: &ChunkSet) -> Self {
+        Self::of_runs(tree, sites, gaps, runs_of_sites(sites.len()))
+    }
+
+    /// Only the merges that make these runs. Within a site, each rank stands for a site.
+    pub fn of_runs(
+        tree: Tree,
+        sites: &[ChunkSet],
+        gaps: &ChunkSet,
+        runs: impl IntoIterator<Item = Range<usize>>,
+    ) -> Self {
         let mut merges = Self { stages: BTreeMap::new(), widths: BTreeMap::new() };
-        for run in runs_of_sites(sites.len()) {
+        for run in runs {
             let Some(split) = split_of(&run) else { continue };
             let halves = [(run.start, split), (split, run.end)];
             let leaves = halves

@@ -1,7 +1,7 @@
-//! The blocks of an all-to-all that go straight from rank to rank, and not through the leaders.
+//! The blocks that go straight from rank to rank, and not through the leaders.
 //!
 //! Cost: each crosses its sender's cable and its receiver's, and no other. Within a site the vendor
-//! moves it. Otherwise it needs a stream for its pair of ranks, and a copy until it has left.
+//! moves it. An all-to-all's other blocks each need a stream for its pair of ranks, and a copy until it has left.
 
 use std::collections::BTreeMap;
 
@@ -67,7 +67,8 @@ impl<'a> Ways<'a> {
                 bytes >= LEAST_STREAM_BYTES && self.has_streams_between_sites,
             ),
         };
-        if self.is_all_to_all && is_worthwhile { way } else { Way::Bundled }
+        // Between sites, the blocks of a scatter or a gather all cross the root's cable anyway.
+        if is_worthwhile && (self.is_all_to_all || way == Way::Vendor) { way } else { Way::Bundled }
     }
 
     /// Moves the blocks that are not bundled. `bundled` moves the others meanwhile, and checks all

@@ -2,7 +2,7 @@
 //!
 //! Cost: that of [`gridspan_collective::exchange`], plus one message to the leader and one from it
 //! for each bundle. Short blocks within a site pass through the leader too, so that no rank needs a
-//! connection to every other. An all-to-all's longer blocks go [`direct`], and only their lengths
+//! connection to every other. Longer blocks may go [`direct`], and only their lengths
 //! are bundled.
 
 mod direct;

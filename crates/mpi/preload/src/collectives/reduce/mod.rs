@@ -2,7 +2,7 @@
 //!
 //! Cost: the less predicted of two. Each site's value may go to every site that takes the result, in
 //! one wide-area step, or stripes are added up on the trees of [`gridspan_collective::plan`]. They go
-//! up the site's binomial tree, between sites, and down again, all three at the same time.
+//! up the site's combine tree, between sites, and down again, all three at the same time.
 
 mod on_trees;
 mod one_site;
@@ -11,13 +11,13 @@ mod scalars;
 mod scan;
 mod stripes;
 
-use std::{mem::take, ops::Range};
+use std::{collections::BTreeMap, mem::take, ops::Range};
 
 use bytes::Bytes;
 use gridspan_collective::{
     descent::Descent,
     plan::{self, Arithmetic, Traffic},
-    reduce::Stage,
+    reduce::{Ascent, Stage},
 };
 use gridspan_rank::Rank;
 
@@ -32,7 +32,7 @@ use crate::{
     call::Call,
     communicator::Communicator,
     inter_site::Stripe,
-    intra_site::LEADER,
+    intra_site::{IntraSite, LEADER},
     operator::{Operator, order_matters},
 };
 
@@ -242,17 +242,36 @@ impl Striped for Work<'_> {
         self.portions(stripe, site_index).next().is_some()
     }
 
-    fn go_up(&self, stripe: Stripe) -> Option<Vec<u8>> {
-        let intra_site = &self.call.intra_site;
-        let mut value = self.task.input.slice(self.elements(stripe)).read();
-        if intra_site.subtrees().next().is_some() {
-            let theirs = intra_site.subtrees().map(|ranks| intra_site.receive(ranks.start));
-            let inputs = std::iter::once(value.into_owned()).chain(theirs).collect();
-            value = self.combine(&self.order.intra_site, stripe, inputs).into();
+    fn go_up(&self, batch: &[Stripe], mut offer: impl FnMut(Stripe, Vec<u8>)) {
+        let intra_site @ IntraSite { me, size, .. } = self.call.intra_site;
+        let ascent = Ascent::new(size, self.stripes.count());
+        let own = |&stripe: &Stripe| {
+            (stripe, self.task.input.slice(self.elements(stripe)).read().into_owned())
+        };
+        let mut held = BTreeMap::from_iter(batch.iter().map(own));
+        for [left, right] in ascent.levels(me) {
+            let holder = |stripe: Stripe| ascent.holder(left.start..right.end, stripe.0);
+            let given = held.extract_if(.., |&stripe, _| holder(stripe) != me);
+            let send = |(stripe, value): (_, Vec<u8>)| {
+                intra_site.start_sending(holder(stripe), value.into())
+            };
+            let _under_way = Vec::from_iter(given.map(send));
+            let is_left = left.contains(&me);
+            let other_half = if is_left { &right } else { &left };
+            for (&stripe, value) in &mut held {
+                let theirs = intra_site.receive(ascent.holder(other_half.clone(), stripe.0));
+                let both =
+                    if is_left { vec![take(value), theirs] } else { vec![theirs, take(value)] };
+                *value = self.combine(self.order.intra_site.stage(right.start), stripe, both);
+            }
         }
-        let Some(parent) = intra_site.parent() else { return Some(value.into_owned()) };
-        intra_site.send(parent, &value);
-        None
+        if me != LEADER {
+            return held.values().for_each(|value| intra_site.send(LEADER, value));
+        }
+        for &stripe in batch {
+            let receive = || intra_site.receive(ascent.holder(0..size, stripe.0));
+            offer(stripe, held.remove(&stripe).unwrap_or_else(receive));
+        }
     }
 
     fn share(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> Bytes {

@@ -1,8 +1,8 @@
 //! The order in which ranks' values are combined. Nothing else decides a result's bits.
 
-use std::{iter, ops::Range, sync::OnceLock};
+use std::sync::OnceLock;
 
-use gridspan_collective::reduce::{GroupedTree, Grouping, Merges, Segments, Stage};
+use gridspan_collective::reduce::{Ascent, GroupedTree, Grouping, Merges, Segments, Stage};
 use gridspan_model::ChunkSet;
 use gridspan_rank::Rank;
 
@@ -34,8 +34,8 @@ impl Groups {
 
 /// The order in which this rank combines values, in each tier.
 pub struct CombineOrder {
-    /// This rank and then its children on the way up.
-    pub intra_site: Stage,
+    /// The runs of this site's ranks that have this one.
+    pub intra_site: Merges,
     /// The sites.
     pub inter_site: Stage,
     /// The same, two runs of sites at a time.
@@ -76,12 +76,13 @@ impl Orders {
             let set = |ranks: &[Rank]| -> ChunkSet {
                 ranks.iter().map(|&rank| leaves[rank as usize]).map(|leaf| leaf..leaf + 1).collect()
             };
-            let within =
-                contributors(call, |indices| set(&communicator.site_communicator().ranks[indices]));
+            let here = Vec::from_iter(communicator.site_communicator().ranks.chunks(1).map(set));
+            let levels = Ascent::new(here.len(), 1).levels(call.intra_site.me);
+            let runs = levels.map(|[left, right]| left.start..right.end);
             let sites: Vec<_> =
                 communicator.sites.iter().map(|members| set(&members.ranks)).collect();
             CombineOrder {
-                intra_site: Stage::with_gaps(tree, &within, &gaps),
+                intra_site: Merges::of_runs(tree, &here, &gaps, runs),
                 inter_site: Stage::with_gaps(tree, &sites, &gaps),
                 merges: Merges::new(tree, &sites, &gaps),
             }
@@ -113,11 +114,4 @@ impl Orders {
 
 fn set(ranks: &[Rank]) -> ChunkSet {
     ranks.iter().map(|&rank| u64::from(rank)..u64::from(rank) + 1).collect()
-}
-
-fn contributors(call: &Call, leaves: impl Fn(Range<usize>) -> ChunkSet) -> Vec<ChunkSet> {
-    iter::once(call.intra_site.me..call.intra_site.me + 1)
-        .chain(call.intra_site.subtrees())
-        .map(leaves)
-        .collect()
 }

@@ -61,6 +61,22 @@ impl<'a> Scan<'a> {
         }
     }
 
+    /// At the site's leader. Any other rank sends its subtree's values up.
+    fn site_value(&self, stripe: Stripe) -> Option<Vec<u8>> {
+        let (intra_site, me) = (&self.call.intra_site, u64::from(self.call.communicator.me));
+        let mut known = Prefixes::new(self.order.grouping.clone());
+        let mine = self.task.input.slice(self.stripes.elements(stripe)).read();
+        known.insert(me..me + 1, mine.into_owned().into());
+        for (child, segments) in self.children() {
+            self.learn(&mut known, stripe, &segments.brings, intra_site.receive(child).into());
+        }
+        let value = self.work_out(&mut known, &self.order.subtree.brings);
+        self.under_way.borrow_mut().push_back(known);
+        let Some(parent) = intra_site.parent() else { return Some(value.into()) };
+        intra_site.send(parent, &value);
+        None
+    }
+
     /// Each by its index at the site.
     fn children(&self) -> impl Iterator<Item = (usize, &Segments)> {
         self.call.intra_site.subtrees().map(|indices| indices.start).zip(&self.order.children)
@@ -115,19 +131,10 @@ impl Striped for Scan<'_> {
             .is_some_and(|longest| from == site_index || longest.end > sites[from].ranks[0].into())
     }
 
-    fn go_up(&self, stripe: Stripe) -> Option<Vec<u8>> {
-        let (intra_site, me) = (&self.call.intra_site, u64::from(self.call.communicator.me));
-        let mut known = Prefixes::new(self.order.grouping.clone());
-        let mine = self.task.input.slice(self.stripes.elements(stripe)).read();
-        known.insert(me..me + 1, mine.into_owned().into());
-        for (child, segments) in self.children() {
-            self.learn(&mut known, stripe, &segments.brings, intra_site.receive(child).into());
+    fn go_up(&self, batch: &[Stripe], mut offer: impl FnMut(Stripe, Vec<u8>)) {
+        for &stripe in batch {
+            self.site_value(stripe).into_iter().for_each(|value| offer(stripe, value));
         }
-        let value = self.work_out(&mut known, &self.order.subtree.brings);
-        self.under_way.borrow_mut().push_back(known);
-        let Some(parent) = intra_site.parent() else { return Some(value.into()) };
-        intra_site.send(parent, &value);
-        None
     }
 
     fn share(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> Bytes {

@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use gridspan_collective::plan::{
-    self, Algorithm, Allowed, Arithmetic, Flow, Traffic, stripe_bytes,
+use gridspan_collective::{
+    plan::{self, Algorithm, Allowed, Arithmetic, Flow, Traffic, stripe_bytes},
+    reduce::BATCH_STRIPES,
 };
 
 use super::{Groups, on_trees::OnTrees};
@@ -18,9 +19,6 @@ use crate::{
 /// What a site sends up before the first result must come down. It bounds memory, and covers a
 /// stripe's way across the sites and back at a gigabit or so.
 const WINDOW_BYTES: usize = 64 << 20;
-/// Stripes go up, and then down, this many at a time, so that the tree's levels overlap and the
-/// whole way up and down is waited for only once a batch.
-const BATCH_STRIPES: usize = 8;
 
 /// How a buffer's elements are cut, alike at every rank.
 pub struct Stripes {
@@ -85,8 +83,8 @@ pub trait Striped: Arithmetic {
     /// Whether a site's share depends on the value of the site `from`.
     fn needs(&self, stripe: Stripe, site_index: usize, from: usize) -> bool;
 
-    /// The site's value, at its leader.
-    fn go_up(&self, stripe: Stripe) -> Option<Vec<u8>>;
+    /// At the site's leader, `offer` gets the site's value for each stripe in turn.
+    fn go_up(&self, batch: &[Stripe], offer: impl FnMut(Stripe, Vec<u8>));
 
     /// From the sites' values to this site's share. A value that is not needed may be empty.
     fn share(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> Bytes;
@@ -103,11 +101,9 @@ pub fn run(work: &impl Striped) {
         inter_site.map(|inter_site| InterSiteStep::new(work, inter_site, plan.as_deref()));
     let batch = |first: usize| (first..stripes.min(first + BATCH_STRIPES)).map(Stripe);
     for first in (0..stripes + lag).step_by(BATCH_STRIPES) {
-        for stripe in batch(first) {
-            if let (Some(value), Some(step)) = (work.go_up(stripe), &mut step) {
-                step.offer(stripe, value);
-            }
-        }
+        work.go_up(&Vec::from_iter(batch(first)), |stripe, value| {
+            step.as_mut().expect("only a leader offers").offer(stripe, value);
+        });
         for stripe in first.checked_sub(lag).into_iter().flat_map(batch) {
             work.go_down(stripe, step.as_mut().map(|step| step.result(stripe)));
         }
