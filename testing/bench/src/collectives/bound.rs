@@ -123,10 +123,11 @@ mod tests {
             (1e3 * seconds(&topology, &placement, &Case { call: call.into(), bytes })).round()
         };
         // Luanda is 75 ms from the furthest site, and its links carry 37.5 MB a second.
+        // Their paths from bergen take 84 ms on average.
         assert_eq!(milliseconds("Allreduce", 8), 75.0);
-        assert_eq!(milliseconds("Bcast", 375_000_000), 10_076.0);
-        assert_eq!(milliseconds("Scatter", 6 * 375_000_000), 10_076.0);
-        // Five blocks enter it, from sites that are 69 ms away on average.
+        assert_eq!(milliseconds("Bcast", 375_000_000), 10_084.0);
+        assert_eq!(milliseconds("Scatter", 6 * 375_000_000), 10_084.0);
+        // Five blocks enter it, from sites that are 70 ms away on average.
         assert_eq!(milliseconds("Alltoall", 6 * 75_000_000), 10_070.0);
     }
 }
