@@ -223,6 +223,7 @@ impl Client {
                 skips_silent_hosts: false,
                 hashes_chunks,
                 hashes_tiles: None,
+                header_words: Vec::new(),
             })
         });
         let mut listings = stream::iter(Vec::from_iter(each)).buffered(INSPECTIONS_AT_ONCE);
@@ -350,6 +351,7 @@ impl Client {
             skips_silent_hosts: is_optional,
             hashes_chunks: false,
             hashes_tiles: None,
+            header_words: Vec::new(),
         };
         let Inspected { listing, rules, .. } = self.inspect(what).await?;
         if listing.is_empty() {

@@ -25,6 +25,7 @@ mod fetch;
 mod gateways;
 mod globs;
 mod identities;
+mod indexed;
 mod installations;
 mod lease;
 pub mod local;
@@ -61,6 +62,7 @@ pub use gridspan_protocol::{
     call::ChunkLogs,
     request::{ClusterStatus, JobStatus, JobSummary},
 };
+pub use indexed::IndexedSurvey;
 pub use lease::{Lease, Step};
 #[cfg(feature = "fuzzing")]
 pub use mpi::folder::fuzzing;

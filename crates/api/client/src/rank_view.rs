@@ -152,6 +152,7 @@ impl Client {
             skips_silent_hosts: false,
             hashes_chunks,
             hashes_tiles: None,
+            header_words: Vec::new(),
         };
         self.inspect(inspection).await
     }

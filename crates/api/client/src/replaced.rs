@@ -362,6 +362,7 @@ impl Client {
             skips_silent_hosts: true,
             hashes_chunks: false,
             hashes_tiles: None,
+            header_words: Vec::new(),
         };
         let listing = self.inspect(inspection).await.unwrap_or_default().listing;
         listing.segments().flatten().map(|segment| segment.input.file).collect()

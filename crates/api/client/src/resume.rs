@@ -354,6 +354,7 @@ impl Client {
             skips_silent_hosts: false,
             hashes_chunks: true,
             hashes_tiles: None,
+            header_words: Vec::new(),
         };
         let Inspected { listing, digests, rules, .. } = self.inspect(what).await?;
         let now = listing

@@ -181,6 +181,7 @@ impl Client {
             skips_silent_hosts: false,
             hashes_chunks: true,
             hashes_tiles,
+            header_words: Vec::new(),
         };
         let inspected = self.inspect(what).await?;
         match inspected.listing.segments().next().transpose()? {

@@ -8,7 +8,7 @@ use gridspan_model::{
 };
 use gridspan_storage::input::Asked;
 
-use crate::{Error, globs::Matched, options::WantedOrder, replaced::Replaced};
+use crate::{Error, globs::Matched, indexed, options::WantedOrder, replaced::Replaced};
 
 /// A job's input as its user asks for it.
 pub struct WantedInput {
@@ -21,6 +21,8 @@ pub struct WantedInput {
     /// Filled in as the input is listed.
     pub globs: Mutex<Vec<Matched>>,
     pub expected_chunks: Option<u64>,
+    /// As [`ValidJob::expected_state`](crate::ValidJob::expected_state).
+    pub expected_state: Option<Digest>,
     /// The jobs that have made it, in place of patterns.
     pub earlier: Vec<Earlier>,
     pub order: WantedOrder,
@@ -35,6 +37,7 @@ impl WantedInput {
             replaced: Replaced::default(),
             globs: Mutex::default(),
             expected_chunks: None,
+            expected_state: None,
             earlier: Vec::new(),
             order: WantedOrder::default(),
         }
@@ -65,6 +68,7 @@ impl WantedInput {
         for segment in listing.segments().filter(|_| self.earlier.is_empty()) {
             self.replaced.spare_listed(&segment?.input.file)?;
         }
+        self.expected_state.map(|state| indexed::require_state(listing, state)).transpose()?;
         if self.order.has_lines() {
             self.order.require_lines(listing.chunks()?)?;
         }

@@ -23,6 +23,7 @@ from ._lab import Lab
 from ._lease import Lease, lease
 from ._native import checkpoint
 from ._results import Result
+from ._survey import Survey
 
 __all__ = [
     "Chunk",
@@ -38,6 +39,7 @@ __all__ = [
     "OutcomeUnknown",
     "Refused",
     "Result",
+    "Survey",
     "attach",
     "checkpoint",
     "chunks",

@@ -20,6 +20,7 @@ from ._future import Future
 from ._kernel import MODULES, TASK, Chunk, Task
 from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
+from ._survey import Survey
 from ._words import LONE_INDEX, of_the_user
 
 # This very interpreter on the nodes that have it, and else the one on their PATH. With one seed for their
@@ -50,12 +51,13 @@ class Description(NamedTuple):
     temporary: list[str]
     futures: list[tuple[str, _native.Client]]
     is_swapped: bool
+    survey: _native.Survey | None
 
 
 def submit(
     function: Callable[[Chunk], Any],
     *,
-    input: PathName | Future | Iterable[PathName | Future] = (),
+    input: PathName | Future | Survey | Iterable[PathName | Future] = (),
     split: str | None = None,
     tasks: int | None = None,
     array: str | Iterable[int] | None = None,
@@ -118,6 +120,7 @@ def submit(
 
     In place of `dtype`, `shape` and `reduce`, `results` names several arrays, each with a `Result`.
     The function then returns a dictionary of them, and so does the future; `output` is a folder.
+    A `Survey` stands for `input` and `split` together, and the job is refused if its files have changed since.
     In place of `input` and `split`, `tasks` runs so many empty chunks. `chunks` runs only those.
     So does `array`, such as `"0-999"` or `range(1000)`, whose tasks see Slurm's variables.
 
@@ -147,6 +150,13 @@ def submit(
     With several `nodes` it is called in every rank. Only rank 0's chunk has data, and the others
     may return `None`. An environment that is given as `software` must have this package.
     """
+    survey = None
+    if isinstance(input, Survey):
+        if split not in (None, input.split):
+            raise InvalidJob(f"split={split!r}: the survey has its own, so leave it out")
+        survey = input._native
+        split = input.split
+        input = input.input
     layout = Layout.of(dtype, shape, output)
     # The C library reads it for every local time, where no guard can refuse that.
     zone = {"TZ": os.environ["TZ"]} if "TZ" in os.environ else {}
@@ -219,7 +229,7 @@ def submit(
         for option in options:
             with argument(ascii(option), "use names and values in UTF-8"):
                 option.encode()
-        description = Description(options, [] if local else list(temporary), futures, layout.is_swapped)
+        description = Description(options, [] if local else list(temporary), futures, layout.is_swapped, survey)
         if local:
             needs_client = any(path.startswith(("job:", "stage:")) for path in [*files.values(), *inputs])
             job = _native.LocalJob(description, connect(home) if needs_client else None)

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use crate::{
     calls::{block_on, raise},
     sink::{Place, ResultFile, Sink, cell_of},
+    survey::Survey,
 };
 
 /// What a result lacks: in words, and the chunks' numbers.
@@ -35,12 +36,15 @@ pub struct Description {
     /// The id and the handle of each future that it reads.
     futures: Vec<(String, Py<Client>)>,
     is_swapped: bool,
+    /// Its input, if that has been indexed.
+    survey: Option<Py<Survey>>,
 }
 
 impl Description {
     pub fn check(self, py: Python) -> PyResult<ValidJob> {
         let mut job = ValidJob { temporary_files: self.temporary, ..job(self.options)? };
         job.chain.is_swapped = self.is_swapped;
+        job.expected_state = self.survey.map(|survey| survey.get().indexed.state);
         // What is in the way of its files is refused before the job runs.
         Destination::of_new(&job).map(|place| place.open().map(drop)).transpose().map_err(raise)?;
         for (id, handle) in &self.futures {

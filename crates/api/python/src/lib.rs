@@ -8,6 +8,7 @@ mod kernel;
 mod lease;
 mod read_only;
 mod sink;
+mod survey;
 
 #[pyo3::pymodule]
 mod _native {
@@ -17,5 +18,6 @@ mod _native {
         kernel::{Chunks, checkpoint},
         lease::{Lease, Step},
         read_only::{spared_files, write_only_in},
+        survey::Survey,
     };
 }

@@ -37,6 +37,12 @@ impl Key {
         is_within.then(|| Value(self.0.map(|word| Some(word?.whole(order, headers)))))
     }
 
+    /// What the first word means, once its scalar is applied. `None` if it lies beyond the headers.
+    pub(crate) fn quantity(self, order: ByteOrder, headers: &[u8]) -> Option<f64> {
+        let word = self.0[0].filter(|word| word.field.range().end <= headers.len())?;
+        Some(word.quantity(order, headers))
+    }
+
     /// As `value`, but a scaled word's number is in the order of its position, whatever its scalar.
     pub(crate) fn rank(self, order: ByteOrder, headers: &[u8]) -> Option<Value> {
         let rank = |word: Word| match word.position(order, headers) {

@@ -21,6 +21,7 @@ mod scalars;
 mod scan;
 mod segy;
 mod su;
+mod summary;
 mod text;
 mod traces;
 
@@ -30,4 +31,5 @@ pub use likeness::{Body, are_alike, begins_as_segy, body, positions, with_traces
 pub use samples::{Separated, has_dead_traces, join, revive, separate};
 pub use scan::{By, Layout, Run, Scanned, each_trace, first_key, scan, scan_fully};
 pub use segy::{ChunkHeaders, chunk_headers};
+pub use summary::{Summary, summarise};
 pub use traces::Format;

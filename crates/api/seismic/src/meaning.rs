@@ -40,6 +40,20 @@ impl Word {
         Some(apply_scalar(order.signed(headers, self.field), scalar))
     }
 
+    /// With its scalar applied, or as revision 2's extension gives it more exactly.
+    pub fn quantity(self, order: ByteOrder, headers: &[u8]) -> f64 {
+        let [[sx, sy], [gx, gy], [cdpx, cdpy]] = [SOURCE, RECEIVER, BIN];
+        let wide = [sx, sy, gx, gy, cdpx, cdpy, RECEIVER_ELEVATION, SOURCE_DEPTH, OFFSET];
+        let is_standard = self == Self::standard(self.field);
+        let wide = wide.into_iter().find(|word| is_standard && word.field == self.field);
+        let exact = wide.and_then(|word| word.exact(order, headers));
+        exact.or(self.position(order, headers)).unwrap_or(self.whole(order, headers) as f64)
+    }
+
+    fn exact(self, order: ByteOrder, headers: &[u8]) -> Option<f64> {
+        self.extended_bits(order, headers).map(f64::from_bits).filter(|value| value.is_normal())
+    }
+
     pub fn whole(self, order: ByteOrder, headers: &[u8]) -> i64 {
         self.extended_bits(order, headers)
             .map_or_else(|| order.signed(headers, self.field), u64::cast_signed)
@@ -164,8 +178,7 @@ impl<'a> Meaning<'a> {
     }
 
     fn exact(&self, word: Word) -> Option<f64> {
-        let bits = word.extended_bits(self.shape.order, self.headers);
-        bits.map(f64::from_bits).filter(|value| value.is_normal())
+        word.exact(self.shape.order, self.headers)
     }
 
     fn signed(&self, field: Field) -> i64 {

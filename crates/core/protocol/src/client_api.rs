@@ -11,7 +11,10 @@ use gridspan_model::{
     ChunkSet, Digest, InputDigest, JobId, Needs, PartialId, Peer, Site,
     base::Query,
     export::Rules,
-    job::{Blob, Earlier, GatherKeys, Listing, Midpoint, Segment, SiteFile, Split, Survey, Tiling},
+    job::{
+        Blob, Earlier, GatherKeys, Headers, Listing, Midpoint, Segment, SiteFile, Split, Survey,
+        Tiling,
+    },
     mpi::Printer,
 };
 use serde::{Deserialize, Serialize};
@@ -20,6 +23,7 @@ use crate::{
     exports::Exports,
     gang::{BaseReader, Console, GangId},
     request::Request,
+    scans::{Scan, Voucher},
     thumbnail::Grid,
 };
 
@@ -115,6 +119,8 @@ pub struct Inspection {
     pub hashes_chunks: bool,
     /// For one file, whose digests are then those of these tiles and not of its chunks.
     pub hashes_tiles: Option<Tiling>,
+    /// The words of the trace headers to sum up for each chunk.
+    pub header_words: Vec<String>,
 }
 
 pub use gridspan_model::job::Divided;
@@ -146,6 +152,8 @@ pub struct Inspected {
     /// The folder in which a glob's search began, as its matches name it and without links.
     #[serde(default)]
     pub real_folder: Option<(PathBuf, PathBuf)>,
+    /// Of the words that were asked for.
+    pub headers: Headers,
 }
 
 /// The partials that the replicas keep of a job.
@@ -184,8 +192,9 @@ pub enum HostQuery {
     ListedRules(Vec<gridspan_model::export::ListedFolder>),
     /// Answered in bulk with whether the host sees all of them.
     Sees(Marks),
-    /// Answered in bulk with a [`Divided`].
-    Divide(SiteFile, Split),
+    /// Answered in bulk with a [`Scanned`](crate::scans::Scanned). The voucher came with the answer
+    /// that the asker has already.
+    Scan(Scan, Option<Voucher>),
     /// Answered in bulk with the `Digest` of the file's bytes.
     Hash(SiteFile),
     /// Answered in bulk with the `Digest` of each chunk.

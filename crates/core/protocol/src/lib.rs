@@ -23,6 +23,7 @@ pub mod reads;
 pub mod recovery;
 pub mod removed_sources;
 pub mod request;
+pub mod scans;
 pub mod series;
 pub mod site;
 pub mod stage_copies;

@@ -50,7 +50,7 @@ use gridspan_blob::Store;
 use gridspan_daemon::{calls, get::Connections, metrics, scratch, vitals::Vitals};
 use gridspan_gang::site_proxy::SiteProxies;
 use gridspan_identity::EnrolmentService;
-use gridspan_inputs::file_lister::FileLister;
+use gridspan_inputs::{file_lister::FileLister, index::SurveyIndex};
 use gridspan_model::{JobId, Peer, Priority, Role, Site};
 use gridspan_protocol::call::{Call, Machine};
 use gridspan_site::gateway::Gateway;
@@ -98,6 +98,7 @@ pub struct Context {
     callers: callers::Callers,
     checkups: checkups::Checkups,
     file_lister: FileLister,
+    survey_index: SurveyIndex,
     programs: programs::Reported,
     steps: steps::Steps,
     chunk_logs: Arc<chunk_logs::Kept>,
@@ -157,6 +158,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         callers: <_>::default(),
         checkups: <_>::default(),
         file_lister,
+        survey_index: SurveyIndex::open(folder.join(".gridspan-index")),
         programs: <_>::default(),
         steps: <_>::default(),
         chunk_logs: Arc::default(),

@@ -1,6 +1,6 @@
 //! One machine's answers about the input files that it can see.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
+use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::SystemTime};
 
 use futures::TryFutureExt;
 use gridspan_daemon::health;
@@ -10,12 +10,13 @@ use gridspan_model::{
     base::{Query, Refusal, Reply},
     blocks::Blocks,
     export::{ListedFolder, Rules},
-    job::{Segment, SiteFile, Split, Tiling},
+    job::{Segment, SiteFile, Tiling},
 };
 use gridspan_protocol::{
-    client_api::{ApiError, Divided, HostListing, HostQuery, Searched},
+    client_api::{ApiError, HostListing, HostQuery, Searched},
     exports::{Exports, FolderRules, HostFolder},
     gang::BaseReader,
+    scans::{Scan, Scanned, Voucher},
 };
 use gridspan_storage::{
     base::{Secrets, Server, Working},
@@ -27,12 +28,13 @@ use gridspan_storage::{
 use gridspan_transport::{Fabric, Home, heartbeat};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::listed_rules;
+use crate::{listed_rules, scanner::Scanner};
 
 /// The service that finds, divides and hashes the files that this machine exports.
 #[derive(Clone)]
 pub struct FileLister {
     pub file_source: FileSource,
+    scanner: Arc<Scanner>,
     server: Arc<Server>,
     /// As they were when a job first asked.
     volumes: Arc<tokio::sync::OnceCell<Exports>>,
@@ -60,7 +62,15 @@ impl FileLister {
             site: file_source.site,
             secrets: Secrets::with(hidden),
         });
-        Self { file_source, server, volumes: Arc::default(), host: health::host_name(), address }
+        let scanner = Arc::new(Scanner::new(file_source.clone()));
+        Self {
+            file_source,
+            scanner,
+            server,
+            volumes: Arc::default(),
+            host: health::host_name(),
+            address,
+        }
     }
 
     /// As they are just now.
@@ -93,8 +103,8 @@ impl FileLister {
                 let answering = async { Ok::<_, ApiError>(self.listed_rules(folders).await) };
                 heartbeat::answer_in_bulk(stream, answering).await
             }
-            HostQuery::Divide(file, split) => {
-                heartbeat::answer_in_bulk(stream, self.divide(file, split)).await
+            HostQuery::Scan(scan, held) => {
+                heartbeat::answer_in_bulk(stream, self.scan(scan, held)).await
             }
             HostQuery::HashChunks(segment) => {
                 heartbeat::answer_in_bulk(stream, self.hash_chunks(segment)).await
@@ -242,10 +252,10 @@ impl FileLister {
         in_background(move || file_source.hash_chunks(&segment)).await.map_err(api_error)
     }
 
-    pub async fn divide(&self, file: SiteFile, split: Split) -> Result<Divided, ApiError> {
-        let file_source = self.file_source.clone();
-        let divided = blocking(move || file_source.divide(file, &split)).await;
-        divided.map_err(api_error)
+    /// `held` came with the answer that the asker has already.
+    pub async fn scan(&self, scan: Scan, held: Option<Voucher>) -> Result<Scanned, ApiError> {
+        let scanner = self.scanner.clone();
+        blocking(move || scanner.scan(&scan, held, SystemTime::now())).await.map_err(api_error)
     }
 }
 

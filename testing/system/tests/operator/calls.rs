@@ -51,6 +51,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         skips_silent_hosts: true,
         hashes_chunks: false,
         hashes_tiles: None,
+        header_words: Vec::new(),
     };
     let unfinished = UnfinishedJob { job, chunks: 1, output: gridspan_model::job::Output::Concat };
     let host = HostPlace { address: hello.address, place: 0 };

@@ -171,6 +171,7 @@ fn a_gateway_hashes_the_chunks_of_all_files_or_of_none_and_so_never_too_many() {
             skips_silent_hosts: true,
             hashes_chunks: true,
             hashes_tiles: None,
+            header_words: Vec::new(),
         });
         block_on(async {
             let (_, mut stream) = dial(&credentials, &address).await.unwrap();

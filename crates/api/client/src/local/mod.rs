@@ -571,7 +571,7 @@ fn part<'a>(bytes: &'a [u8], range: &Range<u64>) -> &'a [u8] {
     &bytes[range.start as usize..range.end as usize]
 }
 
-fn find(file_source: &FileSource, pattern: &Path) -> Result<Vec<SiteFile>, Error> {
+pub(crate) fn find(file_source: &FileSource, pattern: &Path) -> Result<Vec<SiteFile>, Error> {
     let pattern = std::path::absolute(pattern).map_err(|error| Error::in_file(pattern, error))?;
     let files = file_source.find(&pattern).map_err(Error::Invalid)?;
     if files.is_empty() { Err(Error::Invalid(input::no_match(&pattern))) } else { Ok(files) }

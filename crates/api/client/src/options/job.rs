@@ -62,6 +62,8 @@ pub struct ValidJob {
     pub acceptance: Acceptance,
     /// With any other number of chunks, the job is refused.
     pub expected_chunks: Option<u64>,
+    /// The state of an [`IndexedSurvey`](crate::IndexedSurvey). In any other, the input is refused.
+    pub expected_state: Option<Digest>,
     pub accepts_lost_files: bool,
     pub output_path: Option<PathBuf>,
     /// The user's own, where collected files go. It is absolute if the job collects any.
@@ -157,6 +159,7 @@ impl ValidJob {
             kernel,
             acceptance: acceptance(&options, &mut files)?,
             expected_chunks: options.expect_chunks,
+            expected_state: None,
             files,
             crops,
             series: series.map(|name| one("--incremental", name, values::word)).transpose()?,
@@ -198,6 +201,7 @@ impl ValidJob {
             tasks: self.tasks,
             chosen: self.chosen.clone(),
             earlier: self.earlier.clone(),
+            expected_state: self.expected_state,
             replaced,
             order: self.order.clone(),
             ..WantedInput::whole(selection)

@@ -10,15 +10,17 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
+use gridspan_inputs::index::words_to_scan;
 use gridspan_io::{tasks::blocking, transfer::within};
 use gridspan_model::{
     Digest, HostPart, Peer, Priority, Route,
     export::Rules,
-    job::{Divided, Input, ListingWriter, Segment, SiteFile, Split},
+    job::{Divided, Headers, Input, ListingWriter, Segment, SiteFile, Split},
 };
 use gridspan_protocol::{
     call::{Call, Machine},
     client_api::{ApiError, HostQuery, Inspected, Inspection, MAX_HASHED_CHUNKS, Searched},
+    scans::{Scan, Voucher},
 };
 use gridspan_storage::input;
 use gridspan_transport::{heartbeat, wire};
@@ -46,10 +48,17 @@ pub async fn for_user(
 ) -> Result<Inspected, ApiError> {
     let place = format!("{}:{}", what.site, what.pattern.display());
     let site = what.site;
-    let plain =
-        Inspection { split: Split::File, hashes_chunks: false, hashes_tiles: None, ..what.clone() };
-    let reads_files =
-        what.split != Split::File || what.hashes_chunks || what.hashes_tiles.is_some();
+    let plain = Inspection {
+        split: Split::File,
+        hashes_chunks: false,
+        hashes_tiles: None,
+        header_words: Vec::new(),
+        ..what.clone()
+    };
+    let reads_files = what.split != Split::File
+        || what.hashes_chunks
+        || what.hashes_tiles.is_some()
+        || !what.header_words.is_empty();
     let inspected = anywhere(context, what).await;
     let is_admitted = match &inspected {
         Ok(inspected) => inspected.rules.admits(user.user(), site),
@@ -116,17 +125,22 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
                 true => Vec::new(),
                 false => hash_parts(context, input, &hosts, what).await?,
             };
-            Ok::<_, ApiError>((divided, digests))
+            Headers::require_room(chunks.load(Relaxed), what.header_words.len())
+                .map_err(|why| ApiError::Invalid(format!("{}: {why}", what.pattern.display())))?;
+            let headers = sum_up_headers(context, input, &hosts, what).await?;
+            Ok::<_, ApiError>((divided, digests, headers))
         }
     });
     let mut inputs = stream::iter(divisions).buffered(SCANS_AT_ONCE).boxed();
     let (mut listing, mut digests) = (ListingWriter::default(), Vec::new());
     let mut keys = Vec::new();
     let mut midpoints = Vec::new();
-    while let Some((divided, of_chunks)) = inputs.try_next().await? {
+    let mut headers = Headers::default();
+    while let Some((divided, of_chunks, own_headers)) = inputs.try_next().await? {
         listing.push(&divided.input);
         keys.extend(divided.keys.map(|of_file| (divided.input.file.path, of_file)));
         midpoints.extend(divided.midpoints);
+        headers.append(own_headers);
         digests.extend(of_chunks);
         // Division by size never waits, and the caller needs its heartbeats.
         consume_budget().await;
@@ -140,6 +154,7 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
         keys,
         midpoints,
         real_folder,
+        headers,
         ..Inspected::default()
     })
 }
@@ -320,9 +335,38 @@ async fn divide(
     if let Some(input) = input::divide_by_size(&file, split) {
         return Ok(input.into());
     }
-    let question = HostQuery::Divide(file.clone(), split.clone());
-    let own = context.file_lister.divide(file, split.clone());
-    Box::pin(ask_any(context, hosts, question, own)).await
+    scan(context, Scan::Chunks(file, split.clone()), hosts).await
+}
+
+/// What the words that are asked for hold in the file's chunks.
+async fn sum_up_headers(
+    context: &Context,
+    input: &Input,
+    hosts: &[Host],
+    Inspection { split, header_words: wanted, .. }: &Inspection,
+) -> Result<Headers, ApiError> {
+    if wanted.is_empty() {
+        return Ok(Headers::default());
+    }
+    let words = words_to_scan(wanted, input.chunks());
+    let question = Scan::Headers(input.clone(), split.clone(), words);
+    let mut headers: Headers = scan(context, question, hosts).await?;
+    headers.words.retain(|word, _| wanted.contains(word));
+    Ok(headers)
+}
+
+async fn scan<T: DeserializeOwned>(
+    context: &Context,
+    scan: Scan,
+    hosts: &[Host],
+) -> Result<T, ApiError> {
+    let ask = |held: Option<Voucher>| {
+        // This gateway can vouch for a file that it sees without a round trip.
+        let hosts = if held.is_some() && hosts.contains(&None) { &[None] } else { hosts };
+        let own = context.file_lister.scan(scan.clone(), held);
+        Box::pin(ask_any(context, hosts, HostQuery::Scan(scan.clone(), held), own))
+    };
+    context.survey_index.find(&scan, ask).await?.map_err(|why| unavailable("the input", why))
 }
 
 /// Asks each host in turn until one answers. `own` is this gateway's answer.

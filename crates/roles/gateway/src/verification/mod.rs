@@ -24,10 +24,11 @@ use gridspan_model::{
 };
 use gridspan_protocol::{
     call::Read,
-    client_api::{ApiError, HostQuery},
+    client_api::{ApiError, Divided, HostQuery},
     message::LeftOut,
     recovery::{CHANGED_UNSEEN, Verified},
     request::Request,
+    scans::Scan,
 };
 use gridspan_site::gateway::SourceFault;
 use serde::de::DeserializeOwned;
@@ -179,7 +180,8 @@ impl<'a> Verifier<'a> {
         Ok((batch.input.file, each.sum()))
     }
 
-    /// Trace headers say where chunks begin, and they were read before the first pass.
+    /// Trace headers say where chunks begin, and they were read before the first pass. They are read
+    /// again unless their host vouches that nobody has written to the file since.
     async fn require_same_chunks(self) -> Result<(), String> {
         let Self { context, job } = self;
         let split = &retry(|| job.manifest.selection(&context.fabric)).await?.split;
@@ -191,10 +193,16 @@ impl<'a> Verifier<'a> {
             let file = listed.input.file.clone();
             let is_new = previous.replace(file.clone()).is_none_or(|it| it != file);
             async move {
-                let own = || context.file_lister.divide(file.clone(), split.clone());
-                let question = HostQuery::Divide(file.clone(), split.clone());
+                let scan = &Scan::Chunks(file, split.clone());
+                let ask = |held| {
+                    let own = move || context.file_lister.scan(scan.clone(), held);
+                    self.ask(scan.file(), HostQuery::Scan(scan.clone(), held), own)
+                };
                 let now: Option<Input> = match is_new {
-                    true => Some(self.ask(&file, question, own).await?.input),
+                    true => {
+                        let divided: Divided = context.survey_index.find(scan, ask).await??;
+                        Some(divided.input)
+                    }
                     false => None,
                 };
                 Ok::<_, String>((listed, now))

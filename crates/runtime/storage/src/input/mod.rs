@@ -4,8 +4,10 @@ mod admission;
 pub mod block_hashes;
 mod bytes;
 mod hashing;
+mod headers;
 mod label;
 mod pattern;
+pub mod vouchers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

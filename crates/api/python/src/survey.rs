@@ -1,0 +1,52 @@
+//! A survey that has been indexed.
+
+use std::collections::BTreeMap;
+
+use gridspan_client::{IndexedSurvey, JobOptions};
+use pyo3::prelude::*;
+
+use crate::{
+    calls::{block_on, raise},
+    jobs::Client,
+};
+
+/// Without a client, its files are this machine's.
+#[pyclass(frozen)]
+pub struct Survey {
+    pub indexed: IndexedSurvey,
+}
+
+#[pymethods]
+impl Survey {
+    #[new]
+    fn new(
+        py: Python,
+        input: Vec<String>,
+        split: Option<String>,
+        client: Option<&Client>,
+    ) -> PyResult<Self> {
+        let inputs = JobOptions { input, split, ..JobOptions::default() }.check_inputs();
+        let inputs = inputs.map_err(raise)?;
+        let client = client.map(|handle| &handle.client);
+        Ok(Self { indexed: block_on(py, async || IndexedSurvey::new(inputs, client).await)? })
+    }
+
+    fn chunks(&self) -> u64 {
+        self.indexed.chunks
+    }
+
+    /// Each chunk's number of traces, and by word three floats a chunk: the first, the least and the greatest.
+    fn headers(
+        &self,
+        py: Python,
+        words: Vec<String>,
+        client: Option<&Client>,
+    ) -> PyResult<(Vec<u64>, BTreeMap<String, Vec<u8>>)> {
+        let client = client.map(|handle| &handle.client);
+        let headers = block_on(py, async || self.indexed.headers(&words, client).await)?;
+        let bytes = |(word, values): (String, Vec<[f64; 3]>)| {
+            (word, values.into_iter().flatten().flat_map(f64::to_ne_bytes).collect())
+        };
+        Ok((headers.traces, headers.words.into_iter().map(bytes).collect()))
+    }
+}
