@@ -1,32 +1,32 @@
 //! Remembers the hashes of an environment's files, so that an unchanged one is not read for every job.
 //!
 //! A hash is remembered only if any later write must move the file's stamp: its file system is one
-//! that shows writes, nobody has it open or mapped for writing, and its last change is not recent.
+//! that shows writes, nobody is known to have it open or mapped for writing, and its last change is not recent.
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File, Metadata},
+    fs::{self, File},
     io,
-    os::unix::fs::MetadataExt,
+    os::fd::AsFd,
     path::{Path, PathBuf},
     sync::Mutex,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
-use gridspan_storage::exports::{has_writer, times_show_writes};
+use gridspan_storage::input::vouchers::{has_settled, stamp_will_show_writes};
+use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
+use serde::{Deserialize, Serialize};
 
-/// Two writes within one tick of a file system's clock leave the same stamp.
-const LONGEST_TICK: Duration = Duration::from_secs(2);
+/// The device, the inode and the length; and the times of the last write and of the last change.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp([u64; 3], [i64; 4]);
 
-/// The device, the inode, the length, and the times of the last write and of the last change.
-type Stamp = ([u64; 3], [i64; 4]);
 type Hashes = BTreeMap<Stamp, [u8; 32]>;
 
 /// The hashes of one folder's files.
 pub struct Digests {
     file: Option<PathBuf>,
-    /// Files that were changed before this second have settled.
-    settled_s: i64,
+    now: SystemTime,
     earlier: Hashes,
     present: Mutex<Hashes>,
 }
@@ -40,9 +40,8 @@ impl Digests {
             (blake3::hash(rest) == blake3::Hash::from(*sum))
                 .then(|| postcard::from_bytes(rest).ok())?
         };
-        let settled = now.duration_since(SystemTime::UNIX_EPOCH + LONGEST_TICK).unwrap_or_default();
         Self {
-            settled_s: settled.as_secs() as i64,
+            now,
             earlier: file.as_ref().and_then(read).unwrap_or_default(),
             present: Mutex::default(),
             file,
@@ -50,20 +49,17 @@ impl Digests {
     }
 
     pub fn hash(&self, path: &Path) -> io::Result<blake3::Hash> {
-        let stamp = stamp_of(&path.metadata()?);
-        if let Some(&hash) = self.earlier.get(&stamp) {
+        if let Ok(stamp) = Stamp::at(path)
+            && let Some(&hash) = self.earlier.get(&stamp)
+        {
             self.present.lock().unwrap().insert(stamp, hash);
             return Ok(hash.into());
         }
         let file = File::open(path)?;
-        let about = file.metadata()?;
-        let is_watched = about.ctime() < self.settled_s
-            && times_show_writes(&file)
-            && has_writer(&file) == Some(false);
+        let stamp = Stamp::of_open(&file).ok();
+        let stamp = stamp.filter(|_| has_settled(&file, self.now) && stamp_will_show_writes(&file));
         let hash = blake3::Hasher::new().update_reader(&file)?.finalize();
-        if is_watched {
-            self.present.lock().unwrap().insert(stamp_of(&about), hash.into());
-        }
+        self.present.lock().unwrap().extend(stamp.map(|stamp| (stamp, hash.into())));
         Ok(hash)
     }
 
@@ -76,15 +72,38 @@ impl Digests {
     }
 }
 
-fn stamp_of(file: &Metadata) -> Stamp {
-    (
-        [file.dev(), file.ino(), file.len()],
-        [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec()],
-    )
+impl Stamp {
+    /// A network's file system is made to ask its server. It would otherwise answer for up to a minute
+    /// with what it last heard.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        Self::ask(CWD, path, AtFlags::STATX_FORCE_SYNC)
+    }
+
+    pub fn of_open(file: &File) -> io::Result<Self> {
+        Self::ask(file, Path::new(""), AtFlags::EMPTY_PATH)
+    }
+
+    fn ask(from: impl AsFd, path: &Path, flags: AtFlags) -> io::Result<Self> {
+        let about = statx(from, path, flags, StatxFlags::BASIC_STATS)?;
+        let device = makedev(about.stx_dev_major, about.stx_dev_minor);
+        let [written, changed] = [about.stx_mtime, about.stx_ctime];
+        let times =
+            [written.tv_sec, written.tv_nsec.into(), changed.tv_sec, changed.tv_nsec.into()];
+        Ok(Self([device, about.stx_ino, about.stx_size], times))
+    }
+
+    /// The device and the inode.
+    pub fn inode(self) -> [u64; 2] {
+        [self.0[0], self.0[1]]
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use gridspan_storage::exports::{has_writer, times_show_writes};
+
     use super::*;
 
     #[test]
@@ -112,7 +131,8 @@ mod tests {
         assert_eq!(remembered_after(later, "old"), settled);
 
         let before = path.metadata().unwrap();
-        while stamp_of(&path.metadata().unwrap()) == stamp_of(&before) {
+        let stamp = Stamp::at(&path).unwrap();
+        while Stamp::at(&path).unwrap() == stamp {
             fs::write(&path, "new").unwrap();
             File::open(&path).unwrap().set_modified(before.modified().unwrap()).unwrap();
         }

@@ -6,6 +6,7 @@ use std::{
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,8 +20,8 @@ use crate::{
     archive,
     fingerprint::{Fingerprint, without_bytecode},
     kept::Kept,
-    platform, python, relocation,
-    tree::{self, Entry, Links, Tree},
+    platform, python, relocation, remembered,
+    tree::{self, Entry, Links, Sources, Tree},
 };
 
 /// A root file system has one of these, and an ordinary folder of programs has none.
@@ -43,27 +44,49 @@ pub struct Packed {
     pub digest: Option<Digest>,
     /// Of a folder: the same for as long as it computes the same, although its archive may differ.
     pub essence: Option<Digest>,
+    pub(crate) contents: Arc<Contents>,
+}
+
+/// What is known of some software besides its archive.
+pub(crate) struct Contents {
+    kind: Software,
+    essence: Option<Digest>,
     tree: Tree,
     root: PathBuf,
+}
+
+/// Software that has just been packed, and what it takes to recognise it later.
+pub(crate) struct Packing {
+    pub packed: Packed,
+    pub sources: Sources,
+    /// Where the archive is kept for later jobs, if it is.
+    pub kept: Option<Kept>,
+}
+
+impl Contents {
+    pub fn packed(
+        self: Arc<Self>,
+        archive: TempPath,
+        needs: Platform,
+        digest: Option<Digest>,
+    ) -> Packed {
+        let Self { kind, essence, .. } = *self;
+        Packed { kind, needs, archive: Some(archive), digest, essence, contents: self }
+    }
 }
 
 /// Packs a folder or an archive of one, or recognises an image file.
 pub fn pack(path: &Path) -> Result<Packed> {
     if path.metadata()?.is_dir() {
-        return pack_software(path, true);
+        let root = path.canonicalize()?;
+        return remembered::or_pack(&root, || pack_software(&root, true));
     }
     if is_image(&File::open(path)?)? {
         let needs = Platform { features: [Feature::Wrapper].into(), ..Platform::default() };
-        let (archive, essence, tree, root) = Default::default();
-        return Ok(Packed {
-            kind: Software::Image,
-            needs,
-            archive,
-            digest: None,
-            essence,
-            tree,
-            root,
-        });
+        let kind = Software::Image;
+        let contents =
+            Arc::new(Contents { kind, essence: None, tree: Tree::new(), root: PathBuf::new() });
+        return Ok(Packed { kind, needs, archive: None, digest: None, essence: None, contents });
     }
     // Only root can make the devices of a root file system, which are no part of its software.
     pack_archive(path, &[]).or_else(|error| {
@@ -81,7 +104,7 @@ fn pack_archive(archive: &Path, tar_options: &[&str]) -> Result<Packed> {
         .and_then(|()| pack_software(&top(folder.path())?, false));
     // An archive may have folders that their owner cannot write to, and so cannot empty.
     let _ = Command::new("chmod").args(["-R", "u+rwX"]).arg(folder.path()).output();
-    packed
+    Ok(packed?.packed)
 }
 
 /// Does `read`, and fails unless the files stay as they were throughout. Each alone may be read
@@ -120,7 +143,8 @@ pub struct PackedFolder {
 /// Packs a folder of data.
 pub fn pack_folder(folder: &Path) -> Result<PackedFolder> {
     let (mut tree, listed) = (Tree::new(), (folder, folder.metadata()?));
-    let keys = tree::add(&mut tree, folder, Path::new(""), Links::Follow, &|_| false)?;
+    let into = (&mut tree, &mut Sources::default());
+    let keys = tree::add(into, folder, Path::new(""), Links::Follow, &|_| false)?;
     for name in tree.iter().filter(|(_, it)| matches!(it, Entry::Link(_))).map(|(name, _)| name) {
         ensure!(folder.join(name).exists(), "the link {} leads nowhere", name.display());
     }
@@ -133,12 +157,13 @@ pub fn pack_folder(folder: &Path) -> Result<PackedFolder> {
 impl Packed {
     /// How nodes name a program that the user named by this path, if it is part of the software.
     pub fn program(&self, path: &Path) -> Option<String> {
+        let Contents { tree, root, .. } = &*self.contents;
         let folder = path.parent().and_then(|parent| parent.canonicalize().ok());
-        let inside = folder.as_ref().and_then(|it| it.strip_prefix(&self.root).ok());
+        let inside = folder.as_ref().and_then(|it| it.strip_prefix(root).ok());
         let inside = inside.zip(path.file_name()).map(|(folder, name)| folder.join(name));
         let is_there = |name: &Path| {
-            name.ancestors().any(|it| matches!(self.tree.get(it), Some(Entry::Link(_))))
-                || self.tree.contains_key(name)
+            name.ancestors().any(|it| matches!(tree.get(it), Some(Entry::Link(_))))
+                || tree.contains_key(name)
         };
         match (self.kind, path.strip_prefix("/"), inside) {
             (Software::Image, Ok(_), _) if !path.exists() => path.to_str().map(String::from),
@@ -158,17 +183,18 @@ pub fn is_root(folder: &Path) -> bool {
 }
 
 /// The archive of a folder that `lasts` is kept for the next job.
-fn pack_software(folder: &Path, lasts: bool) -> Result<Packed> {
+fn pack_software(folder: &Path, lasts: bool) -> Result<Packing> {
     let (root, mut tree) = (folder.canonicalize()?, Tree::new());
     let listed = (root.as_path(), root.metadata()?);
+    let mut sources = Sources::default();
     let (kind, interpreter) = if is_root(&root) {
         let is_mounted =
             |name: &Path| MOUNT_POINTS.iter().any(|it| name.parent() == Some(Path::new(it)));
-        tree::add(&mut tree, &root, Path::new(""), Links::Keep, &is_mounted)?;
+        tree::add((&mut tree, &mut sources), &root, Path::new(""), Links::Keep, &is_mounted)?;
         (Software::Root, None)
     } else {
-        tree::add(&mut tree, &root, Path::new(""), Links::Follow, &|_| false)?;
-        (Software::Folder, python::complete_environment(&mut tree, &root)?)
+        tree::add((&mut tree, &mut sources), &root, Path::new(""), Links::Follow, &|_| false)?;
+        (Software::Folder, python::complete_environment((&mut tree, &mut sources), &root)?)
     };
     ensure!(!tree.is_empty(), "it is empty");
     let fingerprint = || lasts.then(|| Fingerprint::of(&tree, &root).ok()).flatten();
@@ -185,8 +211,9 @@ fn pack_software(folder: &Path, lasts: bool) -> Result<Packed> {
         let _ = kept.filter(|_| state.is_some()).map(|it| it.keep(&archive, &needs));
         Ok(((archive, needs, None), state))
     })?;
-    let essence = state.map(|it| it.essence);
-    Ok(Packed { kind, needs, archive: Some(archive), digest, essence, tree, root })
+    let kept = state.as_ref().and_then(Kept::of);
+    let contents = Contents { kind, essence: state.map(|it| it.essence), tree, root };
+    Ok(Packing { packed: Arc::new(contents).packed(archive, needs, digest), sources, kept })
 }
 
 fn write_software(
@@ -290,8 +317,9 @@ mod tests {
             let mut tar = Command::new("tar");
             tar.arg("-cf").arg(archive.path()).arg(".").current_dir(folder.path());
             assert!(tar.status().unwrap().success());
-            let names = |packed: Result<Packed>| Vec::from_iter(packed.unwrap().tree.into_keys());
-            assert_eq!(names(pack(archive.path())), names(pack_software(folder.path(), false)));
+            let names = |packed: Packed| Vec::from_iter(packed.contents.tree.keys().cloned());
+            let of_folder = pack_software(folder.path(), false).unwrap().packed;
+            assert_eq!(names(pack(archive.path()).unwrap()), names(of_folder));
         }
     }
 
@@ -370,7 +398,8 @@ mod tests {
             let top = folder_with(&["model/deep/vp", "new/deep/vp", "other/vp"]);
             let (model, mut tree) = (top.path().join("model"), Tree::new());
             let listed = (model.as_path(), model.metadata().unwrap());
-            tree::add(&mut tree, &model, Path::new(""), Links::Follow, &|_| false).unwrap();
+            let into = (&mut tree, &mut Sources::default());
+            tree::add(into, &model, Path::new(""), Links::Follow, &|_| false).unwrap();
             let replace = || {
                 fs::rename(top.path().join(old), top.path().join("aside"))?;
                 Ok(fs::rename(top.path().join(new), top.path().join(old))?)

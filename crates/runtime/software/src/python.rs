@@ -12,7 +12,7 @@ use gridspan_model::software::Version;
 use crate::{
     platform::is_system_interpreter,
     relocation,
-    tree::{self, Entry, Links, Tree},
+    tree::{self, Entry, Links, Sources, Tree},
 };
 
 /// Where an interpreter that travels with its environment is put.
@@ -21,7 +21,10 @@ const BASE: &str = ".python";
 /// If `root` is a virtual environment, makes it whole. A Python that the user installed travels
 /// with it. The system's own depends on the rest of the system, so its path is returned: nodes need
 /// it.
-pub fn complete_environment(tree: &mut Tree, root: &Path) -> Result<Option<PathBuf>> {
+pub fn complete_environment(
+    (tree, sources): (&mut Tree, &mut Sources),
+    root: &Path,
+) -> Result<Option<PathBuf>> {
     let Ok(config) = fs::read_to_string(root.join("pyvenv.cfg")) else { return Ok(None) };
     let setting = |key: &str| {
         let mut pairs = config.lines().filter_map(|line| line.split_once('='));
@@ -31,13 +34,14 @@ pub fn complete_environment(tree: &mut Tree, root: &Path) -> Result<Option<PathB
     let (home, version) = setting("home").zip(version).context("its pyvenv.cfg is damaged")?;
     let name = format!("python{version}");
     let named = Path::new(home).join(&name);
+    sources.ways.push(named.clone());
     let interpreter = named.canonicalize().unwrap_or(named);
     let is_system = is_system_interpreter(&interpreter);
     let (target, home) = if is_system {
         (interpreter.clone(), PathBuf::from("/usr/bin"))
     } else {
         let has_packages = setting("include-system-site-packages") == Some("true");
-        add_interpreter(tree, &interpreter, &name, has_packages).with_context(|| {
+        add_interpreter((tree, sources), &interpreter, &name, has_packages).with_context(|| {
             format!("it was made with {}, which cannot be read", interpreter.display())
         })?;
         let bin = Path::new(BASE).join("bin");
@@ -54,7 +58,7 @@ pub fn complete_environment(tree: &mut Tree, root: &Path) -> Result<Option<PathB
 }
 
 fn add_interpreter(
-    tree: &mut Tree,
+    (tree, sources): (&mut Tree, &mut Sources),
     interpreter: &Path,
     name: &str,
     has_packages: bool,
@@ -66,6 +70,8 @@ fn add_interpreter(
         tree.insert(folder, Entry::Folder);
     }
     tree.insert(base.join("bin").join(name), Entry::File(interpreter.into()));
+    sources.files.push(interpreter.into());
+    sources.ways.push(prefix.join("conda-meta"));
     let is_unused = |it: &Path| {
         let text = it.to_string_lossy();
         text == "test"
@@ -73,7 +79,13 @@ fn add_interpreter(
             || [".a", ".opt-1.pyc", ".opt-2.pyc"].iter().any(|end| text.ends_with(end))
     };
     let library = Path::new("lib").join(name);
-    tree::add(tree, &prefix.join(&library), &base.join(&library), Links::Follow, &is_unused)?;
+    tree::add(
+        (tree, sources),
+        &prefix.join(&library),
+        &base.join(&library),
+        Links::Follow,
+        &is_unused,
+    )?;
     // Conda's Python finds its libraries beside itself. Any other finds `libpython` on the search
     // path.
     let is_conda = prefix.join("conda-meta").is_dir();
@@ -82,5 +94,5 @@ fn add_interpreter(
         !text.contains(".so") || !(is_conda || text.starts_with(&format!("lib{name}.")))
     };
     let at = if is_conda { base.join("lib") } else { "lib".into() };
-    tree::add(tree, &prefix.join("lib"), &at, Links::Follow, &is_other).map(drop)
+    tree::add((tree, sources), &prefix.join("lib"), &at, Links::Follow, &is_other).map(drop)
 }
