@@ -214,6 +214,10 @@ impl Client {
                 self.list_held(&wanted.earlier, split, hashes_chunks, needs_midpoints).await?;
             return Ok(Ok(Inspected { digests: wanted.digests(held.digests), ..held }));
         }
+        let fixed = wanted.indexed.as_ref().and_then(|indexed| indexed.fixed.as_ref());
+        if let Some(listed) = fixed.filter(|_| !hashes_chunks) {
+            return Ok(Ok(listed.clone()));
+        }
         let each = patterns.iter().map(|&(site, ref pattern)| {
             let (pattern, split) = (pattern.clone(), split.clone());
             self.inspect(Inspection {

@@ -4,7 +4,7 @@ use gridspan_model::{
     Digest, codec,
     job::{Divided, Headers, Input, Listing, ListingWriter, Split},
 };
-use gridspan_protocol::client_api::Inspection;
+use gridspan_protocol::client_api::{Inspected, Inspection};
 use gridspan_storage::input::FileSource;
 
 use crate::{Client, Error, Location, local, options::selection, survey::WantedInput};
@@ -12,12 +12,15 @@ use crate::{Client, Error, Location, local, options::selection, survey::WantedIn
 /// The files of an input, as they were when they were divided.
 ///
 /// Each method takes the client that reaches their sites, or `None` for this machine's own files.
+#[derive(Clone, Debug)]
 pub struct IndexedSurvey {
     inputs: Vec<Location>,
     split: Split,
     pub chunks: u64,
     /// Of the files' lengths, stamps and chunks.
-    pub state: Digest,
+    state: Digest,
+    /// What its jobs take for its listing, if it has been [fixed](Self::fix).
+    pub(crate) fixed: Option<Inspected>,
 }
 
 impl IndexedSurvey {
@@ -49,7 +52,16 @@ impl IndexedSurvey {
             }
         };
         let chunks = wanted.admit(&listing, &keys, &[])?.0.chunks();
-        Ok(Self { inputs, split, chunks, state: state_of(&listing)? })
+        Ok(Self { inputs, split, chunks, state: state_of(&listing)?, fixed: None })
+    }
+
+    /// Lists the files once for all the jobs that are given the result. Such a job takes no notice of
+    /// files that it does not read, and fails if one that it reads has changed.
+    pub async fn fix(&self, client: &Client) -> Result<Self, Error> {
+        let wanted = WantedInput::whole(selection(&self.inputs, &self.split, client.site));
+        let listed = client.list(&wanted, false).await??;
+        self.require_state(&listed.listing)?;
+        Ok(Self { fixed: Some(listed), ..self.clone() })
     }
 
     /// What these words hold in each chunk. It is refused if the files have changed.
@@ -86,7 +98,14 @@ impl IndexedSurvey {
                 listing.push(&input);
             }
         }
-        require_state(&listing.finish(), self.state).map(|()| headers)
+        self.require_state(&listing.finish()).map(|()| headers)
+    }
+
+    /// Chunks' numbers and boxes that were worked out from one state would mean other shots in another.
+    pub(crate) fn require_state(&self, listing: &Listing) -> Result<(), Error> {
+        let why = "the survey's files have changed since it was indexed, so its chunks and headers \
+                   may be others now: make the `Survey` again";
+        (state_of(listing)? == self.state).then_some(()).ok_or_else(|| Error::Invalid(why.into()))
     }
 }
 
@@ -117,11 +136,4 @@ fn state_of(listing: &Listing) -> Result<Digest, Error> {
         }
     }
     Ok(Digest(hasher.finalize().into()))
-}
-
-/// Chunks' numbers and boxes that were worked out from one state would mean other shots in another.
-pub(crate) fn require_state(listing: &Listing, state: Digest) -> Result<(), Error> {
-    let why = "the survey's files have changed since it was indexed, so its chunks and headers may \
-               be others now: make the `Survey` again";
-    (state_of(listing)? == state).then_some(()).ok_or_else(|| Error::Invalid(why.into()))
 }

@@ -67,7 +67,9 @@ pub use lease::{Lease, Step};
 #[cfg(feature = "fuzzing")]
 pub use mpi::folder::fuzzing;
 pub use mpi::{Delivery, DirectoryMarker, MpiOptions, echo};
-pub use options::{AllowanceOptions, JobOptions, Location, NeedsOptions, ResumeOptions, ValidJob};
+pub use options::{
+    AllowanceOptions, FixedSoftware, JobOptions, Location, NeedsOptions, ResumeOptions, ValidJob,
+};
 pub use output::OutputFile;
 pub use overflow::overflow_warning;
 pub use results::{ResultFiles, Splitter, find_range, find_result, output_kind};

@@ -1,6 +1,9 @@
 //! Checks a job's listed input, and sums it up for the job's description.
 
-use std::{path::PathBuf, sync::Mutex};
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
 
 use gridspan_model::{
     ChunkSet, Digest,
@@ -8,7 +11,7 @@ use gridspan_model::{
 };
 use gridspan_storage::input::Asked;
 
-use crate::{Error, globs::Matched, indexed, options::WantedOrder, replaced::Replaced};
+use crate::{Error, IndexedSurvey, globs::Matched, options::WantedOrder, replaced::Replaced};
 
 /// A job's input as its user asks for it.
 pub struct WantedInput {
@@ -21,8 +24,8 @@ pub struct WantedInput {
     /// Filled in as the input is listed.
     pub globs: Mutex<Vec<Matched>>,
     pub expected_chunks: Option<u64>,
-    /// As [`ValidJob::expected_state`](crate::ValidJob::expected_state).
-    pub expected_state: Option<Digest>,
+    /// As [`ValidJob::indexed`](crate::ValidJob::indexed).
+    pub indexed: Option<Arc<IndexedSurvey>>,
     /// The jobs that have made it, in place of patterns.
     pub earlier: Vec<Earlier>,
     pub order: WantedOrder,
@@ -37,7 +40,7 @@ impl WantedInput {
             replaced: Replaced::default(),
             globs: Mutex::default(),
             expected_chunks: None,
-            expected_state: None,
+            indexed: None,
             earlier: Vec::new(),
             order: WantedOrder::default(),
         }
@@ -68,7 +71,7 @@ impl WantedInput {
         for segment in listing.segments().filter(|_| self.earlier.is_empty()) {
             self.replaced.spare_listed(&segment?.input.file)?;
         }
-        self.expected_state.map(|state| indexed::require_state(listing, state)).transpose()?;
+        self.indexed.iter().try_for_each(|indexed| indexed.require_state(listing))?;
         if self.order.has_lines() {
             self.order.require_lines(listing.chunks()?)?;
         }

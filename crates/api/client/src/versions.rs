@@ -1,11 +1,13 @@
 //! Holds what a job's kernels have read against this machine's files, and a preview's against the sites'.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
+    ffi::OsString,
+    fs::File,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    sync::{Arc, Mutex},
-    time::{Duration, UNIX_EPOCH},
+    path::Path,
+    sync::Mutex,
+    time::{Duration, SystemTime},
 };
 
 use gridspan_model::{
@@ -17,6 +19,8 @@ use gridspan_protocol::{
     reads::{Depth, Present, Reads, Use},
     request::{JobStatus, Request, Response},
 };
+use gridspan_software::Stamp;
+use gridspan_storage::input::vouchers::{has_settled, stamp_will_show_writes};
 
 use crate::{
     Client, Error,
@@ -27,24 +31,30 @@ use crate::{
 /// The earlier jobs of a loop have been compared as it went.
 const MOST_JOBS: usize = 32;
 
-/// The digests of this machine's files, so that not every step of a lease reads them again.
-#[derive(Default)]
-pub(crate) struct OwnDigests(Mutex<HashMap<(PathBuf, u64, i64, i64), Digest>>);
+/// Several interpreters' modules.
+const MOST_OWN_DIGESTS: usize = 50_000;
 
-impl OwnDigests {
-    /// It blocks.
-    fn of(&self, path: &Path) -> Option<Digest> {
-        let file = path.metadata().ok()?;
-        let key = (path.into(), file.ino(), file.ctime(), file.ctime_nsec());
-        if let Some(&digest) = self.0.lock().unwrap().get(&key) {
-            return Some(digest);
-        }
-        // A file that is written twice within one tick of its disk's clock keeps its stamp.
-        let is_settled = file.ctime() + 2 < UNIX_EPOCH.elapsed().ok()?.as_secs() as i64;
-        let digest = digest_of_data(path)?;
-        self.0.lock().unwrap().extend(is_settled.then_some((key, digest)));
-        Some(digest)
+/// As [`digest_of_data`]. Every step of a loop reads the same files, so a file is not read again while
+/// it keeps a stamp that would show any write. It blocks.
+fn own_digest(path: &Path) -> Option<Digest> {
+    // A child of `fork` may inherit it locked, so nobody waits for it.
+    static KNOWN: Mutex<BTreeMap<OsString, (Stamp, Digest)>> = Mutex::new(BTreeMap::new());
+    let stamp = Stamp::at(path).ok();
+    let known = KNOWN.try_lock().ok().and_then(|known| known.get(path.as_os_str()).copied());
+    if let Some((_, digest)) = known.filter(|&(earlier, _)| Some(earlier) == stamp) {
+        return Some(digest);
     }
+    let is_watched =
+        |file: File| has_settled(&file, SystemTime::now()) && stamp_will_show_writes(&file);
+    let stamp = stamp.filter(|_| path.is_file() && File::open(path).is_ok_and(is_watched));
+    let digest = digest_of_data(path);
+    if let (Some(stamp), Some(digest), Ok(mut known)) = (stamp, digest, KNOWN.try_lock()) {
+        if known.len() >= MOST_OWN_DIGESTS {
+            known.clear();
+        }
+        known.insert(path.into(), (stamp, digest));
+    }
+    digest
 }
 
 impl Client {
@@ -88,10 +98,9 @@ impl Client {
         &self,
         spec: &JobSpec,
         files: BTreeMap<RawPath, Digest>,
-        known: Arc<OwnDigests>,
     ) -> bool {
-        let differs = move |(path, theirs): (&RawPath, &Digest)| {
-            known.of(path).is_some_and(|own| own != *theirs)
+        let differs = |(path, theirs): (&RawPath, &Digest)| {
+            own_digest(path).is_some_and(|own| own != *theirs)
         };
         !files.is_empty()
             && self.is_for_here(spec)
@@ -245,7 +254,7 @@ fn first_that_differs_here(
     reads.inputs().into_iter().find(|used| {
         let differs = |theirs| {
             was_here(used.path(), submitted_at)
-                && digest_of_data(used.path()).is_some_and(|own| own != theirs)
+                && own_digest(used.path()).is_some_and(|own| own != theirs)
         };
         // What lies beside a linked program is entered without its prefix.
         used.depth == Depth::Opened
@@ -256,4 +265,27 @@ fn first_that_differs_here(
                 .and_then(|(_, theirs)| theirs)
                 .is_some_and(differs)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn an_own_file_is_read_again_after_a_write_that_hides_its_date() {
+        let file = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        fs::write(&file, "old").unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        while !has_settled(&File::open(&file).unwrap(), SystemTime::now()) {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        for text in ["old", "new"] {
+            let expected = Some(Digest(blake3::hash(text.as_bytes()).into()));
+            assert_eq!([own_digest(&file), own_digest(&file)], [expected; 2]);
+            fs::write(&file, "new").unwrap();
+            File::open(&file).unwrap().set_modified(modified).unwrap();
+        }
+    }
 }

@@ -178,7 +178,7 @@ def unsent(strings: Collection[str], sent: Collection[str], reads_any: bool, pic
         set_by_user=[name for name in settings if name in written and not _OF_THE_MACHINE.fullmatch(name)],
         named=named,
         others=[name for name in inherited if reads_any and name not in named and not _OF_A_LOGIN.fullmatch(name)],
-        of_packages=list(filter(_is_a_package_s, inherited)),
+        of_packages=_of_packages(inherited),
     )
 
 
@@ -186,12 +186,21 @@ def _package_of(variable: str) -> str:
     return variable.partition("_")[0].lower()
 
 
-def _is_a_package_s(variable: str) -> bool:
+def _of_packages(variables: list[str]) -> list[str]:
+    candidates = list(filter(_may_be_a_package_s, variables))
+    packages = set(filter(_is_package, set(map(_package_of, candidates))))
+    return [variable for variable in candidates if _package_of(variable) in packages]
+
+
+@functools.cache
+def _may_be_a_package_s(variable: str) -> bool:
     package = _package_of(variable)
     if any(kind.fullmatch(variable) for kind in (_OF_THE_PROCESS, _OF_A_LOGIN, _OF_THE_MACHINE, _OF_A_PLACE)):
         return False
-    if not ("_" in variable and package.isidentifier()) or package in _STANDARD:
-        return False
+    return "_" in variable and package.isidentifier() and package not in _STANDARD
+
+
+def _is_package(package: str) -> bool:
     # A folder that merely has this name is no package. The function may import one that the program has not.
     # Other finders are not asked, since setuptools' takes a look for `pip` as a reason to switch itself off.
     return package in sys.modules or getattr(importlib.machinery.PathFinder.find_spec(package), "origin", None) is not None

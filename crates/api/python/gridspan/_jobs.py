@@ -42,6 +42,8 @@ _PLAIN_BYTES: _Outputs = ([], {None: ("u1", ())})
 
 # Set while a lease submits a job that is not to be saved.
 unsaved_on: ContextVar[_native.Lease | None] = ContextVar("unsaved_on", default=None)
+# Set while a lease submits a job with the software that it has fixed.
+fixed_software: ContextVar[_native.Software | None] = ContextVar("fixed_software", default=None)
 
 
 class Description(NamedTuple):
@@ -52,6 +54,7 @@ class Description(NamedTuple):
     futures: list[tuple[str, _native.Client]]
     is_swapped: bool
     survey: _native.Survey | None
+    software: _native.Software | None
 
 
 def submit(
@@ -229,7 +232,7 @@ def submit(
         for option in options:
             with argument(ascii(option), "use names and values in UTF-8"):
                 option.encode()
-        description = Description(options, [] if local else list(temporary), futures, layout.is_swapped, survey)
+        description = Description(options, [] if local else list(temporary), futures, layout.is_swapped, survey, fixed_software.get())
         if local:
             needs_client = any(path.startswith(("job:", "stage:")) for path in [*files.values(), *inputs])
             job = _native.LocalJob(description, connect(home) if needs_client else None)

@@ -27,16 +27,22 @@ class Survey:
         self,
         input: PathName | Iterable[PathName],
         *,
-        split: str | None = None,
+        split: str,
         local: bool = False,
         home: PathName | Lab | None = None,
     ) -> None:
         with argument("input", "give a path or a glob, or a list of those"):
             self.input = [os.fsdecode(path) for path in ([input] if isinstance(input, (str, os.PathLike)) else input)]
         with argument("split", 'give a string, such as "segy:fldr"'):
-            self.split = None if split is None else os.fsdecode(split)
+            self.split = os.fsdecode(split)
         self._client = None if local else connect(home)
         self._native = _native.Survey(self.input, self.split, self._client)
+
+    def _fixed(self, client: _native.Client) -> "Survey":
+        """For a lease, whose jobs do not list the files again."""
+        fixed = object.__new__(Survey)
+        vars(fixed).update(vars(self), _native=self._native.fix(client))
+        return fixed
 
     def __len__(self) -> int:
         """How many chunks it has."""

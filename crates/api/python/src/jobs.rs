@@ -16,6 +16,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     calls::{block_on, raise},
+    lease::Software,
     sink::{Place, ResultFile, Sink, cell_of},
     survey::Survey,
 };
@@ -38,13 +39,16 @@ pub struct Description {
     is_swapped: bool,
     /// Its input, if that has been indexed.
     survey: Option<Py<Survey>>,
+    /// Its software, if a lease has fixed that.
+    software: Option<Py<Software>>,
 }
 
 impl Description {
     pub fn check(self, py: Python) -> PyResult<ValidJob> {
         let mut job = ValidJob { temporary_files: self.temporary, ..job(self.options)? };
         job.chain.is_swapped = self.is_swapped;
-        job.expected_state = self.survey.map(|survey| survey.get().indexed.state);
+        job.indexed = self.survey.map(|survey| survey.get().indexed.clone());
+        job.fixed_software = self.software.map(|software| software.get().fixed.clone());
         // What is in the way of its files is refused before the job runs.
         Destination::of_new(&job).map(|place| place.open().map(drop)).transpose().map_err(raise)?;
         for (id, handle) in &self.futures {

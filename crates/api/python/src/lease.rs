@@ -1,8 +1,11 @@
 //! Leases, and their unsaved steps.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
 
-use gridspan_client::Error;
+use gridspan_client::{Error, FixedSoftware};
 use pyo3::prelude::*;
 use tokio::sync::Notify;
 
@@ -29,6 +32,23 @@ pub struct Step {
     id: String,
     ended: Mutex<Snapshot>,
     cancelled: Notify,
+}
+
+/// Software that a lease has packed once for all its jobs.
+#[pyclass(frozen)]
+pub struct Software {
+    #[pyo3(get)]
+    path: String,
+    pub fixed: FixedSoftware,
+}
+
+#[pymethods]
+impl Software {
+    #[new]
+    fn new(py: Python, path: String) -> PyResult<Self> {
+        let fixed = py.detach(|| FixedSoftware::pack(&PathBuf::from(&path))).map_err(raise)?;
+        Ok(Self { path, fixed })
+    }
 }
 
 #[pymethods]

@@ -16,7 +16,7 @@ mod _native {
     use crate::{
         jobs::{Client, LocalJob},
         kernel::{Chunks, checkpoint},
-        lease::{Lease, Step},
+        lease::{Lease, Software, Step},
         read_only::{spared_files, write_only_in},
         survey::Survey,
     };

@@ -1,6 +1,6 @@
 //! A survey that has been indexed.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridspan_client::{IndexedSurvey, JobOptions};
 use pyo3::prelude::*;
@@ -13,7 +13,7 @@ use crate::{
 /// Without a client, its files are this machine's.
 #[pyclass(frozen)]
 pub struct Survey {
-    pub indexed: IndexedSurvey,
+    pub indexed: Arc<IndexedSurvey>,
 }
 
 #[pymethods]
@@ -22,13 +22,21 @@ impl Survey {
     fn new(
         py: Python,
         input: Vec<String>,
-        split: Option<String>,
+        split: String,
         client: Option<&Client>,
     ) -> PyResult<Self> {
-        let inputs = JobOptions { input, split, ..JobOptions::default() }.check_inputs();
+        let inputs =
+            JobOptions { input, split: Some(split), ..JobOptions::default() }.check_inputs();
         let inputs = inputs.map_err(raise)?;
         let client = client.map(|handle| &handle.client);
-        Ok(Self { indexed: block_on(py, async || IndexedSurvey::new(inputs, client).await)? })
+        Ok(Self {
+            indexed: block_on(py, async || IndexedSurvey::new(inputs, client).await)?.into(),
+        })
+    }
+
+    /// The same survey, for jobs that are not to list its files again.
+    fn fix(&self, py: Python, client: &Client) -> PyResult<Self> {
+        Ok(Self { indexed: block_on(py, async || self.indexed.fix(&client.client).await)?.into() })
     }
 
     fn chunks(&self) -> u64 {

@@ -140,3 +140,24 @@ def test_an_unsaved_step_is_refused_if_its_glob_has_lost_a_file_since_a_job_from
     step = {"input": "line/*", "split": "file", "dtype": "i8", "shape": 1, "software": False, "save": False}
     with gridspan.lease(slots=2) as lease, pytest.raises(gridspan.InvalidJob, match="lost files"):
         lease.submit(lambda chunk: numpy.ones(1, "i8"), **step).result()
+
+
+def test_each_job_has_the_software_as_it_is_unless_its_lease_has_fixed_that(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    software = tmp_path / "software"
+    software.mkdir()
+    # Smaller software is packed anew for every job.
+    (software / "table").write_bytes(bytes(8 << 20))
+    (software / "version").write_bytes(b"1")
+
+    def version(_):
+        return [int(Path(os.environ["GRIDSPAN_SOFTWARE"], "version").read_text())]
+
+    job = {"tasks": 1, "dtype": "i8", "shape": 1, "sites": "north", "warm": True}
+    with gridspan.lease(slots=1, software=software) as lease:
+        for expected in (1, 2, 3):
+            # A submission that finds the same files as the last begins to watch them, and the next relies on that.
+            for _ in range(3):
+                assert gridspan.submit(version, software=software, **job).result() == [expected]
+            assert lease.submit(version, **job).result() == [1]
+            numpy.memmap(software / "version", "u1", "r+")[0] += 1

@@ -60,13 +60,31 @@ def test_headers_choose_a_batch_until_the_files_change(local):
     assert gridspan.submit(shot_numbers, input=again, **job).result().tolist() == [1, 4, 5]
 
 
+def test_a_lease_lists_its_survey_once_and_computes_no_shot_that_has_changed():
+    os.mkdir("leased")
+    write_line("leased/1.su", [1, 2])
+    write_line("leased/2.su", [3, 4])
+    survey = gridspan.Survey("leased/*.su", split="su:fldr")
+    job = {"reduce": "concat", "dtype": "i4"}
+    with gridspan.lease(slots=1, input=survey, software=False) as lease:
+        assert lease.submit(shot_numbers, chunks=[1, 2], **job).result().tolist() == [2, 3]
+        write_line("leased/0.su", [5])
+        write_line("leased/2.su", [4, 3])
+        assert lease.submit(shot_numbers, chunks=[0], **job).result().tolist() == [1]
+        for save in (True, False):
+            with pytest.raises(gridspan.JobFailed, match=r"2\.su.*changed"):
+                lease.submit(shot_numbers, chunks=[2], save=save, **job).result()
+    with pytest.raises(gridspan.InvalidJob, match="make the `Survey` again"):
+        gridspan.lease(slots=1, input=survey)
+
+
 def test_a_survey_refuses_what_it_cannot_answer():
     write_line("line.su", [1, 2])
     survey = gridspan.Survey("line.su", split="su:fldr")
-    assert gridspan.Survey("line.su").headers("fldr", "max")["fldr"].tolist() == [2]
+    assert gridspan.Survey("line.su", split="file").headers("fldr", "max")["fldr"].tolist() == [2]
     for call, why in [
         (lambda: gridspan.Survey("no-such-*.su", split="su:fldr"), "no-such"),
-        (lambda: gridspan.Survey("job:night"), "files that a site exports"),
+        (lambda: gridspan.Survey("job:night", split="file"), "files that a site exports"),
         (lambda: gridspan.Survey("line.su", split="bytes:100").headers("sx"), "not whole traces"),
         (lambda: survey.headers("source"), "source"),
         (lambda: survey.headers("sx,sy"), "each by itself"),

@@ -362,6 +362,7 @@ async fn runner(
         let (_, _, runner) = slot.as_ref().filter(|(used, ..)| Arc::ptr_eq(used, files))?;
         Some(runner.clone())
     };
+    let _turn = job.making_runner.lock().await;
     if let Some(runner) = in_use(&job.runner.lock().unwrap()) {
         return Ok(runner);
     }
@@ -379,9 +380,6 @@ async fn runner(
         false => None,
     };
     let mut slot = job.runner.lock().unwrap();
-    if let Some(runner) = in_use(&slot) {
-        return Ok(runner);
-    }
     context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
     let (idle, classes) = key
         .map(|key| context.warm.share(context, key, (job.owner, &covered), files))

@@ -47,6 +47,8 @@ pub struct NodeJob {
     pub tiles: Tiles,
     pub unpacked: unpacked::Latest,
     pub runner: Mutex<Option<LatestRunner>>,
+    /// Held while a runner is made, since all the slots ask for the job's first at once.
+    pub making_runner: tokio::sync::Mutex<()>,
     pub alarm: Arc<Alarm>,
     pub folder: BackgroundDrop<ScratchFolder>,
     pub files: JobFiles,
@@ -102,6 +104,7 @@ impl NodeJob {
             chunks,
             unpacked: unpacked::Latest::default(),
             runner: Mutex::default(),
+            making_runner: tokio::sync::Mutex::default(),
             alarm: Arc::default(),
             folder: BackgroundDrop::new(folder),
         })

@@ -364,8 +364,9 @@ impl Watcher {
                 }
             };
             let listing = scope.listing(&sighted);
-            let entry =
-                |used| states::as_entered(&used, &sighted, state, scope).map(|state| (used, state));
+            let entry = |used| {
+                context.digests.as_entered(&used, &sighted, state, scope).map(|state| (used, state))
+            };
             let uses = uses.into_iter().map(entry).collect::<Result<_, _>>().map_err(unread)?;
             findings.news.push(News { sighted, found: then, state, rule, earlier, uses, listing });
         }

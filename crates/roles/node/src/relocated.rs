@@ -6,6 +6,7 @@
 use std::{
     ffi::OsStr,
     io::{self, Read},
+    ops::Range,
     os::unix::ffi::OsStrExt,
     path::Path,
 };
@@ -19,22 +20,54 @@ const OF_CODE: [&str; 5] = ["bin", "include", "lib", "lib64", "libexec"];
 /// How the name of a variable ends that is given a prefix alone.
 const VARIABLES: [&str; 4] = ["prefix", "root", "home", "env"];
 
+/// No script or setting has so many.
+pub const MOST_TEXT_BYTES: u64 = 1 << 20;
+
 /// `None` for a file that is no script or setting, by its size or its bytes. It blocks.
 pub fn text_at(path: &Path, view: &View) -> io::Result<Option<Vec<u8>>> {
-    const MOST_BYTES: u64 = 1 << 20;
-    let mut text = Vec::new();
-    let bytes = view.open(path)?.take(MOST_BYTES).read_to_end(&mut text)?;
-    Ok(((bytes as u64) < MOST_BYTES && !text.contains(&0)).then_some(text))
+    Ok(Some(start_at(path, view)?).filter(|start| is_text(start)))
+}
+
+/// All of a file, unless it is too long for a text. It blocks.
+pub fn start_at(path: &Path, view: &View) -> io::Result<Vec<u8>> {
+    let file = view.open(path)?;
+    let mut start = Vec::with_capacity(file.metadata()?.len().min(MOST_TEXT_BYTES) as usize);
+    file.take(MOST_TEXT_BYTES).read_to_end(&mut start)?;
+    Ok(start)
+}
+
+pub fn is_text(start: &[u8]) -> bool {
+    (start.len() as u64) < MOST_TEXT_BYTES && !start.contains(&0)
 }
 
 /// The absolute ones, in order.
 pub fn paths_in(text: &[u8]) -> impl Iterator<Item = &Path> {
-    words_in(text).map(|word| option_and_path(word).1).filter(|path| path.is_absolute())
+    words_with_paths(text).map(|word| option_and_path(&text[word]).1)
 }
 
-/// With what lies between them.
-fn words_in(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    text.chunk_by(|one, next| is_in_word(one) == is_in_word(next))
+/// Whether the text names nothing that could be a prefix, so that it is the same under every one.
+pub fn is_placeless(text: &[u8]) -> bool {
+    !paths_in(text).any(may_have_prefix)
+}
+
+fn may_have_prefix(path: &Path) -> bool {
+    path.iter().nth(2).is_some()
+}
+
+/// Where the words lie that are absolute paths, or options with one.
+fn words_with_paths(text: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let mut end = 0;
+    let with_slashes = std::iter::from_fn(move || {
+        let slash = end + memchr::memchr(b'/', &text[end..])?;
+        let start = slash - text[..slash].iter().rev().take_while(|byte| is_in_word(byte)).count();
+        end = slash + text[slash..].iter().take_while(|byte| is_in_word(byte)).count();
+        Some(start..end)
+    });
+    with_slashes.filter(|word| option_and_path(&text[word.clone()]).1.is_absolute())
+}
+
+fn last_word_in(text: &[u8]) -> &[u8] {
+    text.rsplit(|byte| !is_in_word(byte)).find(|word| !word.is_empty()).unwrap_or_default()
 }
 
 fn is_in_word(byte: &u8) -> bool {
@@ -49,25 +82,25 @@ fn option_and_path(word: &[u8]) -> (&[u8], &Path) {
 /// `own` are the names of the prefix under which the text lies. It blocks.
 pub fn without_prefixes(text: &[u8], own: &[&Path], exists: impl Fn(&Path) -> bool) -> Digest {
     let mut hasher = blake3::Hasher::new();
-    let mut before: &[u8] = &[];
-    for word in words_in(text) {
-        let (option, path) = option_and_path(word);
-        let is_path = path.is_absolute() && path.iter().count() > 2;
+    let mut hashed = 0;
+    for word in words_with_paths(text) {
+        let (option, path) = option_and_path(&text[word.clone()]);
+        if !may_have_prefix(path) {
+            continue;
+        }
         // A copy may still hold the original's prefix, which then leads nowhere.
-        let is_prefix = || {
-            let name = String::from_utf8_lossy(before).to_lowercase();
-            own.contains(&path)
-                || VARIABLES.iter().any(|end| name.ends_with(end))
-                    && (own.iter().any(|prefix| prefix.starts_with(path)) || !exists(path))
-        };
-        let tail = || after_prefix(path, own, &exists);
-        match is_path.then(|| is_prefix().then_some(Path::new("")).or_else(tail)).flatten() {
-            Some(tail) => hasher.update(option).update(b"\0").update(tail.as_os_str().as_bytes()),
-            None => hasher.update(word),
-        };
-        before = if is_in_word(&word[0]) { word } else { before };
+        let name = String::from_utf8_lossy(last_word_in(&text[..word.start])).to_lowercase();
+        let is_prefix = own.contains(&path)
+            || VARIABLES.iter().any(|end| name.ends_with(end))
+                && (own.iter().any(|prefix| prefix.starts_with(path)) || !exists(path));
+        let tail = if is_prefix { Some(Path::new("")) } else { after_prefix(path, own, &exists) };
+        if let Some(tail) = tail {
+            hasher.update(&text[hashed..word.start]).update(option);
+            hasher.update(b"\0").update(tail.as_os_str().as_bytes());
+            hashed = word.end;
+        }
     }
-    Digest(hasher.finalize().into())
+    Digest(hasher.update(&text[hashed..]).finalize().into())
 }
 
 /// For a script whose interpreter lies in one of its own `folders`, as pip writes one: its digest without
@@ -109,6 +142,23 @@ fn after_prefix<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_prefixes_are_left_out_of_a_digest_and_a_placeless_text_has_none() {
+        for (text, hashed) in [
+            ("a/b /c x=//\n", "a/b /c x=//\n"),
+            ("/opt/su", "\0"),
+            (
+                "cc -I/sw/fftw/include x/y/lib /data/a/b;/opt/su/a.",
+                "cc -I\0include x/y/lib /data/a/b;\0a.",
+            ),
+            ("A_HOME = '/gone/away' b /gone/away", "A_HOME = '\0' b /gone/away"),
+        ] {
+            let digest = without_prefixes(text.as_bytes(), &["/opt/su".as_ref()], |_| false);
+            assert_eq!(blake3::hash(hashed.as_bytes()), digest.0, "{text}");
+            assert_eq!(is_placeless(text.as_bytes()), text == hashed, "{text}");
+        }
+    }
 
     #[test]
     fn texts_are_the_same_only_if_they_differ_in_nothing_but_prefixes() {

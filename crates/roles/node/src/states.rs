@@ -1,7 +1,7 @@
 //! Works out what the paths hold that kernels have used outside their jobs.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io,
     os::unix::{
@@ -21,7 +21,10 @@ use gridspan_protocol::reads::{Depth, State, Use};
 
 use super::{
     Context,
-    relocated::{paths_in, text_at, without_own_interpreter, without_prefixes},
+    relocated::{
+        MOST_TEXT_BYTES, is_placeless, is_text, paths_in, start_at, text_at,
+        without_own_interpreter, without_prefixes,
+    },
     scope::{Scope, depth_below_prefix, is_table, may_hold_its_prefix},
 };
 
@@ -39,7 +42,12 @@ const MOST_REMEMBERED: usize = 50_000;
 
 /// The digests of installed software, so that not every job reads it all again.
 #[derive(Default)]
-pub struct Digests(Mutex<HashMap<Found, Digest>>);
+pub struct Digests {
+    of_files: Mutex<HashMap<Found, Digest>>,
+    /// Those of bytes that hold no prefix, as most of an interpreter's modules do not. A digest names
+    /// its bytes, so none of these can become untrue.
+    placeless: Mutex<HashSet<Digest>>,
+}
 
 const DEPTHS: [(Sight, Depth); 9] = [
     (Sight::Opened, Depth::Opened),
@@ -86,7 +94,7 @@ impl Digests {
     /// What a kernel would find now. It blocks.
     pub fn state_of(&self, used: &Use, scope: &Scope) -> io::Result<State> {
         let Some(sighted) = sighted_by(used, scope) else { return Ok(State::default()) };
-        as_entered(used, &sighted, self.read(&sighted, sighted.find(), scope)?, scope)
+        self.as_entered(used, &sighted, self.read(&sighted, sighted.find(), scope)?, scope)
     }
 
     /// For a path at which this has just been `found`. It blocks.
@@ -137,13 +145,13 @@ impl Digests {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
         let is_settled =
             matches!(found, Found::File { stamp, .. } if stamp.changed_at.0 < now - TICK_SECONDS);
-        if let Some(&digest) = self.0.lock().unwrap().get(&found) {
+        if let Some(&digest) = self.of_files.lock().unwrap().get(&found) {
             return Ok(digest);
         }
         let file = scope.view.open(&sighted.path)?;
         let digest = Digest(blake3::Hasher::new().update_reader(file)?.finalize().into());
         if is_settled && scope.is_code(&sighted.path) && sighted.find() == found {
-            let mut known = self.0.lock().unwrap();
+            let mut known = self.of_files.lock().unwrap();
             if known.len() >= MOST_REMEMBERED {
                 known.clear();
             }
@@ -151,50 +159,73 @@ impl Digests {
         }
         Ok(digest)
     }
-}
 
-/// The `state` of a path, as it goes into the register under one of its uses. It blocks.
-pub fn as_entered(used: &Use, sighted: &Sighted, state: State, scope: &Scope) -> io::Result<State> {
-    let is_under_prefix = used.path().is_relative() || may_hold_its_prefix(used.path());
-    // A file's size may depend on the prefix that is written in it.
-    if sighted.sight == Sight::Looked && is_under_prefix {
-        let has_no_prefix = || match text_at(&sighted.path, &scope.view) {
-            Err(error) if is_owners_trouble(&error) => Err(error),
-            Ok(Some(text)) => Ok(paths_in(&text).all(|path| path.iter().count() < 3)),
-            read => Ok(read.is_ok()),
-        };
-        let kind: &[u8] = match sighted.find() {
-            Found::File { bytes: 0, .. } => b"an empty file",
-            Found::File { .. } if is_table(used.path()) && has_no_prefix()? => return Ok(state),
-            Found::File { .. } if scope.is_disabled_program(&sighted.path) => b"a disabled program",
-            _ => b"something",
-        };
-        let contents = state.contents.map(|_| Digest(blake3::hash(kind).into()));
-        return Ok(State { contents, ..state });
-    }
-    let is_program = used.path().parent() == Some(Path::new(""));
-    if sighted.sight != Sight::Opened
-        || state.contents.is_none()
-        || !(is_program || may_hold_its_prefix(used.path()))
-    {
-        return Ok(state);
-    }
-    match text_at(&sighted.path, &scope.view) {
-        Err(error) if is_owners_trouble(&error) => Err(error),
-        Ok(Some(text)) => {
-            let places = [scope.view.resolve(&sighted.path)?, sighted.path.to_path_buf()];
-            if is_program {
-                let folders = places.iter().flat_map(|place| place.parent());
-                let contents = without_own_interpreter(&text, folders).or(state.contents);
-                return Ok(State { contents, ..state });
-            }
-            let below_prefix = depth_below_prefix(used.path());
-            let own =
-                Vec::from_iter(places.iter().flat_map(|place| place.ancestors().nth(below_prefix)));
-            let exists = |path: &Path| scope.has(path);
-            Ok(State { contents: Some(without_prefixes(&text, &own, exists)), ..state })
+    /// The `state` of a path, as it goes into the register under one of its uses. It blocks.
+    pub fn as_entered(
+        &self,
+        used: &Use,
+        sighted: &Sighted,
+        state: State,
+        scope: &Scope,
+    ) -> io::Result<State> {
+        let is_under_prefix = used.path().is_relative() || may_hold_its_prefix(used.path());
+        // A file's size may depend on the prefix that is written in it.
+        if sighted.sight == Sight::Looked && is_under_prefix {
+            let has_no_prefix = || match text_at(&sighted.path, &scope.view) {
+                Err(error) if is_owners_trouble(&error) => Err(error),
+                Ok(Some(text)) => Ok(paths_in(&text).all(|path| path.iter().count() < 3)),
+                read => Ok(read.is_ok()),
+            };
+            let kind: &[u8] = match sighted.find() {
+                Found::File { bytes: 0, .. } => b"an empty file",
+                Found::File { .. } if is_table(used.path()) && has_no_prefix()? => {
+                    return Ok(state);
+                }
+                Found::File { .. } if scope.is_disabled_program(&sighted.path) => {
+                    b"a disabled program"
+                }
+                _ => b"something",
+            };
+            let contents = state.contents.map(|_| Digest(blake3::hash(kind).into()));
+            return Ok(State { contents, ..state });
         }
-        _ => Ok(state),
+        let is_program = used.path().parent() == Some(Path::new(""));
+        let may_hold_prefix = is_program || may_hold_its_prefix(used.path());
+        let contents = state.contents.filter(|_| sighted.sight == Sight::Opened && may_hold_prefix);
+        let Some(contents) = contents else { return Ok(state) };
+        if !is_program && self.placeless.lock().unwrap().contains(&contents)
+            || matches!(sighted.find(), Found::File { bytes: MOST_TEXT_BYTES.., .. })
+        {
+            return Ok(state);
+        }
+        let text = match start_at(&sighted.path, &scope.view) {
+            Err(error) if is_owners_trouble(&error) => return Err(error),
+            Err(_) => return Ok(state),
+            Ok(start) => start,
+        };
+        // The file may have changed since it was hashed.
+        if (!is_text(&text) || is_placeless(&text)) && blake3::hash(&text) == contents.0 {
+            let mut known = self.placeless.lock().unwrap();
+            if known.len() >= MOST_REMEMBERED {
+                known.clear();
+            }
+            known.insert(contents);
+        }
+        if !is_text(&text) {
+            return Ok(state);
+        }
+        let places = [scope.view.resolve(&sighted.path)?, sighted.path.to_path_buf()];
+        if is_program {
+            let folders = places.iter().flat_map(|place| place.parent());
+            let contents = without_own_interpreter(&text, folders).or(state.contents);
+            return Ok(State { contents, ..state });
+        }
+        let below_prefix = depth_below_prefix(used.path());
+        let mut own =
+            Vec::from_iter(places.iter().flat_map(|place| place.ancestors().nth(below_prefix)));
+        own.dedup();
+        let exists = |path: &Path| scope.has(path);
+        Ok(State { contents: Some(without_prefixes(&text, &own, exists)), ..state })
     }
 }
 

@@ -25,6 +25,7 @@ mod tree;
 mod watch;
 
 pub use contents::Contents;
+pub use digests::Stamp;
 pub use installed::Installed;
 pub use pack::{Packed, PackedFolder, is_root, pack, pack_folder};
 pub use platform::of_this_machine;

@@ -41,7 +41,7 @@ pub fn open_input(exports: &[PathBuf], hidden: &[PathBuf], path: &Path) -> io::R
 pub fn names(exports: &[PathBuf], path: &Path) -> bool {
     let real = Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
     let mut way = path.ancestors().flat_map(fs::canonicalize);
-    way.any(|step| real.iter().any(|export| step.starts_with(export)))
+    !real.is_empty() && way.any(|step| real.iter().any(|export| step.starts_with(export)))
 }
 
 /// As [`open`], given the exports' real paths. Also returns the file's.

@@ -492,6 +492,37 @@ fn an_immutable_export_is_taken_at_its_stamp_and_one_that_forbids_copies_is_not_
     assert!(it.run("survey", "/dev/null") >= CHUNKS);
 }
 
+#[test]
+fn a_batch_reads_only_its_own_shots_until_the_survey_is_rewritten() {
+    const SAMPLES: usize = (CHUNK_BYTES / 2 - 240) / 4;
+    let all = Consortium::new(ONE_FAR_SITE, |_| {});
+    let path = all.world.exported("shots.su");
+    let write_shots = |traces_a_shot: usize| {
+        let trace = |number: usize| {
+            let mut trace = vec![0; CHUNK_BYTES / 2];
+            trace[0] = number as u8 + 1;
+            trace[8] = (number / traces_a_shot) as u8 + 1;
+            trace[114..118].copy_from_slice(&[SAMPLES as u16, 4000].map(u16::to_le_bytes).concat());
+            trace
+        };
+        fs::write(&path, Vec::from_iter((0..4 * CHUNKS).flat_map(trace))).unwrap();
+    };
+    let bytes_of_shot = |shot: usize| {
+        let job =
+            format!("gridspan run -i shots.su --split su:fldr --chunks {shot} --reduce concat");
+        all.world.lab.run("north", &format!("{job} -o /dev/stdout -- wc -c")).trim().parse()
+    };
+    write_shots(2);
+    let age = || path.metadata().unwrap().modified().unwrap().elapsed().unwrap_or_default();
+    wait_until("the survey's stamp has settled", || age().as_secs() >= 3);
+    assert_eq!(bytes_of_shot(3), Ok(CHUNK_BYTES));
+    let before = all.read_at_north();
+    assert_eq!(bytes_of_shot(40), Ok(CHUNK_BYTES));
+    assert!(all.read_at_north() - before < CHUNKS * CHUNK_BYTES / 4, "it was scanned again");
+    write_shots(4);
+    assert_eq!(bytes_of_shot(3), Ok(2 * CHUNK_BYTES));
+}
+
 impl Consortium {
     /// The bytes that its gateways have read from files.
     fn read_at_north(&self) -> usize {

@@ -41,7 +41,6 @@ pub struct Lease {
     confirmed: Mutex<HashSet<(u128, u128)>>,
     /// The longest that one of its unsaved steps has taken to compute.
     longest_step: Mutex<Duration>,
-    own_digests: std::sync::Arc<crate::versions::OwnDigests>,
 }
 
 impl Lease {
@@ -73,7 +72,6 @@ impl Client {
             state,
             confirmed: Mutex::default(),
             longest_step: Mutex::default(),
-            own_digests: <_>::default(),
         };
         while !self.renew(&lease).await? {
             sleep(ASK_EVERY).await;

@@ -22,7 +22,10 @@ use super::{
     JobOptions, Location, WantedOrder, acceptance::acceptance, collecting::collecting,
     crop::WantedCrop, task_array::wanted_array, values,
 };
-use crate::{Error, environment::NO_SOFTWARE, replaced::Replaced, survey::WantedInput};
+use crate::{
+    Error, FixedSoftware, IndexedSurvey, environment::NO_SOFTWARE, replaced::Replaced,
+    survey::WantedInput,
+};
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
 
@@ -62,8 +65,10 @@ pub struct ValidJob {
     pub acceptance: Acceptance,
     /// With any other number of chunks, the job is refused.
     pub expected_chunks: Option<u64>,
-    /// The state of an [`IndexedSurvey`](crate::IndexedSurvey). In any other, the input is refused.
-    pub expected_state: Option<Digest>,
+    /// The input, if it has been indexed. In any other state it is refused.
+    pub indexed: Option<Arc<IndexedSurvey>>,
+    /// The software, if it has been packed ahead. Its files are then not looked at.
+    pub fixed_software: Option<FixedSoftware>,
     pub accepts_lost_files: bool,
     pub output_path: Option<PathBuf>,
     /// The user's own, where collected files go. It is absolute if the job collects any.
@@ -159,7 +164,8 @@ impl ValidJob {
             kernel,
             acceptance: acceptance(&options, &mut files)?,
             expected_chunks: options.expect_chunks,
-            expected_state: None,
+            indexed: None,
+            fixed_software: None,
             files,
             crops,
             series: series.map(|name| one("--incremental", name, values::word)).transpose()?,
@@ -201,7 +207,7 @@ impl ValidJob {
             tasks: self.tasks,
             chosen: self.chosen.clone(),
             earlier: self.earlier.clone(),
-            expected_state: self.expected_state,
+            indexed: self.indexed.clone(),
             replaced,
             order: self.order.clone(),
             ..WantedInput::whole(selection)

@@ -22,6 +22,7 @@ pub use job::ValidJob;
 pub(crate) use job::{one, selection};
 pub use needs::NeedsOptions;
 pub use order::WantedOrder;
+pub use packing::FixedSoftware;
 pub(crate) use packing::software_error;
 pub use values::Location;
 pub(crate) use values::{site_prefix, variable, word};

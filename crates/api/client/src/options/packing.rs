@@ -2,14 +2,16 @@
 
 use std::{
     collections::BTreeSet,
+    fmt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_model::{
     job::Program,
     software::{FILE_NAME, Software},
 };
-use gridspan_software::PackedFolder;
+use gridspan_software::{Packed, PackedFolder};
 use tempfile::TempPath;
 
 use super::{Location, ValidJob};
@@ -17,6 +19,24 @@ use crate::{
     Error,
     environment::{NO_SOFTWARE, SearchPath, environment_of, is_own, user_packages},
 };
+
+/// Software that has been packed once, for any number of jobs.
+#[derive(Clone)]
+pub struct FixedSoftware(Arc<Packed>);
+
+impl FixedSoftware {
+    /// Blocks.
+    pub fn pack(path: &Path) -> Result<Self, Error> {
+        let packed = gridspan_software::pack(path).map_err(|error| software_error(path, error))?;
+        Ok(Self(Arc::new(packed)))
+    }
+}
+
+impl fmt::Debug for FixedSoftware {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_tuple("FixedSoftware").field(&self.0.essence).finish()
+    }
+}
 
 impl ValidJob {
     /// Makes the nodes run what the user's shell would. An environment that the command uses becomes
@@ -103,13 +123,15 @@ impl ValidJob {
             }
         }
         if let Some(path) = self.software.take().filter(|path| path != NO_SOFTWARE) {
-            archives.extend(self.pack_software(&path)?);
+            self.pack_software(&path)?;
         }
         Ok((self, archives, warnings))
     }
 
-    fn pack_software(&mut self, path: &Path) -> Result<Option<TempPath>, Error> {
-        let packed = gridspan_software::pack(path).map_err(|error| software_error(path, error))?;
+    /// The archive lasts as long as the job.
+    fn pack_software(&mut self, path: &Path) -> Result<(), Error> {
+        let fixed = self.fixed_software.take().map_or_else(|| FixedSoftware::pack(path), Ok)?;
+        let packed = self.fixed_software.insert(fixed).0.clone();
         // A program that is part of the software must run there, and not as a copy by itself.
         if let Program::Sent(name) = &self.kernel.program
             && let Some(place) = self.files.iter().position(|(known, _)| known == name)
@@ -125,10 +147,10 @@ impl ValidJob {
         let file = std::path::absolute(packed.archive.as_deref().unwrap_or(path));
         let file = file.map_err(|error| software_error(path, error))?;
         self.files.push((FILE_NAME.into(), Location { site: None, path: file }));
-        (self.kernel.software, self.needs.platform) = (Some(packed.kind), packed.needs);
+        (self.kernel.software, self.needs.platform) = (Some(packed.kind), packed.needs.clone());
         self.software_essence = packed.essence;
         self.software_digest = packed.digest;
-        Ok(packed.archive)
+        Ok(())
     }
 
     /// Whether the file of this name was made by [`packed`](Self::packed), and so will not last.

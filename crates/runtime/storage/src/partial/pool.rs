@@ -23,6 +23,9 @@ const SIZES: usize = (PAGE_BYTES / LEAST_PAGE_BYTES).ilog2() as usize + 1;
 /// times faster than the 512 small ones.
 const SLAB_BYTES: usize = 2 << 20;
 
+/// Of each size, which makes at most 4 MiB. Otherwise each slot of a short job would begin with a new slab.
+const SPARED_FRAMES: usize = 8;
+
 /// The memory in which all of a node's jobs keep partials.
 #[derive(Default)]
 pub struct Pool {
@@ -128,10 +131,14 @@ impl Pool {
         }
     }
 
-    /// Returns the unused pages to the system.
+    /// Returns the unused pages to the system, but for a few with which the next job can begin.
     pub fn trim(&self) {
         for free in &self.free {
-            let unused = std::mem::take(&mut *free.lock().unwrap());
+            let mut free = free.lock().unwrap();
+            let count = free.frames.len().saturating_sub(SPARED_FRAMES);
+            let unused = Vec::from_iter(free.frames.drain(..count));
+            free.idle = free.frames.len();
+            drop(free);
             drop(unused);
         }
     }
