@@ -70,6 +70,7 @@ impl Catalog {
         // No later job can take over its work.
         if is_whole && kept.keys.is_none() && !is_kept {
             kept.reads.listings.clear();
+            kept.reads.pins.clear();
         }
         if let Some(work) = spec.work.divisible() {
             summarise(kept, &work.kernel);

@@ -68,7 +68,7 @@ pub struct Needs {
     pub nodes: NonZeroU32,
     /// How many ranks go to each node, if not as many as fit. A node with room for fewer gets none.
     pub ranks_per_node: Option<NonZeroU32>,
-    /// Whether its ranks share a folder, which their nodes mount.
+    /// Whether its nodes mount a folder that its ranks share, or a view for its kernels.
     #[serde(default)]
     pub fuse: bool,
     /// If it takes only part of a GPU: how many such chunks fill one. `gpus` is then 1.
@@ -153,8 +153,9 @@ impl Resources {
             lacks.push(format!("has room for {fit} of the {ranks} ranks that -N asks for"));
         }
         if needs.fuse && !self.has_fuse {
-            let advice = "`gridspan doctor` says why, and --no-shared-folder does without";
-            lacks.push(format!("cannot mount the ranks' shared folder ({advice})"));
+            let advice =
+                "`gridspan doctor` says why, and ranks do without under --no-shared-folder";
+            lacks.push(format!("cannot mount a --view or the ranks' shared folder ({advice})"));
         }
         let tags = needs.tags.difference(&self.tags);
         lacks.extend(tags.map(|tag| format!("lacks the tag {tag} that --require asks for")));

@@ -144,6 +144,10 @@ pub enum Call {
     /// Asks the submitter's site about an MPI job's base layer: any number of
     /// [`Query`](gridspan_model::base::Query)s at once.
     Base(BaseReader),
+    /// Asks the site's leader the same about a job's view.
+    View(JobId),
+    /// That leader asks the submitter's site.
+    ViewAtOrigin(BaseReader),
     /// Asks a replica for some cells of a result. Answered like `ApiRequest::Thumbnail`.
     Thumbnail(Subject, Grid),
     /// A node asks its parent for the blocks of an MPI job's folder, with the key that their site
@@ -364,6 +368,7 @@ impl Call {
             Self::Gang(..) | Self::Base(_) | Self::FolderBlocks(..) | Self::NodeSet { .. } => {
                 Purpose::Ranks
             }
+            Self::View(_) | Self::ViewAtOrigin(_) => Purpose::Files,
             Self::Echo | Self::Examine => Purpose::Probes,
             _ => Purpose::Control,
         }
@@ -413,6 +418,8 @@ impl Call {
             (Self::Read(..), Node, Gateway)
             | (Self::Present(..) | Self::Compare(_), Gateway, Node) => is_same_site,
             (Self::Present(..), Gateway, Gateway) => true,
+            (Self::View(_), Node, Gateway) => is_same_site,
+            (Self::ViewAtOrigin(_), Gateway, Gateway) => true,
             (Self::HostQuery(_), Gateway, Gateway | Node) => is_same_site,
             (Self::ForgetHost(_) | Self::SentBy(..) | Self::Sent(..), Gateway, Gateway) => {
                 is_same_site

@@ -70,6 +70,7 @@ pub fn is_step(job: JobId) -> bool {
 pub fn can_be_step(work: &Divisible) -> bool {
     work.crops.is_empty()
         && work.series.is_none()
+        && work.kernel.view.is_none()
         && work.chain == Chain::default()
         && work.survey.earlier.is_empty()
         && work.acceptance.verify.is_none()

@@ -19,6 +19,7 @@ pub mod health;
 pub mod lease;
 pub mod lineage;
 pub mod message;
+pub mod pins;
 pub mod reads;
 pub mod recovery;
 pub mod removed_sources;

@@ -17,6 +17,8 @@ use std::{
 use gridspan_model::{Digest, Site, folder::RawPath};
 use serde::{Deserialize, Serialize};
 
+use crate::pins::Pins;
+
 pub use closing::{Comparison, Differences, Expected, Finding, MOST_REPORT_BYTES};
 pub use listings::{Listing, Listings, Modules};
 pub use ruling::{Ruling, is_exclusion};
@@ -143,6 +145,12 @@ pub struct Report {
     /// It is the finding of a closing check.
     #[serde(default)]
     pub is_closing: bool,
+    /// What the node has newly served through the job's view.
+    #[serde(default)]
+    pub pins: Pins,
+    /// Why the view can no longer give what is pinned. That fails the job.
+    #[serde(default)]
+    pub view_fault: Option<String>,
 }
 
 /// The states that nodes have now for one use.
@@ -198,6 +206,9 @@ pub struct Reads {
     /// Invariant: they lead to every module that is compared between sites.
     #[serde(default)]
     pub listings: Listings,
+    /// What any site has been served through the job's view.
+    #[serde(default)]
+    pub pins: Pins,
 }
 
 /// What one node has now, for each of the uses that it was asked about.
@@ -300,12 +311,14 @@ impl Reads {
         };
         (self.is_partial || !report.is_partial)
             && report.uses.iter().all(has)
+            && report.pins.keys().all(|pin| self.pins.contains_key(pin))
             && self.narrowing(report).next().is_none()
     }
 
     /// For a report that fits.
     pub fn add(&mut self, site: Site, report: Report) {
         self.is_partial |= report.is_partial;
+        self.pins.extend(report.pins);
         report.listings.into_values().for_each(|listing| self.add_listing(site, listing));
         let table = Arc::make_mut(self.sites.entry(site).or_default());
         for (used, (state, rule)) in report.uses {

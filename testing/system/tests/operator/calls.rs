@@ -95,6 +95,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (Call::Get(Get::new(BlobName::Tiles(tiles.clone()), 0..1)), "g>g n>g n>n"),
         (Call::ReadBlock { job, file: FileId(0), block: 0 }, "g>g"),
         (Call::HoldTiles(tiles), "n>n"),
+        (Call::View(job), "n>g"),
         (Call::TileSources { job, host: HostId(1) }, "n>g"),
         (Call::PlaceOutput(blob), "n>g"),
         (Call::KeepingOrder { job, chunk: 0 }, "g>g"),

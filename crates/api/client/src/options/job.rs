@@ -391,6 +391,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         expected: Vec::new(),
         array: None,
         collecting: None,
+        view: None,
         checkpointing: None,
     })
 }

@@ -221,6 +221,11 @@ pub struct Kernel {
     pub array: Option<TaskArray>,
     #[serde(default)]
     pub collecting: Option<Collecting>,
+    /// With `--view`: the submitter's site's exports, which it sees at every site in place of that
+    /// site's own folders. It then runs untraced. This is off by default until a job's pins can be
+    /// confirmed for reuse, and kernels kept warm: see `journal/a-view-for-kernels.md`.
+    #[serde(default)]
+    pub view: Option<Vec<PathBuf>>,
     #[serde(default)]
     pub checkpointing: Option<Checkpointing>,
 }
@@ -372,6 +377,7 @@ impl Kernel {
             expected: Vec::new(),
             array: None,
             collecting: None,
+            view: None,
             checkpointing: None,
         }
     }

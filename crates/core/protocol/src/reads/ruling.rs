@@ -52,6 +52,10 @@ struct Claim<'a> {
 impl Reads {
     /// `home` is the submitter's site, and `site` the node's.
     pub fn rule_on(&self, home: Site, site: Site, report: &Report) -> Ruling {
+        let broken_pin = || crate::pins::objection(&self.pins, &report.pins);
+        if let Some(why) = report.view_fault.clone().or_else(broken_pin) {
+            return Ruling::Fail(why);
+        }
         let mut failure = self.excess(site, report).map(|(_, why)| Ruling::Fail(why));
         let (mut questions, mut winners) = (Vec::new(), Vec::new());
         for (used, &(state, rule)) in &report.uses {
