@@ -189,6 +189,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A job's folder: FUSE, interposition, or somebody else's file system](fuse-or-interposition.md)
 - [Checking a job's folder against one machine](a-folder-against-one-machine.md)
 - [A trial of the mount: can kernels read through it?](a-trial-of-the-mount.md)
+- [A view for kernels](a-view-for-kernels.md)
 
 ## The lab
 

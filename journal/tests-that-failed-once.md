@@ -50,6 +50,7 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 | the simulator's `sick` | once, when late partials began to be kept | The simulator asked a starved host every 100 ms, and that host runs every 400, so a transfer could miss it for ever. | It asks every 5 ms. A second reader found that plausible, and noted that it eases the fault. |
 | `no_daemon_destroys_a_file_that_lies_where_it_writes` | always, in `make test` | A product bug: a gateway wrote its new file `last-seen` over one of that name in its data folder. | The name begins with `.gridspan-`. |
 | `a_browser_shows_a_running_job_and_then_its_report` | once, in `make test` | A product bug: the report called two sites slow for one or two costly chunks each, and charged them the time that the last chunks had taken. | A site is judged only once it has computed eight. |
+| `a_file_that_arrives_after_ranks_in_place…` | 2 of 35, in two labs side by side | Both labs' jobs had one id, and so one mark in a folder of software that the machine has on its `PATH`. The job that ended first removed it. | The test gives `--software none`. Two users' jobs of one id would still collide in such a folder. |
 
 ## A second reading of the changed tests
 

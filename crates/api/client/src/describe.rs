@@ -133,6 +133,13 @@ impl Client {
         self.record_essences(job, &files, own_files);
         let mut work = job.divisible(survey, files)?;
         work.chain.keeping.iter_mut().for_each(|keeping| keeping.split = Some(job.split.clone()));
+        if let Some(exports) = &mut work.kernel.view {
+            if work.kernel.software.is_some_and(|kind| kind != software::Software::Folder) {
+                let why = "--view does not go with a root file system or an image as --software";
+                return Err(Error::Invalid(why.into()));
+            }
+            *exports = self.retry_from_start(|| self.gateways.call(&ApiRequest::Exports)).await?;
+        }
         let rules = of_files.into_iter().fold(rules, Rules::and);
         work.obey(&rules).map_err(Error::Forbidden)?;
         // `--software none` is the user's word that the nodes' programs are meant, and not their own.

@@ -17,6 +17,8 @@ pub mod rank_launcher;
 mod redial;
 pub mod site_proxy;
 
+pub use self::redial::Redial;
+
 use std::{
     fs::File,
     io::{self, Read},

@@ -47,7 +47,7 @@ type Client = Caller<(Access, Query), Reply>;
 pub struct Clients(watch::Sender<HashMap<(JobId, User), Vec<Client>>>);
 
 /// One site's stream of queries.
-struct Session {
+pub struct Session {
     context: Arc<Context>,
     reader: BaseReader,
     registered: OnceCell<Exports>,
@@ -78,11 +78,15 @@ pub async fn attach(
 }
 
 pub async fn serve(context: Arc<Context>, reader: BaseReader, stream: Stream) -> io::Result<()> {
-    let session = Arc::new(Session { context, reader, registered: OnceCell::new() });
+    let session = Session::new(context, reader);
     rpc::serve(stream, QUERIES_AT_ONCE, |query| session.clone().answer(query)).await
 }
 
 impl Session {
+    pub fn new(context: Arc<Context>, reader: BaseReader) -> Arc<Self> {
+        Arc::new(Self { context, reader, registered: OnceCell::new() })
+    }
+
     async fn answer(self: Arc<Self>, query: Query) -> Reply {
         let BaseReader { job, access, directory, folder, .. } = &self.reader;
         let is_exported = folder.exports.iter().any(|export| query.path.starts_with(export));
@@ -107,7 +111,7 @@ impl Session {
 
     /// Hosts may have different disks at one path. Each is asked, and their listings are merged.
     /// `None` if the path is not exported.
-    async fn ask_hosts(&self, query: &Query) -> Option<Reply> {
+    pub async fn ask_hosts(&self, query: &Query) -> Option<Reply> {
         self.reader.folder.exports.iter().find(|it| query.path.starts_with(it))?;
         let Ok(registered) =
             self.registered.get_or_try_init(|| hosts::registered(&self.context)).await

@@ -66,6 +66,8 @@ pub struct GatewayJob {
     /// The files that this site has begun to fetch.
     pub files: watch::Sender<HashMap<FileId, SharedFile>>,
     pub allotments: Allotments,
+    /// What the site has of the job's view, once a node has asked.
+    pub view: OnceLock<Arc<gridspan_view::Cache>>,
 }
 
 /// One chunk, from its first fetch until it is released. It is fetched again if a fetch fails.
@@ -110,6 +112,7 @@ impl GatewayJob {
             manifest,
             cache,
             boxes: OnceCell::new(),
+            view: OnceLock::new(),
             trees: LatestTrees::default(),
             left_out: watch::Sender::default(),
             left_out_hashed: Mutex::default(),

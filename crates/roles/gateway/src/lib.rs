@@ -38,6 +38,7 @@ mod steps;
 mod throughput;
 mod upload;
 mod verification;
+mod view;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -82,6 +83,7 @@ pub struct Context {
     pub store: Store,
     site_proxies: SiteProxies,
     folder_clients: base::Clients,
+    view_origins: view::Origins,
     enrolment: Arc<EnrolmentService>,
     metrics: metrics::GatewayMetrics,
     accounts: Arc<accounts::Accounts>,
@@ -147,6 +149,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         nodes_script: std::path::absolute(&folder)?.join(".gridspan-nodes.sbatch"),
         site_proxies: SiteProxies::default(),
         folder_clients: <_>::default(),
+        view_origins: <_>::default(),
         scheduler: watch::Sender::default(),
         voters: watch::Sender::default(),
         last_seen: watch::Sender::default(),

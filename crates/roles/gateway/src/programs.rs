@@ -72,7 +72,13 @@ impl JobReads {
             report.changed.contains(used) || !admitted.contains(&self.key((used, seen)))
         });
         report.listings.retain(|used, _| report.uses.contains_key(used));
-        report.is_partial || !report.uses.is_empty()
+        report
+            .pins
+            .retain(|pin, digest| !admitted.contains(&self.hasher.hash_one((pin, &*digest))));
+        report.is_partial
+            || !report.uses.is_empty()
+            || !report.pins.is_empty()
+            || report.view_fault.is_some()
     }
 
     /// Only those of its entries for which another node has been left out, if there are any.
@@ -91,7 +97,7 @@ pub async fn admit(context: &Context, job: JobId, mut report: Report) -> Option<
     if !known.keep_news(&mut report) {
         return Some(Verdict::Admitted);
     }
-    let _asking = match report.uses.len() > FEW_USES {
+    let _asking = match report.uses.len() + report.pins.len() > FEW_USES {
         true => Some(known.asking.lock().await),
         false => None,
     };
@@ -113,7 +119,9 @@ pub async fn admit(context: &Context, job: JobId, mut report: Report) -> Option<
             }
             Verdict::Admitted => {
                 let admitted = &mut *known.admitted.lock().unwrap();
-                admitted.get_or_insert_default().extend(entries.map(|entry| known.key(entry)));
+                let admitted = admitted.get_or_insert_default();
+                admitted.extend(entries.map(|entry| known.key(entry)));
+                admitted.extend(report.pins.iter().map(|pin| known.hasher.hash_one(pin)));
             }
             Verdict::Excluded(cause, _) => {
                 let entries = entries.filter(|(used, _)| *used == cause);

@@ -19,7 +19,7 @@ use tokio::io::AsyncWriteExt;
 use super::{
     Context, accounts::queries, activity, base, broadcast, cache, chunk_logs, client_api,
     export_rules, exports, held, holds, hosts, overview, programs, relay, session, site, steps,
-    upload,
+    upload, view,
 };
 
 /// A node's connection stays open from one chunk to the next, unless chunks are so long that a
@@ -176,6 +176,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Carry { job, file } => broadcast::serve_carrier(&context, (job, file), stream).await,
         Call::Gang(gang, call) => context.site_proxies.serve(caller, gang, call, stream).await,
         Call::Base(reader) => base::serve(context.clone(), reader, stream).await,
+        Call::View(job) => view::serve_node(&context, job, stream).await,
+        Call::ViewAtOrigin(reader) => view::serve_site(&context, reader, stream).await,
         Call::Rules(folders) => {
             calls::reply_in_bulk(stream, export_rules::here(&context, folders)).await
         }

@@ -266,10 +266,14 @@ async fn ready(
         true => own_fault(error),
         false => ChunkFault::Unprepared,
     })?;
+    if let Some(exports) = job.work.kernel.view.clone() {
+        let context = context.clone();
+        blocking(move || context.require_room_for(&exports)).await?;
+    }
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
     if !runner.is_traced() {
-        if !job.work.acceptance.allowed.untraced {
+        if !job.work.acceptance.allowed.untraced && job.work.kernel.view.is_none() {
             let why = format!(
                 "the kernel cannot be traced, since its host is `uncontained`. {UNTRACED_REMEDY}"
             );
@@ -308,6 +312,10 @@ async fn judge(
         runner.stop_idle_kernels();
         return Err(ChunkFault::Input);
     }
+    let view = job.view(context);
+    if let Some(view) = view {
+        view.save_pins(context, job).await?;
+    }
     if ran.is_ok()
         && let Err(fault) = job.reads.admit_attempt(context, seen).await
     {
@@ -316,6 +324,7 @@ async fn judge(
         return Err(fault);
     }
     ran.map_err(|error| match error {
+        Error::Kernel(fault) if let Some(view) = view => blame(job, view.explain(fault)),
         Error::Kernel(fault) => blame(job, fault),
         Error::System(error) => own_fault(error),
     })
@@ -390,7 +399,9 @@ async fn runner(
     let runner =
         Runner::sharing(setup(context, job, files, policy), idle.unwrap_or_default(), compiled);
     // The node does not hear which outputs `--verify` rejects, so such a job shares its cache with no other.
-    let salt = job.work.acceptance.verify.map(|_| rand::random());
+    // Nor does one with a view, since nothing tells which of its files a cached entry was made from.
+    let is_private = job.work.acceptance.verify.is_some() || job.work.kernel.view.is_some();
+    let salt = is_private.then(rand::random);
     let own_files =
         salt.map_or(files.digest, |salt| blake3::keyed_hash(&salt, files.digest.as_bytes()));
     let runner = Arc::new(runner.with_own_files(own_files));
@@ -405,15 +416,19 @@ fn stays_warm(context: &Context, job: &NodeJob) -> bool {
 }
 
 /// It blocks.
-fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
+fn confinement(context: &Arc<Context>, job: &NodeJob) -> (Covered, Policy) {
     context.search_for_a_sandbox();
     let covered = context.covered_for(job.owner);
     let demand = job.work.needs.on(context.slots.capacity());
     let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };
-    let policy = match job.work.needs.nodes.get() {
+    let mut policy = match job.work.needs.nodes.get() {
         1 => context.policy(job.owner, scratch.to_owned(), demand),
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
+    if let Some((exports, view)) = job.work.kernel.view.as_ref().zip(job.view(context)) {
+        context.show_only(exports, &mut policy);
+        view.mount_in(&mut policy);
+    }
     (covered, policy)
 }
 

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     io,
-    sync::{Arc, Mutex, atomic::AtomicBool},
+    sync::{Arc, Mutex, OnceLock, atomic::AtomicBool},
 };
 
 use gridspan_executor::{Runner, ScratchFolder, sandbox::huge_files};
@@ -20,6 +20,7 @@ use super::{
     reads,
     tiles::Tiles,
     unpacked::{self, Unpacked},
+    view::JobView,
 };
 
 /// All jobs' chunks, outputs and partials may take this part of the node's memory between them.
@@ -43,6 +44,7 @@ pub struct NodeJob {
     /// The most that one kernel's output takes of the memory.
     pub output_memory_bytes: u64,
     pub reads: Arc<reads::Watcher>,
+    pub view: OnceLock<JobView>,
     pub inputs: Inputs,
     pub tiles: Tiles,
     pub unpacked: unpacked::Latest,
@@ -90,6 +92,7 @@ impl NodeJob {
             inputs: Inputs::new(folder.path(), memory_for_inputs),
             files: JobFiles::new(work.clone(), context.host.join(id)?),
             tiles: Tiles::default(),
+            view: OnceLock::new(),
             reads: reads::Watcher::new(
                 context,
                 reads::Reader {

@@ -40,6 +40,7 @@ mod states;
 mod terms;
 mod tiles;
 mod unpacked;
+mod view;
 mod warm;
 mod writable;
 

@@ -117,10 +117,12 @@ struct Findings {
 
 impl Watcher {
     pub fn new(context: &Context, reader: Reader) -> Arc<Self> {
+        let tracing =
+            if reader.kernel.view.is_some() { Tracing::off() } else { Tracing::default() };
         Arc::new(Self {
             reader,
             site_variables: states::of_site_variables(context),
-            tracing: Mutex::default(),
+            tracing: Mutex::new(tracing),
             disturbances: AtomicUsize::default(),
             classes: OnceCell::new(),
             scope: OnceCell::new(),
@@ -243,6 +245,11 @@ impl Watcher {
         self.disturbances.store(0, Relaxed);
         sightings.settle();
         Ok(())
+    }
+
+    /// For a report that is of no traced path.
+    pub async fn tell_log(&self, context: &Context, report: Report) -> Verdict {
+        ask(context, &self.reader, report).await
     }
 
     /// That fails the job.

@@ -101,8 +101,12 @@ impl Scope {
                 .flat_map(|bin| packages_beside(bin)),
         );
         let listed = &context.home.config.node.per_site;
+        let mut policy = context.policy(user, context.scratch.clone(), <_>::default());
+        if let Some(exports) = &kernel.view {
+            context.show_only(exports, &mut policy);
+        }
         Self {
-            view: context.policy(user, context.scratch.clone(), <_>::default()).view(),
+            view: policy.view(),
             named: texts_of(kernel).flat_map(paths_in).collect(),
             module_folders: module_folders.filter(|folder| !is_systems(folder)).collect(),
             prefixes: prefixes_of(&program_folders),

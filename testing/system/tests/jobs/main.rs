@@ -32,6 +32,7 @@ mod software;
 mod task_arrays;
 mod traces;
 mod versions;
+mod view;
 mod watching;
 
 use std::{fs, path::PathBuf, process::Output};

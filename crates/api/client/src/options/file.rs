@@ -54,6 +54,7 @@ struct JobFile {
     env: BTreeMap<String, String>,
     long_lived: bool,
     warm: bool,
+    view: bool,
     cpus: Option<Amount>,
     gpus: Option<f64>,
     mem: Option<Amount>,
@@ -250,6 +251,7 @@ impl JobFile {
             env: self.env.into_iter().map(|(name, value)| format!("{name}={value}")).collect(),
             long_lived: self.long_lived,
             warm: self.warm,
+            view: self.view,
             needs: NeedsOptions {
                 cpus: self.cpus.map(Amount::text),
                 gpus: self.gpus,

@@ -128,8 +128,14 @@ impl ValidJob {
         if !PRIORITIES.contains(&priority) {
             return Err(Error::Invalid(format!("--priority {priority}: use -8 to 8")));
         }
-        let needs =
-            Needs { nodes: options.nodes.unwrap_or(NonZeroU32::MIN), ..options.needs.check()? };
+        let needs = Needs {
+            nodes: options.nodes.unwrap_or(NonZeroU32::MIN),
+            fuse: options.view,
+            ..options.needs.check()?
+        };
+        if options.view && (needs.nodes.get() > 1 || options.warm) {
+            return Err(Error::Invalid("--view does not go with --nodes or --warm".into()));
+        }
         if needs.nodes.get() > 1 && (options.long_lived || options.warm) {
             return Err(Error::Invalid(
                 "--nodes: a kernel on several nodes cannot be --long-lived or --warm".into(),
@@ -391,7 +397,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         expected: Vec::new(),
         array: None,
         collecting: None,
-        view: None,
+        view: options.view.then(Vec::new),
         checkpointing: None,
     })
 }

@@ -121,7 +121,7 @@ impl Firewall {
                 let of_spared = spared.as_ref().and_then(|spared| spared.answer(&call, &processes));
                 let own = of_spared
                     .or_else(|| removals::answer(&call, removals.as_deref()?))
-                    .or_else(|| listings.answer(&call, &processes));
+                    .or_else(|| listings.answer(&call, &processes, &broker.view));
                 let answer = own.unwrap_or_else(|| match &trace {
                     _ if processes.note(&call, &broker.view, filter.traces) => Ok(Answer::Proceeds),
                     Some(trace) if trace.lets_pass(&call, filter.guards) => Ok(Answer::Proceeds),

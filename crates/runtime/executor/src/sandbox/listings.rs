@@ -3,7 +3,7 @@
 //! Each file system has an order of its own, and on ext4 each disk. A kernel that takes the nth name of
 //! a listing, or adds up files as they are listed, would otherwise compute something else on each host.
 
-use std::{collections::BTreeMap, ffi::CString, mem::MaybeUninit, os::fd::OwnedFd};
+use std::{collections::BTreeMap, ffi::CString, fs, mem::MaybeUninit, os::fd::OwnedFd};
 
 use rustix::{
     fs::{FileType, PROC_SUPER_MAGIC, RawDir, SeekFrom, fstat, fstatfs, seek},
@@ -11,7 +11,8 @@ use rustix::{
 };
 
 use super::{
-    ProcessWatch,
+    ProcessWatch, View,
+    mounts::path_of,
     seccomp::{Answer, Call},
 };
 
@@ -49,9 +50,12 @@ impl Listings {
         &mut self,
         call: &Call,
         processes: &ProcessWatch,
+        view: &View,
     ) -> Option<Result<Answer, Errno>> {
         (call.is_native && call.number == libc::SYS_getdents64).then_some(())?;
         Some(match call.descriptor().and_then(|folder| folder.copy()) {
+            // A view's names are in order already, and the owner must never wait for its own mount.
+            Ok(folder) if is_in_view(&folder, view) => Ok(Answer::Proceeds),
             Ok(folder) => self.list(call, &folder),
             // The call fails by itself, or the trace has found the program unreadable.
             Err(Errno::BADF | Errno::PERM) => Ok(Answer::Proceeds),
@@ -123,6 +127,11 @@ impl Listings {
         self.by_start.insert(start, listing);
         start
     }
+}
+
+fn is_in_view(folder: &OwnedFd, view: &View) -> bool {
+    view.has_served_folders()
+        && fs::read_link(path_of(folder)).is_ok_and(|path| view.is_served(&path))
 }
 
 fn names_in(folder: &OwnedFd) -> Result<Vec<(CString, u64, u8)>, Errno> {

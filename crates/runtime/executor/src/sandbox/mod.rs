@@ -80,7 +80,7 @@ pub use self::{
     read_only::write_only_in,
     reaped::Descendant,
     removals::RemovalObserver,
-    served::{HeldFolder, Programs, why_none_is_served},
+    served::{FolderServer, HeldFolder, Programs, why_none_is_served},
     shield::can_shield,
     spared::Spared,
     trace::{
@@ -133,6 +133,8 @@ pub struct Policy {
     pub root: Option<PathBuf>,
     /// Folders that the owner serves, with [`Sandbox::start_served`]. None is within another.
     pub served: Vec<PathBuf>,
+    /// Serves them, read-only, if the sandbox is made with [`Sandbox::start`].
+    pub folder_server: Option<Arc<dyn FolderServer>>,
     /// Folders within those that stay as they would be without them. The owner serves a folder there.
     pub kept: Vec<PathBuf>,
     /// If other nodes serve those folders too, `flock` on one of them is refused unless its third
@@ -287,6 +289,8 @@ pub struct Sandbox {
     /// Given back only once its last process has ended.
     pub(crate) gpu_memory: Vec<tokio::sync::OwnedSemaphorePermit>,
     cgroup: Option<Cgroup>,
+    /// What the policy's `folder_server` has returned.
+    servings: Vec<Box<dyn Send + Sync>>,
 }
 
 /// A sandbox's own folder.
@@ -355,7 +359,12 @@ impl Sandbox {
     pub async fn start(policy: &Policy) -> io::Result<Self> {
         // It takes milliseconds, and a node begins one for each slot at once.
         let copy = policy.clone();
-        tokio::task::spawn_blocking(move || Self::begin(&copy)).await??.ready(policy).await
+        let begin = move || {
+            let mut sandbox = Self::begin(&copy)?;
+            sandbox.servings = served::hand_to_server(&copy, &sandbox.control)?;
+            io::Result::Ok(sandbox)
+        };
+        tokio::task::spawn_blocking(begin).await??.ready(policy).await
     }
 
     /// `serve` is given the FUSE device of each served folder, and must start to answer on them.
@@ -441,6 +450,7 @@ impl Sandbox {
             furniture: BTreeSet::new(),
             gpu_memory: Vec::new(),
             cgroup,
+            servings: Vec::new(),
         })
     }
 

@@ -29,6 +29,13 @@ use super::{Policy, mounts::path_of, protocol, readiness, root};
 
 const DEVICE: &str = "/dev/fuse";
 
+/// Answers for folders that never change while a sandbox has them.
+pub trait FolderServer: std::fmt::Debug + Send + Sync {
+    /// Starts to answer on the FUSE device of one of [`Policy::served`]. What it returns is dropped
+    /// with the sandbox, and must then end all requests that wait.
+    fn serve(&self, folder: &Path, device: OwnedFd) -> io::Result<Box<dyn Send + Sync>>;
+}
+
 /// Tells which of a sandbox's programs a thread descends from. Ids are those in the sandbox.
 pub struct Programs(OwnedFd);
 
@@ -165,8 +172,13 @@ pub(super) fn mount_all(policy: &Policy, devices: Vec<File>, control: &UnixStrea
     }
     for (path, device) in policy.served.iter().zip(devices) {
         let (number, user, group) = (device.as_raw_fd(), geteuid().as_raw(), getegid().as_raw());
-        let options = format!("fd={number},rootmode=40000,user_id={user},group_id={group}");
-        let flags = MountFlags::NOSUID | MountFlags::NODEV;
+        let mut options = format!("fd={number},rootmode=40000,user_id={user},group_id={group}");
+        let mut flags = MountFlags::NOSUID | MountFlags::NODEV;
+        if policy.folder_server.is_some() {
+            // Linux then judges modes itself, and does not ask for a file's time of access after a read.
+            options += ",default_permissions";
+            flags |= MountFlags::RDONLY;
+        }
         mount::mount("gridspan", path, "fuse", flags, &*CString::new(options)?)
             .with_context(|| format!("cannot mount FUSE at {path:?}"))?;
         descriptors.push(device.into());
@@ -189,6 +201,18 @@ pub(super) fn receive(control: &UnixStream, served: usize) -> io::Result<(Vec<Ow
     let next = || next().ok_or(io::ErrorKind::UnexpectedEof);
     let programs = Programs(next()?);
     Ok(((0..served).map(|_| next()).collect::<Result<_, _>>()?, programs))
+}
+
+/// In the owner: has the policy's server answer for each served folder. It blocks.
+pub(super) fn hand_to_server(
+    policy: &Policy,
+    control: &UnixStream,
+) -> io::Result<Vec<Box<dyn Send + Sync>>> {
+    let Some(server) = policy.folder_server.as_ref().filter(|_| !policy.served.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    let (devices, _) = receive(control, policy.served.len())?;
+    policy.served.iter().zip(devices).map(|(folder, device)| server.serve(folder, device)).collect()
 }
 
 /// The host's folders are read-only. So where it lacks the path, a copy in memory takes the place

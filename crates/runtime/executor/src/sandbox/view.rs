@@ -315,15 +315,19 @@ impl View {
 
     /// The path in a served folder that this one is, or to which the host's links lead it.
     pub(super) fn served_path(&self, path: &Path) -> Option<PathBuf> {
-        let is_served = |path: &Path| self.rule(path).1 == Access::Served;
-        if is_served(path) && path.iter().all(|part| part != "..") {
+        if self.is_served(path) && path.iter().all(|part| part != "..") {
             return Some(path.into());
         }
         let (mut found, mut links) = (PathBuf::new(), Vec::new());
         follow(path, &mut found, &mut links, &|part| self.on_host(part)?.read_link(), &|_| true)
             .ok()?;
         // Only the server knows where `..` leads after one of its own links.
-        is_served(&found).then(|| if links.is_empty() { path.into() } else { found })
+        self.is_served(&found).then(|| if links.is_empty() { path.into() } else { found })
+    }
+
+    /// For a path with no link on its way.
+    pub(super) fn is_served(&self, path: &Path) -> bool {
+        self.rule(path).1 == Access::Served
     }
 
     pub(super) fn is_above_served(&self, path: &Path) -> bool {

@@ -1,0 +1,226 @@
+//! Remembers one job's answers about the exports, so that each question goes upstream once.
+
+use std::{
+    collections::HashMap,
+    hash::Hash,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use gridspan_io::tasks::blocking;
+use gridspan_model::{
+    Digest,
+    base::{Answer, EXTENT_BLOCKS, Extent, Listing, Query, Question, Refusal, Reply},
+    folder::RawPath,
+};
+use tokio::sync::OnceCell;
+
+use crate::spool::Spool;
+
+/// Bounds a job's memory here, in names or in digests, at about 100 MB of each.
+const MOST_REMEMBERED: usize = 1_000_000;
+
+/// Whoever is nearer to the exports: a gateway, or the hosts that have them.
+pub trait Upstream: Send + Sync {
+    /// Makes one attempt, and gives [`Refusal::Unavailable`] if that has failed.
+    fn ask(&self, query: Query) -> BoxFuture<'_, Reply>;
+}
+
+/// What a node or a gateway knows of the exports, for one job. Nothing here waits for an absent site.
+pub struct Cache {
+    upstream: Box<dyn Upstream>,
+    listings: Memory<RawPath, Listing>,
+    /// By the file's path and stamp, and the extent's number.
+    extents: Memory<(RawPath, u64, u64), Extent>,
+    /// The blocks that are on their way.
+    arriving: Mutex<HashMap<Digest, Arc<OnceCell<Bytes>>>>,
+    spool: Arc<Spool>,
+}
+
+type Outcome<T> = Result<T, Refusal>;
+
+/// Answers that last, each asked for by one task at a time.
+struct Memory<K, T>(Mutex<Remembered<K, T>>);
+
+struct Remembered<K, T> {
+    answers: HashMap<K, Arc<OnceCell<Outcome<Arc<T>>>>>,
+    size: usize,
+}
+
+impl<K: Eq + Hash, T> Memory<K, T> {
+    fn new() -> Self {
+        Self(Mutex::new(Remembered { answers: HashMap::new(), size: 0 }))
+    }
+
+    /// `asking` gives the answer and its size.
+    async fn get(
+        &self,
+        key: K,
+        asking: impl Future<Output = Outcome<(T, usize)>>,
+    ) -> Outcome<Arc<T>> {
+        let cell = {
+            let all = &mut *self.0.lock().unwrap();
+            if all.size + all.answers.len() > MOST_REMEMBERED {
+                all.answers.clear();
+                all.size = 0;
+            }
+            all.answers.entry(key).or_default().clone()
+        };
+        let ask = || async {
+            match asking.await {
+                Err(passing @ Refusal::Unavailable(_)) => Err(passing),
+                Err(lasting) => Ok(Err(lasting)),
+                Ok((answer, size)) => {
+                    self.0.lock().unwrap().size += size;
+                    Ok(Ok(Arc::new(answer)))
+                }
+            }
+        };
+        cell.get_or_try_init(ask).await?.clone()
+    }
+}
+
+impl Cache {
+    /// Blocks go to a file with no name in `folder`.
+    pub fn new(upstream: impl Upstream + 'static, folder: PathBuf) -> Arc<Self> {
+        Arc::new(Self {
+            upstream: Box::new(upstream),
+            listings: Memory::new(),
+            extents: Memory::new(),
+            arriving: Mutex::default(),
+            spool: Arc::new(Spool::new(folder)),
+        })
+    }
+
+    /// For a cache that is further from the exports.
+    pub async fn answer(self: Arc<Self>, query: Query) -> Reply {
+        let path = &query.path;
+        match query.what {
+            Question::List => Ok(Answer::Listing(Listing::clone(&*self.listing(path).await?))),
+            Question::Extent { stamp, extent: number, wants_bytes } => {
+                let extent = self.extent(path, stamp, number).await?;
+                let bytes = match extent.digests[..] {
+                    [only] if wants_bytes && number == 0 => self.spooled(only).await,
+                    _ => None,
+                };
+                Ok(Answer::Extent(Extent::clone(&extent), bytes))
+            }
+            Question::Block { stamp, block } => {
+                let extent = self.extent(path, stamp, block / EXTENT_BLOCKS).await?;
+                self.block(path, stamp, &extent, block).await.map(Answer::Block)
+            }
+            Question::Check { .. } | Question::CheckEmpty => self.upstream.ask(query).await,
+        }
+    }
+
+    /// Why one of the folders that have been listed may no longer be read, if the origin says so.
+    pub async fn withdrawal(&self) -> Option<String> {
+        let listed = {
+            let all = self.listings.0.lock().unwrap();
+            let open = all.answers.iter().filter(|(_, cell)| matches!(cell.get(), Some(Ok(_))));
+            Vec::from_iter(open.map(|(folder, _)| folder.clone()))
+        };
+        const AT_ONCE: usize = 32;
+        for folders in listed.chunks(AT_ONCE) {
+            let check = |folder: &RawPath| {
+                self.upstream.ask(Query { path: folder.clone(), what: Question::CheckEmpty })
+            };
+            for reply in futures::future::join_all(folders.iter().map(check)).await {
+                if let Err(Refusal::Denied(why)) = reply {
+                    return Some(why);
+                }
+            }
+        }
+        None
+    }
+
+    pub(crate) async fn listing(&self, folder: &Path) -> Outcome<Arc<Listing>> {
+        let asking = async {
+            let query = Query { path: RawPath::new(folder), what: Question::List };
+            let Answer::Listing(mut listing) = self.upstream.ask(query).await? else {
+                return Err(Refusal::Changed);
+            };
+            listing.retain(|(name, _)| name.file_name() == Some(name.as_os_str()));
+            let size = listing.len();
+            Ok((listing, size))
+        };
+        self.listings.get(RawPath::new(folder), asking).await
+    }
+
+    /// A file of one block comes with its digest, which saves a round trip.
+    pub(crate) async fn extent(
+        &self,
+        file: &Path,
+        stamp: u64,
+        number: u64,
+    ) -> Outcome<Arc<Extent>> {
+        let asking = async {
+            let what = Question::Extent { stamp, extent: number, wants_bytes: true };
+            let reply = self.upstream.ask(Query { path: RawPath::new(file), what }).await?;
+            let Answer::Extent(extent, bytes) = reply else { return Err(Refusal::Changed) };
+            if let Some((&digest, bytes)) = extent.digests.first().zip(bytes) {
+                let spool = self.spool.clone();
+                blocking(move || spool.put(digest, &bytes)).await;
+            }
+            let size = extent.digests.len();
+            Ok((extent, size))
+        };
+        self.extents.get((RawPath::new(file), stamp, number), asking).await
+    }
+
+    /// The bytes whose digest `extent` has for this block of the file. If the block before has been
+    /// read, as many further ones of the extent are fetched as lie behind this one in the file.
+    pub(crate) async fn block(
+        self: &Arc<Self>,
+        file: &Path,
+        stamp: u64,
+        extent: &Extent,
+        block: u64,
+    ) -> Outcome<Bytes> {
+        let place = (block % EXTENT_BLOCKS) as usize;
+        let digest = *extent.digests.get(place).ok_or(Refusal::Changed)?;
+        if extent.digests[..place].last().is_some_and(|&before| self.may_have(before)) {
+            let further = (block + 1..=block.saturating_mul(2)).zip(&extent.digests[place + 1..]);
+            for (block, &digest) in further.filter(|(_, digest)| !self.may_have(**digest)) {
+                let (cache, file) = (self.clone(), file.to_owned());
+                tokio::spawn(async move { cache.fetch(&file, stamp, block, digest).await });
+            }
+        }
+        self.fetch(file, stamp, block, digest).await
+    }
+
+    fn may_have(&self, digest: Digest) -> bool {
+        self.spool.may_have(digest) || self.arriving.lock().unwrap().contains_key(&digest)
+    }
+
+    async fn spooled(&self, digest: Digest) -> Option<Bytes> {
+        let spool = self.spool.may_have(digest).then(|| self.spool.clone())?;
+        blocking(move || spool.get(digest)).await
+    }
+
+    async fn fetch(&self, file: &Path, stamp: u64, block: u64, digest: Digest) -> Outcome<Bytes> {
+        let obtain = || async {
+            if let Some(bytes) = self.spooled(digest).await {
+                return Ok(bytes);
+            }
+            let query = Query { path: RawPath::new(file), what: Question::Block { stamp, block } };
+            let Answer::Block(bytes) = self.upstream.ask(query).await? else {
+                return Err(Refusal::Changed);
+            };
+            let spool = self.spool.clone();
+            let keep = move || {
+                // A write through a mapping may leave the file's stamp as it was.
+                (blake3::hash(&bytes) == digest.0).then_some(()).ok_or(Refusal::Changed)?;
+                spool.put(digest, &bytes);
+                Ok(bytes)
+            };
+            blocking(keep).await
+        };
+        let arrival = self.arriving.lock().unwrap().entry(digest).or_default().clone();
+        let outcome = arrival.get_or_try_init(obtain).await.cloned();
+        self.arriving.lock().unwrap().remove(&digest);
+        outcome
+    }
+}

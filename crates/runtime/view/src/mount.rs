@@ -1,0 +1,262 @@
+//! Turns Linux's FUSE requests into questions to a [`View`].
+//!
+//! Nothing in a view ever changes, so Linux may keep each answer for good, and need not tell of opens.
+//! A listing gives Linux no attributes, or a kernel could learn of a file that has not been pinned.
+
+use std::{
+    collections::HashMap,
+    ffi::OsStr,
+    fmt, io,
+    os::{fd::OwnedFd, unix::ffi::OsStrExt},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use fuser::*;
+use futures::FutureExt;
+use gridspan_executor::sandbox::FolderServer;
+use gridspan_model::{
+    base::{BLOCK_BYTES, Listing},
+    folder::{Kind, Original},
+};
+use rustix::process::{getegid, geteuid};
+use tokio::{runtime, sync::OnceCell};
+use tokio_util::sync::CancellationToken;
+
+use crate::view::{Failure, View};
+
+const FOR_GOOD: Duration = Duration::from_secs(1 << 30);
+
+/// An export itself is in no listing.
+const TOP: Original = Original {
+    kind: Kind::Directory,
+    mode: 0o755,
+    bytes: 0,
+    modified: 0,
+    stamp: 0,
+    is_linked: false,
+};
+
+/// Mounts one view in any number of sandboxes.
+pub struct Mounts {
+    view: Arc<View>,
+    runtime: runtime::Handle,
+}
+
+/// One export in one sandbox.
+struct Mount {
+    view: Arc<View>,
+    runtime: runtime::Handle,
+    /// Ends the requests that wait. Linux cannot kill a process until its request is answered.
+    ended: CancellationToken,
+    inodes: Arc<Mutex<HashMap<INodeNo, Arc<Inode>>>>,
+}
+
+struct Inode {
+    path: PathBuf,
+    entry: Original,
+    /// Linux reads a long listing in many parts.
+    names: OnceCell<Arc<Listing>>,
+}
+
+impl Mounts {
+    /// Requests that must wait do so on the caller's runtime.
+    pub fn new(view: Arc<View>) -> Arc<Self> {
+        Arc::new(Self { view, runtime: runtime::Handle::current() })
+    }
+}
+
+impl fmt::Debug for Mounts {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a view")
+    }
+}
+
+impl FolderServer for Mounts {
+    fn serve(&self, folder: &Path, device: OwnedFd) -> io::Result<Box<dyn Send + Sync>> {
+        let ended = CancellationToken::new();
+        let top = Inode { path: folder.into(), entry: TOP, names: OnceCell::new() };
+        let mount = Mount {
+            view: self.view.clone(),
+            runtime: self.runtime.clone(),
+            ended: ended.clone(),
+            inodes: Arc::new(Mutex::new([(INodeNo::ROOT, Arc::new(top))].into())),
+        };
+        let session = Session::from_fd(mount, device, SessionACL::Owner, Config::default())?;
+        std::thread::Builder::new().name("view".into()).spawn(move || session.run())?;
+        Ok(Box::new(ended.drop_guard()))
+    }
+}
+
+impl Mount {
+    /// Linux asks only about what it has looked up, and nothing is forgotten here.
+    fn inode(&self, number: INodeNo) -> Arc<Inode> {
+        self.inodes.lock().unwrap()[&number].clone()
+    }
+
+    /// Starts on this thread, so that a request which need not wait costs no switch to another.
+    fn run(&self, request: impl Future<Output = ()> + Send + 'static) {
+        let _entered = self.runtime.enter();
+        let mut request = Box::pin(self.ended.clone().run_until_cancelled_owned(request));
+        if (&mut request).now_or_never().is_none() {
+            tokio::spawn(request);
+        }
+    }
+}
+
+impl Filesystem for Mount {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let silent_opens = InitFlags::FUSE_NO_OPEN_SUPPORT | InitFlags::FUSE_NO_OPENDIR_SUPPORT;
+        if !config.capabilities().contains(silent_opens) {
+            return Err(io::Error::other("a view needs Linux 5.1 or later"));
+        }
+        let _ = config
+            .add_capabilities(InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_CACHE_SYMLINKS);
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let view = self.view.clone();
+        let inodes = self.inodes.clone();
+        let parent = self.inode(parent);
+        let name = name.to_owned();
+        self.run(async move {
+            let found = match view.entry(&parent.path, &name).await {
+                Err(failure) => return reply.error(failure.into()),
+                // An entry with no number tells Linux to remember that the name is absent.
+                Ok(None) => attributes(INodeNo(0), &TOP),
+                Ok(Some(entry)) => {
+                    let path = parent.path.join(name);
+                    let number = number_of(&path);
+                    let new = || Arc::new(Inode { path, entry, names: OnceCell::new() });
+                    attributes(
+                        number,
+                        &inodes.lock().unwrap().entry(number).or_insert_with(new).entry,
+                    )
+                }
+            };
+            reply.entry(&FOR_GOOD, &found, Generation(0))
+        })
+    }
+
+    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        reply.attr(&FOR_GOOD, &attributes(number, &self.inode(number).entry))
+    }
+
+    fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
+        match &self.inode(number).entry.kind {
+            Kind::Link(target) => reply.data(target.as_os_str().as_bytes()),
+            _ => reply.error(Errno::EINVAL),
+        }
+    }
+
+    /// After this answer Linux opens every file by itself, and keeps its pages.
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.error(Errno::ENOSYS)
+    }
+
+    /// The same for folders and their names.
+    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.error(Errno::ENOSYS)
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        size: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let view = self.view.clone();
+        let file = self.inode(number);
+        self.run(async move {
+            let range = offset..offset.saturating_add(size.into());
+            match view.read(&file.path, &file.entry, range).await {
+                Ok(bytes) => reply.data(&bytes),
+                Err(failure) => reply.error(failure.into()),
+            }
+        })
+    }
+
+    fn readdir(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        mut reply: ReplyDirectory,
+    ) {
+        let view = self.view.clone();
+        let folder = self.inode(number);
+        self.run(async move {
+            let listing = match folder.names.get_or_try_init(|| view.names(&folder.path)).await {
+                Ok(listing) => listing,
+                Err(failure) => return reply.error(failure.into()),
+            };
+            let dots = [".", ".."].map(|name| (Path::new(name), &Kind::Directory));
+            let names =
+                dots.into_iter().chain(listing.iter().map(|(name, entry)| (&**name, &entry.kind)));
+            for (place, (name, kind)) in names.enumerate().skip(offset as usize) {
+                let number = if place == 0 { number } else { number_of(&folder.path.join(name)) };
+                let is_full = reply.add(number, place as u64 + 1, file_type(kind), name);
+                if is_full {
+                    break;
+                }
+            }
+            reply.ok()
+        })
+    }
+}
+
+impl From<Failure> for Errno {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Denied => Self::EACCES,
+            Failure::Broken => Self::EIO,
+        }
+    }
+}
+
+/// The same on every node, whatever has been looked up before.
+fn number_of(path: &Path) -> INodeNo {
+    let hash = blake3::hash(path.as_os_str().as_bytes());
+    INodeNo((u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) >> 1).max(INodeNo::ROOT.0 + 1))
+}
+
+fn file_type(kind: &Kind) -> FileType {
+    match kind {
+        Kind::File => FileType::RegularFile,
+        Kind::Directory => FileType::Directory,
+        Kind::Link(_) => FileType::Symlink,
+    }
+}
+
+fn attributes(number: INodeNo, entry: &Original) -> FileAttr {
+    let age = Duration::from_nanos(entry.modified.unsigned_abs());
+    let date = if entry.modified < 0 { UNIX_EPOCH - age } else { UNIX_EPOCH + age };
+    let size = if entry.kind == Kind::Directory { 0 } else { entry.bytes };
+    FileAttr {
+        ino: number,
+        size,
+        blocks: size.div_ceil(512),
+        atime: date,
+        mtime: date,
+        ctime: date,
+        crtime: date,
+        kind: file_type(&entry.kind),
+        // Everything seems to be the node's own, so nothing may be setuid.
+        perm: entry.mode as u16 & 0o777,
+        // For a folder this tells `find` that it must look for the folders within.
+        nlink: 1,
+        uid: geteuid().as_raw(),
+        gid: getegid().as_raw(),
+        rdev: 0,
+        blksize: BLOCK_BYTES as u32,
+        flags: 0,
+    }
+}

@@ -1,0 +1,190 @@
+//! What one job's kernels on one node are told about the exports. Each answer is pinned before it is given.
+
+use std::{
+    collections::hash_map::{Entry, HashMap},
+    ffi::OsStr,
+    ops::Range,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use gridspan_model::{
+    Digest,
+    base::{BLOCK_BYTES, EXTENT_BLOCKS, Listing, Refusal, block_range},
+    codec,
+    folder::{Kind, Original, RawPath},
+};
+use gridspan_protocol::pins::{self, Aspect, MOST_PINS, Pin, Pins};
+
+use crate::Cache;
+
+/// The pauses between attempts while the origin or the site's leader is out of reach.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// One job's view on one node, which all its sandboxes there share.
+pub struct View {
+    cache: Arc<Cache>,
+    served: Mutex<Served>,
+}
+
+#[derive(Default)]
+struct Served {
+    pins: HashMap<Pin, Digest>,
+    /// Those of them that the log may lack.
+    unsaved: Pins,
+    fault: Option<String>,
+    denial: Option<String>,
+}
+
+/// Why a kernel's call fails.
+#[derive(Clone, Copy, Debug)]
+pub enum Failure {
+    /// The export's rules or its disk refuse it. That is pinned like any other answer.
+    Denied,
+    /// The view has a [fault](View::fault).
+    Broken,
+}
+
+impl View {
+    /// `cache` is the node's.
+    pub fn new(cache: Arc<Cache>) -> Arc<Self> {
+        Arc::new(Self { cache, served: Mutex::default() })
+    }
+
+    /// The pins that the log must have before an output that exists by now may count.
+    pub fn unsaved_pins(&self) -> Pins {
+        self.served.lock().unwrap().unsaved.clone()
+    }
+
+    /// The log has admitted these.
+    pub fn note_saved(&self, pins: &Pins) {
+        let unsaved = &mut self.served.lock().unwrap().unsaved;
+        pins.keys().for_each(|pin| _ = unsaved.remove(pin));
+    }
+
+    /// Why the job must fail: a kernel could not be given what is pinned, and may have gone on without.
+    pub fn fault(&self) -> Option<String> {
+        self.served.lock().unwrap().fault.clone()
+    }
+
+    /// The reason for the latest refusal, of which a kernel hears only "Permission denied".
+    pub fn denial(&self) -> Option<String> {
+        self.served.lock().unwrap().denial.clone()
+    }
+
+    /// `None` if the folder has nothing of that name.
+    pub(crate) async fn entry(
+        &self,
+        folder: &Path,
+        name: &OsStr,
+    ) -> Result<Option<Original>, Failure> {
+        let wanted = RawPath::new(name);
+        let found = until_answered(|| self.cache.listing(folder)).await.map(|listing| {
+            let place = listing.binary_search_by(|(name, _)| name.cmp(&wanted));
+            place.ok().map(|place| listing[place].1.clone())
+        });
+        // A folder's date and stamp move with every file that is made in it, whether it is used or not.
+        let essence = |found: &Option<Original>| match found {
+            Some(Original { kind: Kind::Directory, mode, .. }) => codec::encode(&("folder", mode)),
+            other => codec::encode(&("entry", other)),
+        };
+        self.pin(&folder.join(name), Aspect::Entry, found, essence)
+    }
+
+    /// Only the names and kinds are pinned, so a kernel must be told nothing else from it.
+    pub(crate) async fn names(&self, folder: &Path) -> Result<Arc<Listing>, Failure> {
+        let listing = until_answered(|| self.cache.listing(folder)).await;
+        let essence = |listing: &Arc<Listing>| {
+            codec::encode(&Vec::from_iter(listing.iter().map(|(name, entry)| (name, &entry.kind))))
+        };
+        self.pin(folder, Aspect::Names, listing, essence)
+    }
+
+    /// Short at the end of the file, which is one that [`Self::entry`] has given.
+    pub(crate) async fn read(
+        &self,
+        path: &Path,
+        file: &Original,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>, Failure> {
+        let end = range.end.min(file.bytes);
+        let mut position = range.start;
+        let mut bytes = Vec::new();
+        while position < end {
+            let block = position / BLOCK_BYTES;
+            let number = block / EXTENT_BLOCKS;
+            let extent = until_answered(|| self.cache.extent(path, file.stamp, number)).await;
+            let extent = self.pin(path, Aspect::Extent(number), extent, |extent| {
+                codec::encode(&extent.digests)
+            })?;
+            let whole = block_range(block, file.bytes);
+            let fetched =
+                until_answered(|| self.cache.block(path, file.stamp, &extent, block)).await;
+            let part =
+                (position - whole.start) as usize..(end.min(whole.end) - whole.start) as usize;
+            match fetched.as_ref().map(|block| block.get(part)) {
+                Ok(Some(part)) => bytes.extend_from_slice(part),
+                Err(Refusal::Denied(why)) => {
+                    return Err(self.served.lock().unwrap().fail(why.clone()));
+                }
+                _ => return Err(self.served.lock().unwrap().fail(pins::has_changed(path))),
+            }
+            position = whole.end;
+        }
+        Ok(bytes)
+    }
+
+    /// Passes the outcome on, unless this node has served another for the same pin.
+    fn pin<T>(
+        &self,
+        path: &Path,
+        aspect: Aspect,
+        outcome: Result<T, Refusal>,
+        essence: impl FnOnce(&T) -> Vec<u8>,
+    ) -> Result<T, Failure> {
+        let digest =
+            Digest(blake3::hash(&outcome.as_ref().map(essence).unwrap_or_default()).into());
+        let served = &mut *self.served.lock().unwrap();
+        match &outcome {
+            Ok(_) => {}
+            Err(Refusal::Denied(why)) => served.denial = Some(why.clone()),
+            Err(_) => return Err(served.fail(pins::has_changed(path))),
+        }
+        let has_room = served.pins.len() < MOST_PINS;
+        match served.pins.entry(Pin { path: RawPath::new(path), aspect }) {
+            Entry::Occupied(known) if *known.get() == digest => {}
+            Entry::Occupied(_) => return Err(served.fail(pins::has_changed(path))),
+            Entry::Vacant(_) if !has_room => return Err(served.fail(pins::too_many(path))),
+            Entry::Vacant(place) => {
+                served.unsaved.insert(place.key().clone(), digest);
+                place.insert(digest);
+            }
+        }
+        outcome.map_err(|_| Failure::Denied)
+    }
+}
+
+impl Served {
+    fn fail(&mut self, why: String) -> Failure {
+        self.fault.get_or_insert(why);
+        Failure::Broken
+    }
+}
+
+/// A kernel waits for a site that is away. It could take an error for an answer.
+async fn until_answered<T, F>(ask: impl Fn() -> F) -> Result<T, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    let mut pause = FIRST_PAUSE;
+    loop {
+        match ask().await {
+            Err(Refusal::Unavailable(_)) => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
+    }
+}
