@@ -83,6 +83,9 @@ impl Client {
                 Kernel { arguments, environment, ..Kernel::installed("env") }
             }
         };
+        if let Some(doubt) = self.doubt_about_pins(earlier, &reads, purpose).await? {
+            return Ok(doubt);
+        }
         if reads.sites.values().all(|table| table.is_empty()) {
             return Ok(compare_reads(&reads, programs, &PresentEverywhere::new()));
         }
@@ -95,6 +98,32 @@ impl Client {
             return Ok(Comparison::Changed(format!("{used} on this machine")));
         }
         Ok(comparison)
+    }
+
+    /// `None` if the job's view would serve all that it has served, or if it has none.
+    async fn doubt_about_pins(
+        &self,
+        earlier: &JobStatus,
+        reads: &Reads,
+        purpose: Purpose,
+    ) -> Result<Option<Comparison>, Error> {
+        let work = earlier.spec.work.divisible().filter(|_| !reads.pins.is_empty());
+        let Some((work, exports)) = work.and_then(|work| Some(work).zip(work.kernel.view.clone()))
+        else {
+            return Ok(None);
+        };
+        let request = ApiRequest::ConfirmPins(exports, work.needs.clone(), reads.pins.clone());
+        let changed: Option<RawPath> = match self.gateways.call_in_bulk(&request).await {
+            Err(error) if error.is_transient() => {
+                return Ok(Some(Comparison::Unknown(error.to_string())));
+            }
+            answer => answer?,
+        };
+        // A pin covers a file's stamp, so nobody can put one back. The work is done again.
+        Ok(changed.map(|path| match purpose {
+            Purpose::Attach => Comparison::Changed(path.display().to_string()),
+            Purpose::Reuse => Comparison::Unknown(format!("{} has changed", path.display())),
+        }))
     }
 
     /// What this kernel would find on each site's nodes now.

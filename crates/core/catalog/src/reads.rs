@@ -70,6 +70,8 @@ impl Catalog {
         // No later job can take over its work.
         if is_whole && kept.keys.is_none() && !is_kept {
             kept.reads.listings.clear();
+        }
+        if kept.reads.is_partial && is_whole && !is_kept {
             kept.reads.pins.clear();
         }
         if let Some(work) = spec.work.divisible() {

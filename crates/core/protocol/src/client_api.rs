@@ -93,6 +93,9 @@ pub enum ApiRequest {
     /// What the user's kernel would find on each site's nodes now. Answered in bulk with
     /// [`PresentEverywhere`](crate::reads::PresentEverywhere).
     Present(gridspan_model::job::Kernel, Vec<crate::reads::Use>),
+    /// Whether a job with these needs would be served the same now. Answered in bulk with the path of
+    /// a pin that no longer holds, if there is one.
+    ConfirmPins(gridspan_model::job::ViewedExports, gridspan_model::Needs, crate::pins::Pins),
     /// As `Inspect`, for what these jobs have made.
     /// A stage's headers are read again only for the sake of its chunks' midpoints.
     ListHeld { earlier: Vec<Earlier>, split: Split, hashes_chunks: bool, needs_midpoints: bool },

@@ -13,13 +13,16 @@ use gridspan_model::{
     JobId, Priority, Route, User,
     base::{Query, Refusal, Reply},
     export::Access,
-    folder::SharedFolder,
+    folder::{RawPath, SharedFolder},
+    job::ViewedExports,
 };
-use gridspan_protocol::{call::Call, gang::BaseReader, reads::Report};
+use gridspan_protocol::{
+    call::Call, client_api::ApiError, gang::BaseReader, pins::Pins, reads::Report,
+};
 use gridspan_transport::{Stream, rpc, wire};
 use gridspan_view::{Cache, Upstream};
 
-use super::{Context, base, job::GatewayJob, peers::gateway_of, programs};
+use super::{Context, base, peers::gateway_of, programs};
 
 /// Of one node or site: enough to fill 1 Gb/s at 250 ms.
 const QUERIES_AT_ONCE: usize = 128;
@@ -44,20 +47,28 @@ struct Origin {
 
 impl Upstream for Origin {
     fn ask(&self, query: Query) -> BoxFuture<'_, Reply> {
-        let context = self.context.clone();
-        let reader = self.reader.clone();
-        let opening = async move {
-            let gateway =
-                gateway_of(&context, reader.folder.site).ok_or(io::ErrorKind::NotFound)?;
-            let route = reader.access.route(Route::Any);
-            let mut stream = context.fabric.open(gateway, Priority::Urgent, route)?;
-            wire::write(&mut stream, &Call::ViewAtOrigin(reader)).await.map(|()| stream)
-        };
-        async move {
-            let reply = self.stream.caller(opening).call(query).await;
-            reply.unwrap_or_else(|| Err(Refusal::Unavailable("the origin is out of reach".into())))
-        }
-        .boxed()
+        let caller = self.stream.caller(open(&self.context, self.reader.clone()));
+        async move { OneStream(caller).ask(query).await }.boxed()
+    }
+}
+
+/// The same, for as long as one stream lasts.
+struct OneStream(rpc::Caller<Query, Reply>);
+
+impl Upstream for OneStream {
+    fn ask(&self, query: Query) -> BoxFuture<'_, Reply> {
+        let away = || Err(Refusal::Unavailable("the job's site is out of reach".into()));
+        self.0.call(query).map(move |reply| reply.unwrap_or_else(away)).boxed()
+    }
+}
+
+fn open(context: &Context, reader: BaseReader) -> impl Future<Output = io::Result<Stream>> + use<> {
+    let gateway = gateway_of(context, reader.folder.site);
+    let fabric = context.fabric.clone();
+    async move {
+        let gateway = gateway.ok_or(io::ErrorKind::NotFound)?;
+        let mut stream = fabric.open(gateway, Priority::Urgent, reader.access.route(Route::Any))?;
+        wire::write(&mut stream, &Call::ViewAtOrigin(reader)).await.map(|()| stream)
     }
 }
 
@@ -73,7 +84,9 @@ impl Upstream for Hosts {
 /// Answers [`Call::View`]. If this gateway does not have the job, the node asks again.
 pub async fn serve_node(context: &Arc<Context>, job: JobId, stream: Stream) -> io::Result<()> {
     let job = context.job(job).ok_or(io::ErrorKind::NotFound)?;
-    let reader = reader_of(&job).ok_or(io::ErrorKind::InvalidInput)?;
+    let exports = job.work.kernel.view.clone().ok_or(io::ErrorKind::InvalidInput)?;
+    // A node names only the job, so it can read only what that job's user and sites may.
+    let reader = reader_of(job.id, Access::of_job(job.owner.user(), &job.work), exports);
     let cache = job.view.get_or_init(|| site_cache(context, reader)).clone();
     drop(job);
     serve(cache, stream).await
@@ -92,19 +105,32 @@ async fn serve(cache: Arc<Cache>, stream: Stream) -> io::Result<()> {
     rpc::serve(stream, QUERIES_AT_ONCE, |query| cache.clone().answer(query)).await
 }
 
-/// A node names only the job, so it can read only what that job's user and sites may.
-fn reader_of(job: &GatewayJob) -> Option<BaseReader> {
+/// Answers [`ApiRequest::ConfirmPins`](gridspan_protocol::client_api::ApiRequest::ConfirmPins).
+pub async fn confirm(
+    context: &Context,
+    access: Access,
+    exports: ViewedExports,
+    pins: Pins,
+) -> Result<Option<RawPath>, ApiError> {
+    // Under a number that no job has, nothing is answered from an earlier listing.
+    let reader = reader_of(JobId(rand::random()), access, exports);
+    let (caller, carry) = rpc::connect(open(context, reader));
+    tokio::spawn(carry);
+    let cache = Cache::new(OneStream(caller), context.data.clone());
+    gridspan_view::first_broken(&cache, &pins).await.map_err(ApiError::Unavailable)
+}
+
+fn reader_of(job: JobId, access: Access, exports: ViewedExports) -> BaseReader {
     let folder = SharedFolder {
-        exports: job.work.kernel.view.clone()?,
-        site: job.owner.site,
+        exports: exports.folders,
+        site: exports.site,
         inode: 0,
         software: Vec::new(),
         shares: Vec::new(),
         home: None,
         copied_without: None,
     };
-    let access = Access::of_job(job.owner.user(), &job.work);
-    Some(BaseReader { job: job.id, access, directory: NO_DIRECTORY.into(), mark: None, folder })
+    BaseReader { job, access, directory: NO_DIRECTORY.into(), mark: None, folder }
 }
 
 fn site_cache(context: &Arc<Context>, reader: BaseReader) -> Arc<Cache> {

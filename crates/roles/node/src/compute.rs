@@ -279,7 +279,8 @@ async fn ready(
             );
             return Err(ChunkFault::Kernel(why));
         }
-        let named = job.reads.untraced(context).await;
+        let mut named = job.reads.untraced(context).await;
+        named.is_complete = job.work.kernel.view.is_some() && context.shows_nothing_unpinned();
         *task.sightings.lock().unwrap() = named;
     }
     Ok((files, runner))

@@ -12,6 +12,7 @@ use gridspan_gang::Redial;
 use gridspan_model::{
     JobId,
     base::{Query, Refusal, Reply},
+    job::ViewedExports,
 };
 use gridspan_protocol::{
     call::Call,
@@ -110,7 +111,7 @@ impl JobView {
 impl Context {
     /// Puts the submitter's site's `exports` in a sandbox, and takes this site's folders out. Nothing
     /// would compare those with other sites' copies. It blocks.
-    pub fn show_only(&self, exports: &[PathBuf], policy: &mut Policy) {
+    pub fn show_only(&self, exports: &ViewedExports, policy: &mut Policy) {
         let config = &self.home.config;
         let is_in = |path: &Path, folders: &[PathBuf]| {
             let real = path.canonicalize().unwrap_or_else(|_| path.into());
@@ -132,15 +133,22 @@ impl Context {
         policy
             .hidden
             .extend(listed.into_iter().filter(|folder| is_in(folder, &config.node.writable)));
-        policy.served = exports.into();
+        policy.served.clone_from(&exports.folders);
+    }
+
+    /// Whether a kernel with a view can read nothing else here but its job's files and the host's
+    /// software. Only then do its pins stand for all that its work depends on.
+    pub fn shows_nothing_unpinned(&self) -> bool {
+        let config = &self.home.config.node;
+        config.writable.is_empty() && config.network.is_empty()
     }
 
     /// Fails if a view of these `exports` would cover a folder that kernels need here. It blocks.
-    pub fn require_room_for(&self, exports: &[PathBuf]) -> Result<(), ChunkFault> {
+    pub fn require_room_for(&self, exports: &ViewedExports) -> Result<(), ChunkFault> {
         let needed = self.jobs_folders().into_iter().chain(self.home.config.node.writable.clone());
         let needed = needed.chain(TEMPORARY_FOLDERS.map(PathBuf::from));
         for folder in needed.flat_map(fs::canonicalize) {
-            if let Some(export) = exports.iter().find(|export| folder.starts_with(export)) {
+            if let Some(export) = exports.folders.iter().find(|export| folder.starts_with(export)) {
                 return Err(ChunkFault::Kernel(format!(
                     "your site's export {} would cover {}, which kernels need on this node. Leave \
                      --view out, or choose other --sites",

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     hash::Hash,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -21,6 +22,9 @@ use crate::spool::Spool;
 
 /// Bounds a job's memory here, in names or in digests, at about 100 MB of each.
 const MOST_REMEMBERED: usize = 1_000_000;
+
+/// 24 MiB, which fills 1 Gb/s at 200 ms, and leaves room for other questions on a stream.
+const MOST_BLOCKS_AHEAD: u64 = 96;
 
 /// Whoever is nearer to the exports: a gateway, or the hosts that have them.
 pub trait Upstream: Send + Sync {
@@ -170,8 +174,7 @@ impl Cache {
         self.extents.get((RawPath::new(file), stamp, number), asking).await
     }
 
-    /// The bytes whose digest `extent` has for this block of the file. If the block before has been
-    /// read, as many further ones of the extent are fetched as lie behind this one in the file.
+    /// The bytes whose digest `extent` has for this block of the file.
     pub(crate) async fn block(
         self: &Arc<Self>,
         file: &Path,
@@ -181,14 +184,34 @@ impl Cache {
     ) -> Outcome<Bytes> {
         let place = (block % EXTENT_BLOCKS) as usize;
         let digest = *extent.digests.get(place).ok_or(Refusal::Changed)?;
-        if extent.digests[..place].last().is_some_and(|&before| self.may_have(before)) {
-            let further = (block + 1..=block.saturating_mul(2)).zip(&extent.digests[place + 1..]);
-            for (block, &digest) in further.filter(|(_, digest)| !self.may_have(**digest)) {
-                let (cache, file) = (self.clone(), file.to_owned());
+        let before = &extent.digests[..place];
+        let run = before.iter().rev().take_while(|&&earlier| self.may_have(earlier)).count();
+        // One that has read all of its extent so far has probably read the earlier ones too.
+        let run = if run == place && run > 0 { block } else { run as u64 };
+        if run > 0 {
+            let further = block + 1..block + 1 + run.min(MOST_BLOCKS_AHEAD);
+            tokio::spawn(self.clone().read_ahead(file.into(), stamp, further));
+        }
+        self.fetch(file, stamp, block, digest).await
+    }
+
+    /// Stops at the file's end. A failure here is met again by whoever really reads that far.
+    async fn read_ahead(
+        self: Arc<Self>,
+        file: PathBuf,
+        stamp: u64,
+        blocks: Range<u64>,
+    ) -> Option<()> {
+        for block in blocks {
+            let extent = self.extent(&file, stamp, block / EXTENT_BLOCKS).await.ok()?;
+            let digest = *extent.digests.get((block % EXTENT_BLOCKS) as usize)?;
+            if !self.may_have(digest) {
+                let cache = self.clone();
+                let file = file.clone();
                 tokio::spawn(async move { cache.fetch(&file, stamp, block, digest).await });
             }
         }
-        self.fetch(file, stamp, block, digest).await
+        Some(())
     }
 
     fn may_have(&self, digest: Digest) -> bool {

@@ -10,12 +10,14 @@
 //! asking. So a kernel's second use of a file costs what it would on a local disk.
 
 mod cache;
+mod facts;
 mod mount;
 mod spool;
 mod view;
 
 pub use self::{
     cache::{Cache, Upstream},
+    facts::first_broken,
     mount::Mounts,
     view::View,
 };

@@ -119,15 +119,13 @@ impl Filesystem for Mount {
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let view = self.view.clone();
         let inodes = self.inodes.clone();
-        let parent = self.inode(parent);
-        let name = name.to_owned();
+        let path = self.inode(parent).path.join(name);
         self.run(async move {
-            let found = match view.entry(&parent.path, &name).await {
+            let found = match view.entry(&path).await {
                 Err(failure) => return reply.error(failure.into()),
                 // An entry with no number tells Linux to remember that the name is absent.
                 Ok(None) => attributes(INodeNo(0), &TOP),
                 Ok(Some(entry)) => {
-                    let path = parent.path.join(name);
                     let number = number_of(&path);
                     let new = || Arc::new(Inode { path, entry, names: OnceCell::new() });
                     attributes(

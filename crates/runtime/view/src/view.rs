@@ -2,7 +2,6 @@
 
 use std::{
     collections::hash_map::{Entry, HashMap},
-    ffi::OsStr,
     ops::Range,
     path::Path,
     sync::{Arc, Mutex},
@@ -12,12 +11,14 @@ use std::{
 use gridspan_model::{
     Digest,
     base::{BLOCK_BYTES, EXTENT_BLOCKS, Listing, Refusal, block_range},
-    codec,
-    folder::{Kind, Original, RawPath},
+    folder::{Original, RawPath},
 };
 use gridspan_protocol::pins::{self, Aspect, MOST_PINS, Pin, Pins};
 
-use crate::Cache;
+use crate::{
+    Cache,
+    facts::{self, Fact},
+};
 
 /// The pauses between attempts while the origin or the site's leader is out of reach.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -74,32 +75,14 @@ impl View {
         self.served.lock().unwrap().denial.clone()
     }
 
-    /// `None` if the folder has nothing of that name.
-    pub(crate) async fn entry(
-        &self,
-        folder: &Path,
-        name: &OsStr,
-    ) -> Result<Option<Original>, Failure> {
-        let wanted = RawPath::new(name);
-        let found = until_answered(|| self.cache.listing(folder)).await.map(|listing| {
-            let place = listing.binary_search_by(|(name, _)| name.cmp(&wanted));
-            place.ok().map(|place| listing[place].1.clone())
-        });
-        // A folder's date and stamp move with every file that is made in it, whether it is used or not.
-        let essence = |found: &Option<Original>| match found {
-            Some(Original { kind: Kind::Directory, mode, .. }) => codec::encode(&("folder", mode)),
-            other => codec::encode(&("entry", other)),
-        };
-        self.pin(&folder.join(name), Aspect::Entry, found, essence)
+    /// `None` if nothing has that name.
+    pub(crate) async fn entry(&self, path: &Path) -> Result<Option<Original>, Failure> {
+        self.pin(path, Aspect::Entry, until_answered(|| facts::entry(&self.cache, path)).await)
     }
 
     /// Only the names and kinds are pinned, so a kernel must be told nothing else from it.
     pub(crate) async fn names(&self, folder: &Path) -> Result<Arc<Listing>, Failure> {
-        let listing = until_answered(|| self.cache.listing(folder)).await;
-        let essence = |listing: &Arc<Listing>| {
-            codec::encode(&Vec::from_iter(listing.iter().map(|(name, entry)| (name, &entry.kind))))
-        };
-        self.pin(folder, Aspect::Names, listing, essence)
+        self.pin(folder, Aspect::Names, until_answered(|| self.cache.listing(folder)).await)
     }
 
     /// Short at the end of the file, which is one that [`Self::entry`] has given.
@@ -116,9 +99,7 @@ impl View {
             let block = position / BLOCK_BYTES;
             let number = block / EXTENT_BLOCKS;
             let extent = until_answered(|| self.cache.extent(path, file.stamp, number)).await;
-            let extent = self.pin(path, Aspect::Extent(number), extent, |extent| {
-                codec::encode(&extent.digests)
-            })?;
+            let extent = self.pin(path, Aspect::Extent(number), extent)?;
             let whole = block_range(block, file.bytes);
             let fetched =
                 until_answered(|| self.cache.block(path, file.stamp, &extent, block)).await;
@@ -137,20 +118,17 @@ impl View {
     }
 
     /// Passes the outcome on, unless this node has served another for the same pin.
-    fn pin<T>(
+    fn pin<T: Fact>(
         &self,
         path: &Path,
         aspect: Aspect,
         outcome: Result<T, Refusal>,
-        essence: impl FnOnce(&T) -> Vec<u8>,
     ) -> Result<T, Failure> {
-        let digest =
-            Digest(blake3::hash(&outcome.as_ref().map(essence).unwrap_or_default()).into());
+        let digest = facts::digest_of(&outcome);
         let served = &mut *self.served.lock().unwrap();
-        match &outcome {
-            Ok(_) => {}
-            Err(Refusal::Denied(why)) => served.denial = Some(why.clone()),
-            Err(_) => return Err(served.fail(pins::has_changed(path))),
+        let digest = digest.map_err(|_| served.fail(pins::has_changed(path)))?;
+        if let Err(Refusal::Denied(why)) = &outcome {
+            served.denial = Some(why.clone());
         }
         let has_room = served.pins.len() < MOST_PINS;
         match served.pins.entry(Pin { path: RawPath::new(path), aspect }) {

@@ -1,6 +1,6 @@
 //! Under `--view`, kernels at every site see the exports of the user's site, which is north.
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{THREE_SITES, site, wait_until};
 
 use crate::{Workstation, reads::Sites};
 
@@ -34,8 +34,8 @@ fn every_site_computes_with_files_that_only_the_users_site_has_and_sees_none_of_
     let folder = workstation.path("").display().to_string();
     let script = format!("cd {folder}; ./tool tables/* | cksum; ls tables; test ! -e optional");
     let expected = workstation.run(&script).repeat(3);
-    for site in ["north", "east"] {
-        let job = format!("--view --sites {site} --tasks 3 --reduce concat -- sh -c '{script}'");
+    for chosen in ["north", "east"] {
+        let job = format!("--view --sites {chosen} --tasks 3 --reduce concat -- sh -c '{script}'");
         workstation.expect(&job, expected.as_bytes());
     }
     let own = format!("cd {}; cat licences/key; cat statics || true", sites.path("").display());
@@ -103,4 +103,36 @@ fn a_site_with_a_view_goes_on_while_the_users_site_is_away() {
     wait_until("the kernel has read the table", || done.exists());
     workstation.lab.event(r#"{ do = "heal" }"#);
     assert_eq!(fetch("cached"), "read\n".repeat(3));
+}
+
+#[test]
+fn work_with_a_view_is_reused_exactly_while_all_that_it_was_served_is_the_same() {
+    // A site with a wrapper has no `writable` folder, from which a kernel could read unseen.
+    let sites = Sites::adjusted(THREE_SITES, |options, _| {
+        options.node_configs.entry(site("east")).or_default().wrapper = vec!["env".into()]
+    });
+    let workstation = &sites.workstation;
+    workstation.run("mkdir shots; echo 1 | tee shots/1 shots/2 table");
+    let folder = workstation.path("").display().to_string();
+    let job = format!(
+        "--view --sites east --input 'shots/*' --split file --reduce concat -o out \
+         -- sh -c 'cd {folder}; cat table; test ! -e optional || cat optional'"
+    );
+    let next = |change: &str| {
+        workstation.run(change);
+        let status = workstation.json(&format!("gridspan run --json --incremental night {job}"));
+        (status["reused"].as_u64().unwrap_or(0), workstation.run("tr -d '\\n' <out"))
+    };
+    for (change, reused, output) in [
+        ("true", 0, "11"),
+        ("touch unused", 2, "11"),
+        // No kernel of the last job has run, so the pins are those that it has taken over.
+        ("echo 2 >table", 0, "22"),
+        ("echo 3 >optional", 0, "2323"),
+    ] {
+        assert_eq!(next(change), (reused, output.into()), "{change}");
+    }
+    let named = format!("gridspan run --id monday {job}");
+    workstation.run(&format!("{named} && {named} && rm optional"));
+    workstation.fails(&named, 2, &["optional has changed"]);
 }

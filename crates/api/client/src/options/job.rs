@@ -59,6 +59,8 @@ pub struct ValidJob {
     pub order: WantedOrder,
     pub series: Option<String>,
     pub kernel: Kernel,
+    /// Its kernel is to see the exports of the site at which it is submitted.
+    pub has_view: bool,
     pub needs: Needs,
     pub output: Output,
     pub skip_failed: u64,
@@ -168,6 +170,7 @@ impl ValidJob {
             chosen,
             output,
             kernel,
+            has_view: options.view,
             acceptance: acceptance(&options, &mut files)?,
             expected_chunks: options.expect_chunks,
             indexed: None,
@@ -397,7 +400,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         expected: Vec::new(),
         array: None,
         collecting: None,
-        view: options.view.then(Vec::new),
+        view: None,
         checkpointing: None,
     })
 }

@@ -221,11 +221,11 @@ pub struct Kernel {
     pub array: Option<TaskArray>,
     #[serde(default)]
     pub collecting: Option<Collecting>,
-    /// With `--view`: the submitter's site's exports, which it sees at every site in place of that
-    /// site's own folders. It then runs untraced. This is off by default until a job's pins can be
-    /// confirmed for reuse, and kernels kept warm: see `journal/a-view-for-kernels.md`.
+    /// With `--view`: what it sees at every site, in place of that site's own folders. It then runs
+    /// untraced, and opens a file several times as fast. This is off by default until the view also
+    /// serves `readable` folders: see `journal/a-view-for-kernels.md`.
     #[serde(default)]
-    pub view: Option<Vec<PathBuf>>,
+    pub view: Option<ViewedExports>,
     #[serde(default)]
     pub checkpointing: Option<Checkpointing>,
 }
@@ -237,6 +237,14 @@ pub struct Checkpointing {
     pub signal: i32,
     /// It is sent when the node has notice, and also at these intervals.
     pub every: Option<Duration>,
+}
+
+/// The exports of the site at which a job was submitted. That need not be its owner's site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewedExports {
+    pub site: crate::Site,
+    /// None lies within another.
+    pub folders: Vec<PathBuf>,
 }
 
 /// Where a kernel's executable is.

@@ -140,8 +140,8 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
         own.folders.clone_from(&known.folders);
     }
     // Hosts come and go, and their exports with them.
-    if now.kernel.view.is_some() && earlier.kernel.view.is_some() {
-        now.kernel.view.clone_from(&earlier.kernel.view);
+    if let (Some(own), Some(known)) = (&mut now.kernel.view, &earlier.kernel.view) {
+        own.folders.clone_from(&known.folders);
     }
     (*earlier != now).then(|| "its kernel, arguments or options differ".into())
 }

@@ -14,7 +14,7 @@ mod unseen;
 use std::{fmt::Display, io};
 
 use gridspan_io::transfer::{INTER_SITE_STALL, within};
-use gridspan_model::{JobId, Peer};
+use gridspan_model::{JobId, Peer, export::Access};
 use gridspan_protocol::{
     call::Call,
     client_api::{ApiError, ApiRequest, Marks},
@@ -92,6 +92,11 @@ pub async fn serve(
             let call = Call::Present(user, kernel, uses);
             let found = super::programs::ask_everywhere::<Present>(context, &call);
             heartbeat::answer_in_bulk(stream, async { Ok::<_, ApiError>(found.await) }).await
+        }
+        ApiRequest::ConfirmPins(exports, needs, pins) => {
+            let confirming =
+                super::view::confirm(context, Access::new(user.user(), &needs), exports, pins);
+            heartbeat::answer_in_bulk(stream, confirming).await
         }
         ApiRequest::Thumbnail { job, grid, .. } => {
             heartbeat::answer_in_bulk(stream, unfinished::thumbnail(context, user, job, grid)).await
