@@ -200,7 +200,8 @@ async fn fetch(
             let place = result.layout().bytes(tile);
             let received =
                 receive_into(&mut stream, writer, place.end - place.start, INTER_SITE_STALL).await;
-            received.map(|writer| writer.finish(name)).map_err(explain)
+            let writer = received.map_err(explain)?;
+            blocking(move || writer.finish(name)).await.map_err(disk_fault)
         }
     }
 }
