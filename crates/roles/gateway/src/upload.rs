@@ -1,12 +1,15 @@
 //! Streams a partial from a node to a replica. The gateway keeps none of it.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Instant};
 
 use gridspan_catalog::ways;
 use gridspan_daemon::calls;
 use gridspan_io::transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, within};
 use gridspan_model::{JobId, PartialId, Peer, Priority, User, stores::LEAST_SPREAD_BYTES};
-use gridspan_protocol::{call::Call, message::priority_of_partial};
+use gridspan_protocol::{
+    call::Call,
+    message::{LARGE_BYTES, priority_of_partial},
+};
 use gridspan_site::gateway::UploadFault;
 use gridspan_transport::{Fabric, Stream, wire};
 use tokio::io::AsyncReadExt;
@@ -95,6 +98,7 @@ async fn carry(
     context: &Context,
     Upload { job, partial, from, to, user }: Upload,
 ) -> Result<Result<(), UploadFault>, TransferError> {
+    let started = Instant::now();
     let (mut node, bytes) =
         open_partial(context, from, job, partial).await.map_err(TransferError::Source)?;
     let begin = async {
@@ -112,6 +116,10 @@ async fn carry(
         transfer::relay((&mut node, INTRA_SITE_STALL), (&mut replica, INTER_SITE_STALL)).await;
     if relayed.map_err(TransferError::Sink)? != bytes {
         return Err(TransferError::Source(io::ErrorKind::UnexpectedEof.into()));
+    }
+    if bytes >= LARGE_BYTES {
+        let took_s = started.elapsed().as_secs_f64();
+        tracing::info!(%job, %partial, %to, bytes, took_s, "sent a large partial");
     }
     if to.site != context.fabric.peer().site {
         context.accounts.count_wide_area(user, bytes);
