@@ -13,7 +13,7 @@ Each machine has a cable each way, some cores and a disk, and each of those serv
 | a cropped model | the tiles that the host lacks, in and out, and a pass over the box |
 | an output; a combine | a pass over the output; one over all parts |
 | a partial at a replica | a pass to check it |
-| tiles and results | the host's disk, and for the seal a pass over the host's share |
+| tiles and results | the host's disk, and a pass to check each tile. The figures below are from when the seal made that pass |
 | a gateway | its interface is at most what its cores carry, at 9 core-seconds a GB on the machines of the tables |
 
 The default is the brief's hardware: each node has a machine with 10 Gb/s. The tables' machines were nothing like that, so options describe them. **They were derived from the tables' counters, and not from the times that they should predict:**
@@ -45,8 +45,8 @@ The real hosts' mean load of 50% would hide this, since 28 of the 60 machines we
 
 - **`inversion`, by 17 to 42%.** Real kernels started after 6 to 21 s, and simulated ones after 1 to 3. Reading and hashing the model, starting sandboxes and the first measuring of the links are not modelled.
   In two real steps a few chunks also came 20 s late, for a cause that was never traced.
-- **Its saves of 33 to 70 s do not show.** Simulated ones take 1 to 7 s. They follow the partials that leave the sites, which were three times as many in those runs. Slower cores move the simulator that way (4.3 GB at `--core-speed 0.3`), and no further.
-  A queue that serves in turn never starves one transfer while others pass, as a crowded machine does. That this breaks up the sites' sums is a guess.
+- **Its saves of 33 to 70 s do not show.** Simulated ones take 1 to 7 s. They follow the partials that leave the sites, which were three times as many in those runs. Slower cores move the simulator that way: `--core-speed 0.3 --stolen 0.2` gives 2.85 and 3.12 floors, with 4.7 and 5.9 GB.
+  There the sums break up because the plan swings and shreds the shares, early enough for the pieces to cross in time. In the real runs luanda's links were full of partials from the last chunks on, after only eight moves, so the cause differs.
 - **`offsets`, by 12 and 40%.** Its bytes agree. On those machines plain TCP got four fifths of bergen's nominal links, and the simulated links are nominal, while this job keeps them 90% full. That fits 1.32. The 1.94 is not explained.
 - **The light `inversion`, by 12 to 22%,** which is 1.6 to 3.2 s of a step of 12. All 300 nodes of the lab share 32 cores, and a job's start costs more than is modelled.
 

@@ -60,6 +60,8 @@ pub struct World {
     pub has_node_sets: bool,
     pub has_large_results: bool,
     pub has_sliding_outputs: bool,
+    /// Outputs are so narrow, and surveys so large, that partials have homes.
+    pub has_homes: bool,
     /// Even results of a few megabytes go to the store hosts.
     pub spreads_all_results: bool,
     /// Those that are small enough ride in the log.
@@ -121,6 +123,7 @@ impl World {
             has_node_sets: false,
             has_large_results: false,
             has_sliding_outputs: false,
+            has_homes: false,
             spreads_all_results: false,
             has_small_results: false,
             planned_restarts: 0,

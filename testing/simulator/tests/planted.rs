@@ -82,6 +82,27 @@ fn a_skipped_chunk_going_unreported() {
     );
 }
 
+#[test]
+fn combining_in_arrival_order_before_a_home() {
+    let first = Verdict::WITH_HOMES.start;
+    is_caught_from(first, Bug::ArrivalOrder, Promise::ExactlyOnce, "cells are wrong");
+}
+
+#[test]
+fn a_save_within_one_site_of_tiles_from_homes() {
+    let first = Verdict::WITH_HOMES.start;
+    is_caught_from(first, Bug::SaveWithinOneSite, Promise::Saved, "done while synced only at");
+}
+
+/// The simulated seal itself stops at tiles that disagree, so no client sees the result.
+#[test]
+fn homes_whose_tiles_mix_two_attempts() {
+    Bug::TileNamedByCount.plant();
+    let has_panicked =
+        |seed| Verdict::of_seed(seed, Trace::Off).failure == Some("it panicked".into());
+    assert!(Verdict::WITH_HOMES.take(100).any(has_panicked));
+}
+
 const WITH_RANKS: u64 = Verdict::FIRST_WITH_RANKS;
 
 #[test]

@@ -125,3 +125,13 @@ fn so_do_seeds_whose_results_are_spread_over_store_hosts_that_fail() {
     assert!(campaign.failures.is_empty(), "{campaign}");
     assert!(campaign.faults.noted("a store host lost pieces of a result") > 20, "{campaign}");
 }
+
+#[test]
+fn so_do_seeds_whose_partials_have_homes() {
+    let middle = Verdict::WITH_HOMES.start.midpoint(Verdict::WITH_HOMES.end);
+    for middle in [middle, BAD_SHOTS + middle] {
+        let campaign = Campaign::run(middle - 25..middle + 25, |failure| println!("{failure}"));
+        assert!(campaign.failures.is_empty(), "{campaign}");
+        assert!(campaign.faults.noted("a partial was sent to a home") > 500, "{campaign}");
+    }
+}

@@ -578,6 +578,30 @@ fn a_sparse_result_is_drafted_before_its_last_chunk_and_outlives_a_reducer() {
     consortium.expect_sum(&job);
 }
 
+/// The outputs are under a 32nd of the result, which is under a 16th of the survey.
+#[test]
+fn narrow_partials_outlive_their_only_home() {
+    const WINDOW_CELLS: u64 = 270_000;
+    let consortium = Consortium::placed([1; 5]);
+    let lab = &consortium.lab;
+    for chunk in 0..7u64 {
+        let header = [chunk * 1000, WINDOW_CELLS].into_iter().flat_map(u64::to_le_bytes);
+        let output = Vec::from_iter(header.chain(rough_cells(WINDOW_CELLS)));
+        let shot = fs::File::create(lab.dir(site("a")).join(format!("shot{chunk}"))).unwrap();
+        shot.write_all_at(&output, 0).unwrap();
+        shot.set_len(90_000_000).unwrap();
+    }
+    let gate = lab.shared().join("gate").display().to_string();
+    let job = format!(
+        "-i 'shot*' --split file --reduce sum:f32 --cells 9500000 --windows -- sh -c \
+         'while [ $GRIDSPAN_CHUNK = 6 -a ! -e {gate} ]; do sleep .05; done; head -c {}'",
+        16 + 4 * WINDOW_CELLS
+    );
+    lab.run("a", &format!("gridspan submit --id sum --sites a {job}"));
+    consortium.kill_replica_with(&format!("partials/{}", lab.job_number("a", "sum")));
+    consortium.expect_sum(&job);
+}
+
 #[test]
 fn a_dense_result_outlives_the_replica_that_collects_it() {
     let consortium = Consortium::placed([1; 5]);

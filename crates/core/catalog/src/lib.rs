@@ -15,6 +15,7 @@ pub mod examples;
 mod expiry;
 pub mod files;
 mod globs;
+pub mod homes;
 pub mod message;
 mod numbers;
 mod readers;

@@ -93,6 +93,9 @@ impl Verdict {
     /// In these of them, half with such windows, results are spread over store hosts that fail.
     pub const WITH_STORE_HOSTS: Range<u64> = 790_000_000..810_000_000;
 
+    /// In these of them, half with such store hosts, narrow partials have homes.
+    pub const WITH_HOMES: Range<u64> = 809_000_000..811_000_000;
+
     /// From this seed on, some chunks also span two nodes, and some nodes' allocations end.
     pub const FIRST_WITH_NODE_SETS: u64 = 2_000_000_000;
 
@@ -121,7 +124,12 @@ impl Verdict {
             // Any site may be lost for good, so two must have room for a node set.
             shape.topology.sites[1].nodes = shape.topology.sites[1].nodes.max(2);
         }
+        let has_homes = Self::WITH_HOMES.contains(&(seed % repairs::FIRST_SEED));
+        if has_homes {
+            scenario::widen_for_large_surveys(&mut shape);
+        }
         let mut world = World::new(seed, shape, trace);
+        world.has_homes = has_homes;
         world.has_node_sets = has_node_sets;
         world.has_large_results = Self::WITH_LARGE_RESULTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_sliding_outputs =
@@ -129,7 +137,7 @@ impl Verdict {
         world.spreads_all_results = Self::WITH_STORE_HOSTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_small_results = Self::WITH_SMALL_RESULTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_bad_shots = seed >= repairs::FIRST_SEED;
-        if has_node_sets {
+        if has_node_sets || has_homes && seed.is_multiple_of(3) {
             scenario::limit_some_allocations(&mut world);
         }
         if has_slots {

@@ -23,6 +23,12 @@ use crate::{
 /// Enough that any regrouping changes the bits of one.
 const FRAGILE_CELLS: usize = 64;
 
+/// A job whose partials have homes: so many cells stand for a result of so many bytes, and its
+/// survey is large enough that the result is not heavy.
+const HOMED_CELLS: usize = 512;
+const HOMED_RESULT_BYTES: u64 = 64 << 20;
+const HOMED_SURVEY_BYTES: u64 = 17 * HOMED_RESULT_BYTES;
+
 pub fn shape(random: &mut impl Rng) -> Shape {
     let count = *[3, 3, 4, 4, 5].choose(random).expect("not empty");
     let mut replicas = match (random.random_bool(0.4), count) {
@@ -52,6 +58,12 @@ pub fn shape(random: &mut impl Rng) -> Shape {
         nodes_per_host: random.random_range(1..=3),
         buffer_bytes: log_uniform(1e5..1e8, random) as u64,
     }
+}
+
+/// Lets the surveys of jobs with homes cross in about the time that the others' take.
+pub fn widen_for_large_surveys(shape: &mut Shape) {
+    shape.topology = shape.topology.clone().scale(0.05);
+    shape.buffer_bytes *= 1000;
 }
 
 /// The hosts of some sites cannot isolate users.
@@ -142,6 +154,8 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
     let (name, chunks) =
         (format!("{owner}job{index}"), log_uniform(1.0..most_chunks, random) as u64);
     let chunk_bytes = log_uniform(1e3..(4e6 * seconds / chunks as f64).min(4e6), random) as u64;
+    let chunks = if world.has_homes { random.random_range(60..200) } else { chunks };
+    let chunk_bytes = if world.has_homes { HOMED_SURVEY_BYTES / chunks } else { chunk_bytes };
     let power: f64 = sites.iter().map(|site| f64::from(site.nodes) * site.speed).sum();
     let chunk_s = (random.random_range(0.05..1.0) * seconds * power / chunks as f64).min(2.0);
 
@@ -164,8 +178,12 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
             random.random_range(FRAGILE_CELLS.div_ceil(chunks as usize).max(2)..=FRAGILE_CELLS),
         );
     }
-    job.is_repeatable =
-        !world.has_sliding_outputs || world.has_bad_shots || random.random_bool(0.5);
+    if world.has_homes {
+        job = gridspan_checkers::CheckedJob::fragile(&name, chunks as usize, HOMED_CELLS);
+        slide(&mut job, random.random_range(9..12));
+    }
+    let slides = world.has_sliding_outputs || world.has_homes;
+    job.is_repeatable = !slides || world.has_bad_shots || random.random_bool(0.5);
     job.may_fail = !doomed.is_empty();
     world.history.jobs.push(job.clone());
     let mut work = describe(index, holdings, chunk_bytes, model, timeout);
@@ -176,6 +194,7 @@ fn job_within(world: &mut World, seconds: f64, most_chunks: f64) -> SimulatedJob
     // No two jobs' results have one size, so that no result is mistaken for a copy of another.
     let large_cell_bytes = world.has_large_results.then(|| {
         let result_bytes = LARGE_BYTES * if world.has_sliding_outputs { 3 } else { 1 };
+        let result_bytes = if world.has_homes { HOMED_RESULT_BYTES } else { result_bytes };
         let cell_bytes = 8 * (result_bytes.div_ceil(8 * job.cells as u64) + index as u64);
         let cells = cell_bytes / 8 * job.cells as u64;
         Arc::make_mut(&mut work).output =

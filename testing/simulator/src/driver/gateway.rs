@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use gridspan_catalog::message::Message;
+use gridspan_catalog::{homes::Homes, message::Message};
 use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
 use gridspan_protocol::{gang::GangId, message::priority_of_partial};
 use gridspan_site::gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault};
@@ -271,6 +271,9 @@ impl World {
 
     fn upload(&mut self, upload: Upload, to: Peer, bytes: u64, value: Partial) {
         let Upload { via: gateway, job, partial, stream, .. } = upload;
+        if self.has_homes && self.has_home(upload, bytes) {
+            self.count_note("a partial was sent to a home");
+        }
         let replica = self.processes[self.members[&to]].incarnation;
         let replica = self.host_for_partial(replica, job, bytes);
         let transfer = Transfer {
@@ -298,6 +301,15 @@ impl World {
                 })
             });
         });
+    }
+
+    fn has_home(&mut self, Upload { gateway, job, .. }: Upload, bytes: u64) -> bool {
+        self.is_alive(gateway)
+            && self
+                .gateway(gateway)
+                .jobs
+                .get(&job)
+                .is_some_and(|open| Homes::of(&open.job.work).takes(bytes))
     }
 
     fn uploaded(&mut self, upload: Upload, outcome: Result<(), UploadFault>) {

@@ -1,9 +1,8 @@
 //! A replica's part in a running job: it collects partials and makes the result.
 //!
-//! A site sends a partial to one replica. If partials overlap little, the reducers copy from each other
-//! whatever they lack, and each makes the result for itself. Wide partials add up to many times the
-//! result, so they stay where they are, and the replicas share the work. Either way a large result is
-//! made tile by tile, while the job runs.
+//! A site sends a partial to one replica, where it stays. A large result is made tile by tile while the
+//! job runs, each tile by one replica, and the reducers copy the tiles. Only if partials are small, or
+//! are kept for a series, do the reducers copy them all and each make the result for itself.
 
 mod interface;
 mod nan;
@@ -13,15 +12,19 @@ mod pulls;
 mod tests;
 mod tiles;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use gridspan_catalog::{
     View,
+    homes::Homes,
     message::Message,
     tuning::{ABSENCE, ANSWER_TIME},
 };
 use gridspan_model::{
-    ChunkSet, JobId, Network, Peer, Role, Time, Tree,
+    Chunk, ChunkSet, JobId, Network, Peer, Role, Time, Tree,
     job::{Blob, Growth},
     tiles::ResultTiles,
 };
@@ -86,6 +89,13 @@ impl Inventory {
     /// A number that changes for as long as its save advances.
     pub fn progress(&self) -> u64 {
         self.chunks.count().wrapping_add(self.holding.tile_steps)
+    }
+
+    /// The chunks of those of its partials that have no other home.
+    pub fn chunks_at_home(&self, tree: Tree, homes: Homes) -> impl Iterator<Item = Range<Chunk>> {
+        let at_home =
+            self.holding.described.iter().filter(move |partial| homes.takes(partial.bytes));
+        at_home.map(move |partial| tree.span(partial.id))
     }
 
     fn new(tree: Tree, mut holding: Holding) -> Self {

@@ -8,6 +8,7 @@ use std::{
 
 use gridspan_catalog::{
     View,
+    homes::Homes,
     tuning::{ABSENCE, SLICE},
 };
 use gridspan_model::{
@@ -104,6 +105,8 @@ pub struct ScheduledJob {
     pub(super) first_nan: Option<Chunk>,
     pub(super) inputs: Option<InputDigest>,
     pub(super) all_kept_since: Option<Time>,
+    /// The chunks whose two copies are on a node and at their partial's home.
+    at_home: ChunkSet,
     /// How far the replicas have got together, and when that last changed.
     copies: (u64, Time),
     pub(super) ending_at: Option<Time>,
@@ -174,6 +177,7 @@ impl ScheduledJob {
             first_nan: None,
             inputs: None,
             all_kept_since: None,
+            at_home: ChunkSet::default(),
             copies: (0, now),
             ending_at: None,
         }
@@ -326,6 +330,7 @@ impl ScheduledJob {
     pub fn note_saved(&mut self, now: Time, inventories: &[(Peer, &Inventory)]) {
         let (anywhere, at_two_sites) = reducers::coverage(inventories);
         self.ledger.note_replicas(&anywhere, &at_two_sites);
+        self.at_home = self.chunks_at_home(inventories);
         self.ledger.saved().ranges().for_each(|range| self.preempted.forget(range));
         self.plan_is_stale |=
             self.inherited.gives_up(now, &anywhere) && self.ledger.stop_awaiting();
@@ -341,6 +346,26 @@ impl ScheduledJob {
         }
         self.all_kept_since =
             (self.unkept_count() == 0).then(|| self.all_kept_since.unwrap_or(now));
+    }
+
+    /// The chunks that a site's nodes hold, and a replica at another site too as their home.
+    fn chunks_at_home(&self, inventories: &[(Peer, &Inventory)]) -> ChunkSet {
+        let homes = Homes::of(&self.work);
+        let mut at_home = ChunkSet::default();
+        for (replica, inventory) in inventories {
+            let there = ChunkSet::from_iter(inventory.chunks_at_home(self.tree, homes));
+            let others =
+                self.present().filter(|(site, _)| *site != replica.site && !there.is_empty());
+            for (_, share) in others {
+                at_home.extend(share.report.started.shared_with(&there).ranges());
+            }
+        }
+        at_home
+    }
+
+    /// The chunks that would survive the loss of any one site.
+    pub(super) fn safe_chunks(&self) -> ChunkSet {
+        self.ledger.saved().with(&self.at_home)
     }
 
     /// A save that is slow but advancing is not stuck: more reducers would only load its links.

@@ -259,7 +259,7 @@ impl ScheduledJob {
             reused: self.reused(),
             chunks: self.tree.chunks(),
             computed: computed.count(),
-            saved: self.ledger.saved().count(),
+            saved: self.safe_chunks().count(),
             elapsed_s,
             forecast_s: forecast_s.map(|forecast_s| forecast_s.max(elapsed_s)),
             bottleneck: timed.then(|| self.plan.bottleneck.to_string()),
@@ -294,7 +294,7 @@ impl ScheduledJob {
             unsaved: share
                 .computed
                 .shared_with(&share.report.started)
-                .without(&self.ledger.saved())
+                .without(&self.safe_chunks())
                 .count(),
             planned,
             set_aside: self.failures.set_aside.get(&site).cloned(),

@@ -9,8 +9,9 @@ use std::{
     time::Duration,
 };
 
-use gridspan_catalog::tuning::{
-    DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, LONG_WAIT, MAX_FAILURES, RETRY_DELAY,
+use gridspan_catalog::{
+    homes::Homes,
+    tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, LONG_WAIT, MAX_FAILURES, RETRY_DELAY},
 };
 use gridspan_model::{
     Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree, job::Growth, planted::Bug,
@@ -21,11 +22,18 @@ use super::{
     UploadFault,
     context::Context,
     slices::{Budget, Walk},
-    uploading::{OutputSize, UploadPolicy, upload_targets},
+    uploading::{Destination, OutputSize, UploadPolicy, upload_targets},
 };
 
 /// A mirror's node is sought among the holders of so many partials.
 const MIRROR_CANDIDATES: usize = 32;
+
+/// Nodes keep partials that have a home until they hold this much each, on average.
+const KEPT_BYTES_A_NODE: u128 = 1 << 30;
+
+/// A site that is out of work for less than this is only early, and second copies would delay the
+/// job's last partials.
+const LONG_IDLE: Duration = Duration::from_secs(60);
 
 /// The partials of one job that a site's nodes hold.
 pub struct Partials {
@@ -36,6 +44,7 @@ pub struct Partials {
     result_bytes: Option<u64>,
     output_size: OutputSize,
     growth: Growth,
+    homes: Homes,
     /// By first chunk.
     held: BTreeMap<Chunk, Held>,
     /// The size of all the entries.
@@ -50,6 +59,10 @@ pub struct Partials {
     pub removed: Vec<Range<Chunk>>,
     /// Entries to look at again, by first chunk.
     changed: Vec<Chunk>,
+    /// Since when the site has expected no more chunks.
+    has_all_since: Option<Time>,
+    /// That lasts long, as when it is being drained.
+    is_out_of_work: bool,
     /// The chunks that the scheduler has seen on a replica. However long their copies take, a
     /// second upload would only compete with them.
     pub delivered: ChunkSet,
@@ -63,6 +76,8 @@ struct Held {
     uploads: u32,
     /// Those of them that a reducer took. Only these lengthen the wait before the next.
     deliveries: u32,
+    /// The last of those went to this site's own replica.
+    is_only_here: bool,
     /// How many combines it has come too late for.
     late_combines: usize,
     /// Since when its node has been too late for every upload, by the node table's clock.
@@ -111,6 +126,7 @@ impl Partials {
             result_bytes,
             output_size: OutputSize::default(),
             growth,
+            homes: Homes::default(),
             held,
             bytes: 0,
             covered,
@@ -118,8 +134,20 @@ impl Partials {
             leaving,
             removed: Vec::new(),
             changed,
+            has_all_since: None,
+            is_out_of_work: false,
             delivered: ChunkSet::default(),
         }
+    }
+
+    pub fn with_homes(self, homes: Homes) -> Self {
+        Self { homes, ..self }
+    }
+
+    /// The delivered chunks of a job that has homes. They may never be on a second replica, so other
+    /// attempts at them do not wait for that to be stopped.
+    pub fn at_home(&self) -> ChunkSet {
+        if self.homes.are_used() { self.delivered.clone() } else { ChunkSet::default() }
     }
 
     pub fn handover_time(&self) -> Duration {
@@ -156,6 +184,7 @@ impl Partials {
                 since,
                 uploads: 0,
                 deliveries: 0,
+                is_only_here: false,
                 late_combines: 0,
                 late_since: None,
                 state: State::Idle,
@@ -293,6 +322,7 @@ impl Partials {
         let wait = match outcome {
             Ok(()) => {
                 held.deliveries += 1;
+                held.is_only_here = to.site == cx.site.me.site;
                 if Bug::FailedUploadsLengthenWait.is_planted() {
                     held.deliveries = held.uploads;
                 }
@@ -317,31 +347,60 @@ impl Partials {
         let rate = Some(cx.site.network.outbound(cx.site.me.site)).filter(|it| it.mbit() > 0.0);
         let sending = rate.map_or(Duration::ZERO, |rate| rate.time_for(bytes));
         self.handover_time = LEAST_HANDOVER.saturating_add(sending.saturating_mul(HANDOVER_MARGIN));
-        let reducers =
-            upload_targets(cx.site, is_tiled(self.output_size.bytes(), self.result_bytes));
-        for (&at, held) in self.held.range_mut(slice) {
+        let first_idle = self.changed.len();
+        for (&at, held) in self.held.range(slice) {
+            let is_target = |to| upload_targets(cx.site, self.destination(held)).contains(&to);
             let idle = match held.state {
                 State::Idle => true,
                 State::Combining { .. } => false,
-                State::Uploading { to, .. } => !reducers.contains(&to),
-                State::Sent { .. } if self.delivered.covers(&self.tree.span(held.id)) => false,
-                State::Sent { to, until } => !reducers.contains(&to) || cx.site.now >= until,
+                State::Uploading { to, .. } => !is_target(to),
+                State::Sent { until, .. } if self.delivered.covers(&self.tree.span(held.id)) => {
+                    self.needs_second_copy(cx, held) && (held.uploads == 1 || cx.site.now >= until)
+                }
+                State::Sent { to, until } => !is_target(to) || cx.site.now >= until,
             };
             if idle {
-                held.state = State::Idle;
                 self.changed.push(at);
             }
         }
+        for &at in &self.changed[first_idle..] {
+            self.held.entry(at).and_modify(|held| held.state = State::Idle);
+        }
+    }
+
+    fn destination(&self, held: &Held) -> Destination {
+        if self.homes.takes(held.bytes) {
+            Destination::Home
+        } else if is_tiled(self.output_size.bytes(), self.result_bytes) {
+            Destination::Nearest
+        } else {
+            Destination::Reducer
+        }
+    }
+
+    /// No replica copies a partial that has a home. So the site sends it to a second one if its node
+    /// should not keep it, or if its home is at this site after all.
+    fn needs_second_copy(&self, cx: &Context, held: &Held) -> bool {
+        let will_leave =
+            || cx.node_table.get(held.node).is_some_and(|node| node.leaves_at.is_some());
+        let is_crowded = self.bytes > u128::from(cx.node_table.count()) * KEPT_BYTES_A_NODE;
+        self.homes.takes(held.bytes)
+            && (held.is_only_here || is_crowded || self.is_out_of_work || will_leave())
     }
 
     /// Uploads what is due or can grow no further, and combines the rest as far as siblings allow.
     pub fn advance(&mut self, cx: &mut Context, coming: &ChunkSet, policy: &UploadPolicy) {
+        let has_all =
+            self.homes.are_used() && coming.ranges().all(|range| self.covered.covers(&range));
+        self.has_all_since = self.has_all_since.or(Some(cx.site.now)).filter(|_| has_all);
+        let idle_time = |since| policy.finish_in.saturating_add(cx.site.now - since);
+        self.is_out_of_work = self.has_all_since.is_some_and(|since| idle_time(since) > LONG_IDLE);
         for at in std::mem::take(&mut self.changed) {
             let Some(held) = self.held.get(&at).filter(|h| h.state == State::Idle) else {
                 continue;
             };
             let (id, span) = (held.id, self.tree.span(held.id));
-            if self.delivered.covers(&span) {
+            if self.delivered.covers(&span) && !self.needs_second_copy(cx, held) {
                 continue;
             }
             let is_leaving = held.nodes().all(|node| self.is_leaving(cx, node));
@@ -441,8 +500,7 @@ impl Partials {
 
     /// Each new attempt tries the next reducer.
     fn upload(&mut self, cx: &mut Context, at: Chunk) {
-        let reducers =
-            upload_targets(cx.site, is_tiled(self.output_size.bytes(), self.result_bytes));
+        let reducers = upload_targets(cx.site, self.destination(&self.held[&at]));
         let held = self.held.get_mut(&at).expect("only held partials are uploaded");
         let Some(node) = cx.node_table.get(held.node).filter(|_| !reducers.is_empty()) else {
             return;

@@ -92,10 +92,20 @@ impl UploadPolicy<'_> {
     }
 }
 
-/// The reducers in reach, in the scheduler's order and with the reserve last. The others copy from
-/// whichever one is sent a partial. A tiled job's partials stay where they are sent, so any
-/// replica at this site comes first, or else a near one.
-pub fn upload_targets(site: &SiteContext, is_tiled: bool) -> Vec<Peer> {
+/// Which replica should get a partial first.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Destination {
+    /// The one that can pass it on soonest, since all the others copy it.
+    Reducer,
+    /// It stays where it is sent, so any replica at this site, or else a near one.
+    Nearest,
+    /// A reducer at another site. This site's replica comes next, for a second copy that is free.
+    Home,
+}
+
+/// The reducers in reach, in the order in which to try them. That is the scheduler's order, with
+/// the reserve last, but for what the `destination` puts first.
+pub fn upload_targets(site: &SiteContext, destination: Destination) -> Vec<Peer> {
     let mut reducers = site.reducers.needed.clone();
     reducers.extend(site.reducers.reserve);
     let is_here = |replica: &&Peer| replica.site == site.me.site;
@@ -105,9 +115,12 @@ pub fn upload_targets(site: &SiteContext, is_tiled: bool) -> Vec<Peer> {
         .find(is_here)
         .or(site.reducers.able.first())
         .copied();
-    if let Some(own) = own.filter(|_| is_tiled) {
-        reducers.retain(|&reducer| reducer != own);
-        reducers.insert(0, own);
+    let mut elsewhere = reducers.iter().filter(|reducer| !is_here(reducer));
+    let home = elsewhere.find(|reducer| site.network.reachable.contains(reducer)).copied();
+    let own = own.filter(|_| destination != Destination::Reducer);
+    for first in own.into_iter().chain(home.filter(|_| destination == Destination::Home)) {
+        reducers.retain(|&reducer| reducer != first);
+        reducers.insert(0, first);
     }
     reducers.retain(|reducer| site.network.reachable.contains(reducer));
     reducers

@@ -6,16 +6,19 @@
 
 use std::collections::BTreeSet;
 
-use gridspan_catalog::tuning::{
-    FIRST_BACKOFF, RETRY_DELAY, REVIEW_PAUSE_EACH, TILING_PAUSE_EACH, WORTH_SLICING_AGAIN,
+use gridspan_catalog::{
+    homes::{Homes, is_heavy},
+    tuning::{
+        FIRST_BACKOFF, RETRY_DELAY, REVIEW_PAUSE_EACH, TILING_PAUSE_EACH, WORTH_SLICING_AGAIN,
+    },
 };
 use gridspan_model::{
     ChunkSet, PartialId, Site, Time,
     job::{Divisible, Growth},
-    tiles::{Ingredient, ResultTiles, Tile},
+    tiles::{BLOCK_BYTES, Ingredient, ResultTiles, Tile},
 };
 use gridspan_protocol::message::{
-    HeldPartial, HeldTiles, LARGE_BYTES, is_dense, is_tiled, priority_of_partial,
+    HeldPartial, HeldTiles, LARGE_BYTES, is_dense, priority_of_partial,
 };
 
 use super::PartialSet;
@@ -27,13 +30,6 @@ use crate::reducer::{
 /// So many tiles' names take as much of a message as one partial does.
 const TILES_PER_PARTIAL: usize = 4;
 
-/// A result is heavy if it is larger than this part of its survey.
-const PARTS_OF_SURVEY: u64 = 16;
-
-/// Its partials count as so many times as wide. Still narrower ones add up to little more than the
-/// result, and copying them whole also gives them their second copies.
-const HEAVY_WIDTH: u64 = 4;
-
 /// A partial set's tiles, if it has any.
 #[derive(Default)]
 pub struct Tiling {
@@ -42,8 +38,9 @@ pub struct Tiling {
     /// Some replicas share the work, so this one describes its partials.
     pub is_tiled: bool,
     has_stopped_sharing: bool,
-    /// The result is so much of the job's traffic that smaller overlaps matter too.
+    /// The result is so much of the job's traffic that second copies would delay its chunks.
     is_heavy: bool,
+    homes: Homes,
     /// The sites that hold the survey.
     sources: Vec<Site>,
     /// How many of this replica's hosts keep the tiles.
@@ -139,22 +136,18 @@ impl PartialSet {
     pub fn for_work(mut self, work: &Divisible) -> Self {
         let sites = BTreeSet::from_iter(work.sources().iter().map(|source| source.site));
         self.tiling.sources = Vec::from_iter(sites);
-        self.tiling.is_heavy =
-            self.tiling.layout.as_ref().is_some_and(|layout| {
-                layout.result_bytes() > work.survey.bytes() / PARTS_OF_SURVEY
-            });
+        self.tiling.is_heavy = is_heavy(work);
+        self.tiling.homes = Homes::of(work);
         self
     }
 
-    /// Sharing costs round trips at the end, and second copies come later. The partials of a series
-    /// are for later jobs, so all reducers keep them unless they are dense.
+    /// A small partial costs less to copy whole than to fetch in slices. The partials of a series are
+    /// for later jobs, so all reducers keep them unless they are dense.
     fn is_worth_sharing(&self, partial_bytes: u64) -> bool {
         if self.growth != Growth::UNLIMITED {
             return is_dense(partial_bytes, self.result_bytes);
         }
-        let weight =
-            if self.tiling.is_heavy && partial_bytes >= LARGE_BYTES { HEAVY_WIDTH } else { 1 };
-        is_tiled(partial_bytes.saturating_mul(weight), self.result_bytes)
+        partial_bytes > BLOCK_BYTES && self.result_bytes >= Some(LARGE_BYTES)
     }
 
     pub fn note_news(&mut self) {
@@ -276,10 +269,16 @@ impl PartialSet {
                 let is_dense = self.result_bytes.is_some_and(|bytes| context.is_dense(bytes));
                 // Second copies of a heavy result would cost every night more than a lost site costs one.
                 if !(self.tiling.is_heavy && tiles.has_busy_source(context.network)) {
+                    // Nodes keep the second copies of these.
+                    let at_home = context
+                        .inventories
+                        .iter()
+                        .flat_map(|(_, other)| other.chunks_at_home(self.tree, self.tiling.homes))
+                        .collect();
                     effects.extend(self.pulls.back_up(
                         context,
                         is_dense,
-                        accounted,
+                        accounted.with(&at_home),
                         self.tiling.hosts,
                     ));
                 }

@@ -180,11 +180,7 @@ impl Tiles {
             return whole(&recipe, skipped);
         }
         let mut stale = self.stale_tiles(&recipe);
-        stale.retain(|tile| {
-            let earlier = self.missing_when_made.get(tile);
-            !recipe.tiles[*tile].may_change
-                && earlier.is_none_or(|&earlier| self.missing * FEWER_MISSING <= earlier)
-        });
+        stale.retain(|&tile| self.is_due(&recipe, tile));
         stale.into_iter().for_each(|tile| self.make(&recipe, tile));
         if recipe.is_complete { Standing::Saving } else { Standing::Collecting }
     }
@@ -265,6 +261,13 @@ impl Tiles {
         (0..self.layout.count()).filter(is_stale).collect()
     }
 
+    /// Whether a stale tile should be written now.
+    fn is_due(&self, recipe: &Recipe, tile: Tile) -> bool {
+        let earlier = self.missing_when_made.get(&tile);
+        !recipe.tiles[tile].may_change
+            && earlier.is_none_or(|&earlier| self.missing * FEWER_MISSING <= earlier)
+    }
+
     /// Whether chunks are still to come, and the links out of some site of the survey are busy.
     pub fn has_busy_source(&self, network: &Network) -> bool {
         !self.is_saving() && self.sources.iter().any(|&site| is_sending_much(network, site))
@@ -288,18 +291,19 @@ impl Tiles {
         );
         let is_needed = reducers.needed.contains(&self.me);
         let is_dense = context.is_dense(self.layout.result_bytes());
+        let result_bytes = self.layout.result_bytes();
         let mut others_tiles = Vec::new();
         let mut copies = Vec::new();
         for tile in self.stale_tiles(recipe) {
             let wanted = &recipe.tiles[tile];
             let having = makers.iter().filter(|(_, held)| held.names[tile] == Some(wanted.name));
             let having = Vec::from_iter(having.map(|&(peer, _)| peer));
-            let is_owner =
-                having.is_empty() && owners::owner(tile, recipe, able, is_dense) == Some(self.me);
+            let is_owner = having.is_empty()
+                && owners::owner(tile, recipe, able, is_dense, result_bytes) == Some(self.me);
             let has_all = recipe.parts_of(tile).all(|part| self.has(part, tile));
             if is_owner && !has_all {
                 self.want_slices(network, recipe, tile);
-            } else if wanted.may_change {
+            } else if wanted.may_change || having.is_empty() && !self.is_due(recipe, tile) {
                 continue;
             } else if is_owner {
                 self.make(recipe, tile);

@@ -4,7 +4,7 @@
 //! two owners or none, which costs only bytes or time.
 
 use gridspan_model::{Network, Peer, tiles::Tile};
-use gridspan_protocol::message::HeldTiles;
+use gridspan_protocol::message::{HeldTiles, is_tiled};
 
 use super::{recipe::Recipe, transfers::width};
 
@@ -14,19 +14,24 @@ const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 /// Two replicas could wait for each other only if their views of a link differed by its square.
 const PLAINLY_WIDER: f64 = 1.5;
 
-/// The one of the `makers` to which sites have sent all of the tile's parts. Tiles whose parts lie apart
-/// are dealt in proportion to the makers' links, so that a late partial leaves by all of them at once.
-/// A dense result would all go to whoever had the first partial, so it is dealt from the start.
+/// The one of the `makers` to which sites have sent all of the tile's parts, or most of them if all
+/// are narrow. Other tiles are dealt in proportion to the makers' links, so that a late wide partial
+/// leaves by all of them at once. A dense result would all go to whoever had the first partial, so it
+/// is dealt from the start.
 pub fn owner(
     tile: Tile,
     recipe: &Recipe,
     makers: &[(Peer, &HeldTiles)],
     is_dense: bool,
+    result_bytes: u64,
 ) -> Option<Peer> {
+    let parts = recipe.parts_of(tile);
+    let sent_to = |maker| parts.clone().filter(|part| part.origin == Some(maker)).count();
+    let most_sent = makers.iter().map(|&(maker, _)| (sent_to(maker), maker)).max();
+    let are_narrow = parts.clone().all(|part| !is_tiled(part.partial.bytes, Some(result_bytes)));
     if (recipe.is_complete || !is_dense)
-        && let Some(home) = recipe.parts_of(tile).next().and_then(|part| part.origin)
-        && recipe.parts_of(tile).all(|part| part.origin == Some(home))
-        && makers.iter().any(|&(maker, _)| maker == home)
+        && let Some((count @ 1.., home)) = most_sent
+        && (are_narrow || count == parts.count())
     {
         return Some(home);
     }

@@ -79,12 +79,12 @@ impl Recipe {
 
     /// Chunks mostly write near their neighbours. So those of a gap are expected where nothing is
     /// written yet, and within an output's width of where the parts beside the gap end. No output is
-    /// wider than the narrowest part.
+    /// wider than the narrowest part, but one that lies otherwise on the grid may touch a tile more.
     fn guess_changes(&mut self, gaps: impl Iterator<Item = u64>) {
         let written = self.parts.iter().map(|part| (part.partial.id, part.partial.tiles.runs()));
         let written = Vec::from_iter(written.filter(|(_, runs)| !runs.is_empty()));
         let widths = written.iter().filter_map(|(_, runs)| runs.iter().map(Range::len).max());
-        let width = widths.min().unwrap_or(0);
+        let width = widths.min().map_or(0, |width| width + 1);
         for gap in gaps {
             let (before, after) =
                 written.split_at(written.partition_point(|(id, _)| id.first_chunk() < gap));

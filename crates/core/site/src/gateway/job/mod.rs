@@ -23,7 +23,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use attempts::Attempts;
 pub use attempts::{Loss, Place, State};
-use gridspan_catalog::tuning::SLICE;
+use gridspan_catalog::{homes::Homes, tuning::SLICE};
 use gridspan_model::{
     Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
     job::{Divisible, Growth, JobSpec},
@@ -194,7 +194,8 @@ impl SiteJob {
                 work.tree(),
                 work.output.sections().map(|it| it.bytes()),
                 Growth::of(work),
-            ),
+            )
+            .with_homes(Homes::of(work)),
             status: StatusLog::new(now),
         }
     }
@@ -238,7 +239,7 @@ impl SiteJob {
             self.recall_within(cx, 0..live.last().map_or(0, |chunk| chunk + 1));
         }
         self.recall_broken_node_sets(cx);
-        for range in self.saved.clone().ranges() {
+        for range in self.partials.at_home().with(&self.saved).ranges() {
             self.recall_within(cx, range.clone());
             if self.attempts.settle(range.clone()) {
                 self.health.note_success_elsewhere();

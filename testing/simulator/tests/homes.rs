@@ -1,0 +1,58 @@
+//! A night whose partials have homes: what the replicas write, and what each loss costs.
+
+use std::path::Path;
+
+use gridspan_model::workload::Event;
+use gridspan_simulator::{Night, Trace, load_workload};
+use rayon::prelude::*;
+
+/// Its outputs take 2 MB, since smaller ones have no homes. Its floor is 133 s.
+fn night(events: &[&str]) -> Night {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/night.toml");
+    let mut workload = load_workload(&file).unwrap().shrink(10.0).thin(50);
+    let events = events.iter().map(|text| Event::parse(text, &workload.topology).unwrap());
+    workload.events = events.collect();
+    Night::simulate(&workload, 0, Trace::Off, false).unwrap()
+}
+
+fn repeated(night: &Night) -> u64 {
+    night.sites.iter().map(|site| site.repeated).sum()
+}
+
+#[test]
+fn a_partial_is_written_once_and_its_work_still_leaves_its_site() {
+    const RESULT_BYTES: u64 = 200_000_000;
+    let night = night(&[]);
+    assert_eq!(night.copies.count, 0, "{night}");
+    assert!(night.partial_bytes_written < night.uploads.bytes * 5 / 4, "{night}");
+    assert!(night.result_bytes_written < 4 * RESULT_BYTES, "{night}");
+    assert!(night.sites.iter().all(|site| site.most_unsaved_s < night.floor_s / 5.0), "{night}");
+    let midway = &night.job_record.samples[night.job_record.samples.len() / 2];
+    assert!(midway.saved > midway.computed / 2, "users are told that the work is unsaved");
+}
+
+#[test]
+fn a_lost_home_is_made_good_from_the_nodes_and_nothing_is_computed_again() {
+    let calm = night(&[]);
+    let sites = ["bergen", "oslo", "aberdeen", "delft", "halifax"];
+    let lose = |site| {
+        night(&[&format!("{{ at_s = 110, do = 'kill', what = 'replica', site = '{site}' }}")])
+    };
+    let nights: Vec<Night> = sites.into_par_iter().map(lose).collect();
+    assert!(nights.iter().any(|night| night.uploads.bytes > calm.uploads.bytes * 5 / 4));
+    for night in nights {
+        assert!(repeated(&night) <= repeated(&calm) + 5, "{night}");
+        assert!(night.makespan_s < 1.03 * calm.makespan_s, "{night}");
+    }
+}
+
+#[test]
+fn nodes_that_leave_with_notice_first_send_their_partials_to_a_second_replica() {
+    let reclaim =
+        "{ at_s = 80, notice_s = 15, do = 'reclaim', site = 'oslo', fraction = 1, for_s = 16 }";
+    let kill = |site| format!("{{ at_s = 100, do = 'kill', what = 'replica', site = '{site}' }}");
+    ["bergen", "aberdeen", "delft"].into_par_iter().for_each(|site| {
+        let night = night(&[reclaim, &kill(site)]);
+        assert!(repeated(&night) < night.sites[1].chunks / 10, "{night}");
+    });
+}
