@@ -264,3 +264,13 @@ fn nodes_that_are_often_taken_lose_little_finished_work() {
     let repeated: u64 = night.sites.iter().map(|site| site.repeated).sum();
     assert!(repeated < night.sites[1].chunks / 10, "{night}");
 }
+
+#[test]
+fn once_costs_are_known_nodes_with_one_slot_add_up_most_large_outputs_themselves() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/inversion.toml");
+    let workload = Workload { runs: 2, ..load_workload(&file).unwrap() }.thin(10);
+    let steps = Night::simulate_runs(&workload, 0, Trace::Off, false).unwrap();
+    let [first, second] = &steps[..] else { panic!("there are two runs") };
+    assert!(second.bytes_between_nodes < first.bytes_between_nodes * 2 / 3, "{first}\n{second}");
+    assert!(second.ratio() < first.ratio() + 0.05, "{first}\n{second}");
+}

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use gridspan_model::Rate;
 pub use gridspan_planner::tuning::*;
 
 // Judging times.
@@ -61,6 +62,23 @@ pub const LOADING_INERTIA: u32 = 16;
 /// That much work may be kept for one node, and chunks whose costs differ by less are not
 /// reordered.
 pub const LAST_ROUNDS: u32 = 8;
+
+/// Where outputs are at least this large, a node is given neighbouring chunks for several rounds.
+/// Smaller ones cost less to send than to ask for.
+pub const LEAST_OUTPUT_FOR_RUNS: u64 = 256 << 10;
+
+/// Such a run lasts for at most this part of the time that the site's share will take…
+pub const RUN_PART: f64 = 0.7;
+
+/// …and for this many rounds. Longer runs would spare few more bytes.
+pub const MOST_RUN_ROUNDS: f64 = 8.0;
+
+/// Runs are no longer than it takes to bring what a slot sends to other nodes down to this, which costs
+/// 0.3% of a core. Work can be saved only once its run has ended.
+pub const HARMLESS_PARTIAL_RATE: Rate = Rate { bytes_per_second: 350e3 };
+
+/// A free slot waits for this part of a chunk's time for the next chunk of its run, and then takes another.
+pub const RUN_PATIENCE: f64 = 0.05;
 
 // Saving partials.
 

@@ -4,6 +4,7 @@
 //! from asking its nodes, which keep a session with the standby too.
 
 mod context;
+mod deadlines;
 mod hosts;
 mod interface;
 mod job;

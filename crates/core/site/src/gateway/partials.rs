@@ -154,6 +154,12 @@ impl Partials {
         self.handover_time
     }
 
+    /// The size of one chunk's output, if sums are made of those. Until one is known, the most that it can be.
+    pub fn summand_bytes(&self) -> Option<u64> {
+        let mean = self.output_size.bytes();
+        self.result_bytes.map(|result_bytes| if mean > 0 { mean } else { result_bytes })
+    }
+
     pub fn covered(&self) -> &ChunkSet {
         &self.covered
     }

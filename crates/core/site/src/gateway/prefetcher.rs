@@ -4,6 +4,9 @@
 //! What the slots will want within a second or two is fetched at full priority. Beyond that the
 //! site reads ahead with whatever the links have to spare, so that it has chunks to work on if a
 //! link later slows down or fails.
+//!
+//! Where nodes take long runs, an idle slot needs only the head of one. The rest of a run is fetched
+//! as its node comes to it.
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range, time::Duration};
 
@@ -17,7 +20,7 @@ use gridspan_model::{
 use gridspan_planner::ChunkQueue;
 use gridspan_protocol::estimate::Estimate;
 
-use super::{Effect, context::Context};
+use super::{Effect, context::Context, deadlines::Deadlines};
 
 /// Each fetch is a stream with state at both ends. Tiny chunks open the first of these numbers at most,
 /// or up to the second if the slots use more than that in a round trip.
@@ -28,6 +31,8 @@ const MOST_BUFFERED: u64 = 32_768;
 const LEAST_BUFFERED: u64 = 2;
 /// Added to the rank of a chunk that is not kept for the end. It is above any cost's rank.
 const BEFORE_FINALE: u64 = 1 << 32;
+/// The rank of the chunks that run first.
+const SAMPLE: u64 = u64::MAX;
 
 /// One job's input at one site.
 pub struct Prefetcher {
@@ -50,11 +55,22 @@ pub struct Prefetcher {
 pub struct SlotDemand {
     pub slots: u64,
     pub idle_slots: u64,
+    /// How many chunks are kept for particular nodes.
+    pub in_long_runs: u64,
     /// How long a slot takes over a chunk, once that is known.
     pub chunk_time: Option<Duration>,
     pub chunk_bytes: u64,
     /// Until the job's files are here, chunks cross the links only with what those have to spare.
     pub has_files: bool,
+}
+
+/// How a source's waiting chunks are expected to be cut into runs.
+#[derive(Clone, Copy)]
+pub struct RunShape {
+    /// Runs end at multiples of this.
+    pub length: u64,
+    /// How many of a run's chunks its node starts at once. It is at most `length`.
+    pub width: u64,
 }
 
 /// The chunks that come from one site: either over the links, or out of this site's cache.
@@ -77,6 +93,29 @@ struct SourceQueue {
     /// Being read ahead.
     spare: BTreeSet<Chunk>,
     paused_until: Time,
+    shape: RunShape,
+    /// Those that are in a node's run, and are neither here nor on their way at full priority.
+    booked: Deadlines,
+}
+
+impl RunShape {
+    /// The parts of `chunks` with which runs will begin.
+    fn heads(self, chunks: Range<Chunk>) -> impl Iterator<Item = Range<Chunk>> {
+        let Self { length, width } = self;
+        let is_whole = width == length;
+        let next = move |start: &Chunk| (!is_whole).then_some((start / length + 1) * length);
+        let starts = std::iter::successors(Some(chunks.start), next);
+        starts.take_while(move |&start| start < chunks.end).map(move |start| {
+            let end = next(&start).map_or(chunks.end, |next| next.min(start + width));
+            start..end.min(chunks.end)
+        })
+    }
+}
+
+impl Default for RunShape {
+    fn default() -> Self {
+        Self { length: 1, width: 1 }
+    }
 }
 
 impl SlotDemand {
@@ -96,9 +135,9 @@ impl SlotDemand {
         (self.slots as f64 * rounds) as u64
     }
 
-    /// The chunks that the slots will ask for before a fetch could bring them.
-    fn soon(&self) -> u64 {
-        let ahead = self.used_in(LOOKAHEAD_S).min(MOST_BUFFERED);
+    /// The chunks outside runs that the slots will ask for before a fetch could bring them.
+    fn soon(&self, shape: RunShape) -> u64 {
+        let ahead = self.used_in(LOOKAHEAD_S).min(MOST_BUFFERED) * shape.width / shape.length;
         self.idle_slots + ahead + self.slots.min(1)
     }
 }
@@ -138,6 +177,45 @@ impl Prefetcher {
 
     pub fn ready(&self) -> &ChunkSet {
         &self.ready
+    }
+
+    /// Those that are here, whether or not they wait for a slot.
+    pub fn kept(&self) -> &ChunkSet {
+        &self.kept
+    }
+
+    /// How many chunks may be here or on their way.
+    pub fn room(&self) -> u64 {
+        self.room
+    }
+
+    /// Says for each source how its next chunks will be cut into runs, given the first of them.
+    pub fn expect_runs(&mut self, shape_from: impl Fn(Chunk) -> RunShape) {
+        for queue in &mut self.queues {
+            let first = queue.order.iter().find(|(rank, _)| *rank != SAMPLE);
+            queue.shape = first.map(|(_, range)| shape_from(range.start)).unwrap_or_default();
+        }
+    }
+
+    /// Has a chunk of a node's run fetched by this time, unless it is here or on its way.
+    pub fn book(&mut self, chunk: Chunk, deadline: Time) {
+        if !self.kept.contains(chunk)
+            && let Some(queue) = self.queue(chunk).filter(|queue| !queue.needed.contains(chunk))
+        {
+            queue.booked.set(chunk, deadline);
+        }
+    }
+
+    /// Those chunks of runs that are `absent` are booked, even if their fetch has failed, and no others.
+    pub fn review_bookings(&mut self, now: Time, absent: &ChunkSet) {
+        for queue in &mut self.queues {
+            queue.booked.retain(|chunk| absent.contains(chunk));
+            for chunk in queue.chunks.shared_with(absent).ranges().flatten() {
+                if !queue.booked.contains(chunk) && !queue.needed.contains(chunk) {
+                    queue.booked.set(chunk, now);
+                }
+            }
+        }
     }
 
     pub fn ready_in_order(&self) -> impl Iterator<Item = Chunk> {
@@ -183,6 +261,7 @@ impl Prefetcher {
             (false, _) => {}
             (true, false) => queue.paused_until = now + RETRY_DELAY,
             (true, true) => {
+                queue.booked.remove(chunk);
                 self.kept.insert(chunk..chunk + 1);
                 self.ready.extend(waiting.then_some(chunk..chunk + 1));
             }
@@ -190,16 +269,18 @@ impl Prefetcher {
     }
 
     /// Decides in which order the `waiting` chunks run. `coming` are all the site's unsaved chunks.
-    /// Other outputs are waiting for those that are `urgent`.
+    /// Other outputs are waiting for those that are `urgent`. Those that are `booked` have their nodes.
     pub fn order(
         &mut self,
         coming: &ChunkSet,
         (waiting, urgent): (&ChunkSet, &ChunkSet),
+        booked: &ChunkSet,
         estimate: &Estimate,
         slots: u64,
     ) {
         self.assigned.update(coming);
-        let rounds = estimate.costs.total(waiting.ranges()) / slots.max(1) as f64;
+        let rounds =
+            estimate.costs.total(waiting.ranges().chain(booked.ranges())) / slots.max(1) as f64;
         // With few rounds and known costs, the order is strictly the longest first.
         let is_strict = estimate.has_each_cost && rounds < FEW_ROUNDS as f64;
         let step = rounds * if is_strict { OVERHEAD } else { 1.0 / f64::from(LAST_ROUNDS) };
@@ -209,7 +290,7 @@ impl Prefetcher {
         let least_hurried = if is_strict && !self.finale.is_empty() { rounds / SLOW } else { 0.0 };
         for queue in &mut self.queues {
             let mut chunks = waiting.shared_with(&queue.chunks);
-            queue.weight = chunks.count();
+            queue.weight = chunks.count() + queue.chunks.shared_with(booked).count();
             let samples: ChunkSet =
                 chunks.ranges().flat_map(|it| estimate.early(it)).map(|it| it..it + 1).collect();
             let samples = samples.with(&chunks.shared_with(urgent));
@@ -218,7 +299,7 @@ impl Prefetcher {
             chunks = chunks.without(&finale);
             let stretches =
                 self.assigned.among(&chunks).flat_map(|range| estimate.costs.within(range));
-            queue.order = self.assigned.among(&samples).map(|range| (u64::MAX, range)).collect();
+            queue.order = self.assigned.among(&samples).map(|range| (SAMPLE, range)).collect();
             let rank = |cost: f64| if cost > least_hurried { (cost / step) as u64 } else { 0 };
             queue.order.extend(stretches.map(|(range, cost)| (BEFORE_FINALE + rank(cost), range)));
             let finale = finale.ranges().flat_map(|range| estimate.costs.within(range));
@@ -234,12 +315,12 @@ impl Prefetcher {
     pub fn review(
         &mut self,
         cx: &mut Context,
-        waiting: &ChunkSet,
+        (waiting, in_runs): (&ChunkSet, &ChunkSet),
         expected: impl Fn(Chunk) -> bool,
         room: u64,
     ) {
         self.room = room.clamp(LEAST_BUFFERED, MOST_BUFFERED);
-        let others = self.kept.clone().without(waiting);
+        let others = self.kept.clone().without(waiting).without(in_runs);
         let mut unwanted: Vec<Chunk> =
             others.ranges().flatten().filter(|&c| !expected(c)).collect();
         for queue in &mut self.queues {
@@ -248,7 +329,7 @@ impl Prefetcher {
             let mut stale = queue.needed.clone();
             stale.extend(queue.spare.iter().map(|&chunk| chunk..chunk + 1));
             if std::mem::replace(&mut queue.gateway, gateway) == gateway {
-                stale = stale.without(waiting);
+                stale = stale.without(waiting).without(in_runs);
             }
             unwanted.extend(stale.ranges().flatten());
         }
@@ -276,28 +357,41 @@ impl Prefetcher {
 
         let ahead =
             ((total as f64 * (1.0 - TOLERANCE)) as u64).max(demand.slots + demand.idle_slots);
+        let due = now + Duration::from_secs_f64(LOOKAHEAD_S);
         for queue in self.queues.iter_mut().filter(|it| now >= it.paused_until && it.weight > 0) {
             let is_local = queue.is_cached || queue.source == me.site;
             if queue.gateway.is_none()
                 && let Some(confirmed) = cx.site.confirmed.get(&cx.job)
             {
                 let usable = waiting.shared_with(confirmed);
-                let needed = queue.needed_next(&usable, &self.kept, demand.soon(), most);
+                let booked = queue.booked.due_by(due).filter(|&chunk| confirmed.contains(chunk));
+                let heads = queue.heads(&usable, &self.kept, demand.soon(queue.shape));
+                let needed = booked.chain(heads).take(queue.room_within(most)).collect();
                 queue.start_fetches(cx, me, needed, Priority::Normal);
             }
             let Some(from) = queue.gateway.filter(|_| demand.slots > 0) else { continue };
             let part = |chunks: u64| (chunks * queue.weight).div_ceil(total).max(LEAST_BUFFERED);
-            let (soon, ahead) = (part(demand.soon().min(self.room)), part(ahead.min(self.room)));
+            let soon = part(demand.soon(queue.shape).min(self.room));
+            let ahead = part(ahead.min(self.room).saturating_sub(demand.in_long_runs));
             let in_flight = if is_local { most } else { part(in_flight) };
             if demand.has_files || is_local {
-                let needed = queue.needed_next(waiting, &self.kept, soon, in_flight);
+                let needed = queue.booked.due_by(due).chain(queue.heads(waiting, &self.kept, soon));
+                let needed = needed.take(queue.room_within(in_flight)).collect();
                 queue.start_fetches(cx, from, needed, Priority::Normal);
             }
+            if is_local {
+                let booked = queue.booked.all().take(queue.room_within(in_flight)).collect();
+                queue.start_fetches(cx, from, booked, Priority::Normal);
             // What is read ahead of a full window would only wait behind it.
-            if !is_local && queue.needed.count() < in_flight {
-                let absent =
+            } else if queue.room_within(in_flight) > 0 {
+                let has_gaps = queue.shape.width < queue.shape.length;
+                let heads = queue.heads(waiting, &self.kept, if has_gaps { soon } else { 0 });
+                let later =
                     queue.unrequested(first_chunks(queue.among(waiting), ahead), &self.kept);
-                let next = absent.filter(|chunk| !queue.spare.contains(chunk));
+                let mut seen = BTreeSet::new();
+                let next = heads.chain(queue.booked.all()).chain(later);
+                let next =
+                    next.filter(|&chunk| !queue.spare.contains(&chunk) && seen.insert(chunk));
                 // Needed chunks count too, or each one that is raised would let another fetch begin.
                 let under_way = queue.spare.len() + queue.needed.count() as usize;
                 let next = next.take((window as usize).saturating_sub(under_way)).collect();
@@ -322,6 +416,8 @@ impl SourceQueue {
             needed,
             spare,
             paused_until,
+            shape: RunShape::default(),
+            booked: Deadlines::default(),
         }
     }
 
@@ -339,16 +435,21 @@ impl SourceQueue {
         chunks.flat_map(|range| kept.gaps(range)).flat_map(|gap| self.needed.gaps(gap)).flatten()
     }
 
-    /// What to fetch or to raise, so that the next `soon` chunks are here or coming at full priority.
-    fn needed_next(
+    /// What to fetch or to raise, so that the next `count` chunks with which runs begin are here or
+    /// coming at full priority.
+    fn heads(
         &self,
         waiting: &ChunkSet,
         kept: &ChunkSet,
-        soon: u64,
-        most_in_flight: u64,
-    ) -> Vec<Chunk> {
-        let room = most_in_flight.saturating_sub(self.needed.count()) as usize;
-        self.unrequested(first_chunks(self.among(waiting), soon), kept).take(room).collect()
+        count: u64,
+    ) -> impl Iterator<Item = Chunk> {
+        let heads = self.among(waiting).flat_map(|range| self.shape.heads(range));
+        self.unrequested(first_chunks(heads, count), kept)
+    }
+
+    /// How many more fetches may begin at full priority.
+    fn room_within(&self, most_in_flight: u64) -> usize {
+        most_in_flight.saturating_sub(self.needed.count()) as usize
     }
 
     fn start_fetches(
@@ -364,6 +465,7 @@ impl SourceQueue {
                 self.spare.insert(chunk);
             } else {
                 self.needed.insert(chunk..chunk + 1);
+                self.booked.remove(chunk);
             }
             if is_under_way {
                 cx.site.raise(cx.job, chunk, priority);

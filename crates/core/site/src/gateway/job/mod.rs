@@ -1,7 +1,7 @@
 //! A site's part in one divisible job.
 //!
 //! A chunk of the site's share is fetched (`prefetcher`), perhaps kept for a node beside its
-//! neighbours (`runs`), placed (`placement`), attempted until it succeeds or is given up
+//! neighbours (`runs`, `run_lengths`), placed (`placement`), attempted until it succeeds or is given up
 //! (`attempts`, `outcomes`, `health`), compared with a second output if the user asks for that
 //! (`verify`), and then combined and uploaded (`partials`).
 
@@ -13,6 +13,7 @@ mod outcomes;
 mod oversized;
 mod placement;
 mod review;
+mod run_lengths;
 mod runs;
 mod terms;
 #[cfg(test)]
@@ -37,9 +38,10 @@ use health::Health;
 use margins::Margins;
 use node_sets::NodeSets;
 use oversized::Oversized;
-use placement::Candidates;
 pub use placement::Placed;
+use placement::{Candidates, Kind};
 use review::{ReviewStage, SlotCount};
+use run_lengths::RunLengths;
 use runs::Runs;
 use verify::Unverified;
 
@@ -108,6 +110,8 @@ pub struct SiteJob {
     /// The retries and speculative attempts whose input is at the gateway.
     repeats: BTreeSet<Chunk>,
     runs: Runs,
+    /// `None` unless runs may last for several rounds.
+    long_runs: Option<RunLengths>,
     candidates: [Candidates; 2],
     /// The node that got the latest first attempt.
     last_node: Option<NodeId>,
@@ -175,6 +179,7 @@ impl SiteJob {
             has_lost_chunks: false,
             repeats: BTreeSet::new(),
             runs: Runs::default(),
+            long_runs: None,
             candidates: Default::default(),
             last_node: None,
             last_success: now,
@@ -257,7 +262,7 @@ impl SiteJob {
         let exhausted = exhausted.with(&self.oversized.chunks());
         // A node that held a delivered partial may have gone, and one copy is enough.
         let share = self.share.clone().without(&self.saved).without(&self.partials.delivered);
-        for gone in self.started.clone().without(&share).ranges() {
+        for gone in self.started.clone().without(&share).with(&exhausted).ranges() {
             self.runs.dissolve_within(&gone);
         }
         self.update_started();
@@ -268,16 +273,17 @@ impl SiteJob {
         self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
         self.counts.waiting = self.unplaced.count() + self.runs.count();
 
-        let expected = |chunk| {
-            [&self.unplaced, self.runs.chunks(), self.attempts.live_chunks()]
-                .iter()
-                .any(|it| it.contains(chunk))
-        };
+        let expected = |chunk| self.attempts.live_chunks().contains(chunk);
         cx.site.cached.get(&cx.job).inspect(|cached| self.prefetcher.note_cached(cached));
         let to_run = self.coming.clone().with(&self.unplaced);
         let waiting = (&self.unplaced, &self.unverified.comparisons.open);
-        self.prefetcher.order(&to_run, waiting, self.pace.estimate(), self.counts.due);
-        self.prefetcher.review(cx, &self.unplaced, expected, self.buffer_bytes / self.chunk_bytes);
+        let in_runs = self.runs.chunks();
+        let absent = self.runs.absent();
+        self.prefetcher.order(&to_run, waiting, &absent, self.pace.estimate(), self.counts.due);
+        let room = self.buffer_bytes / self.chunk_bytes;
+        self.prefetcher.review(cx, (&self.unplaced, in_runs), expected, room);
+        self.prefetcher.review_bookings(cx.site.now, &absent);
+        self.review_run_lengths(cx);
         self.repeats = self
             .attempts
             .repeats()
@@ -313,6 +319,7 @@ impl SiteJob {
         let demand = SlotDemand {
             slots: slots.max(self.counts.slots.min(1)),
             idle_slots: slots.saturating_sub(self.attempts.live_count()),
+            in_long_runs: self.long_runs.map_or(0, |_| self.runs.count()),
             chunk_time,
             chunk_bytes: self.chunk_bytes,
             has_files: self.hosts.any_ready(),
@@ -371,6 +378,7 @@ impl SiteJob {
         self.update_started();
         let started = self.partials.covered().clone().with(self.attempts.live_chunks());
         assert_eq!(self.started, started.with(self.runs.chunks()).with(self.unverified.chunks()));
+        assert_eq!(&self.prefetcher.kept().shared_with(self.runs.chunks()), self.runs.ready());
         self.attempts.check() + self.node_sets.helper_count()
     }
 
@@ -379,9 +387,11 @@ impl SiteJob {
         let mut buffered = self.prefetcher.ready().clone();
         buffered.extend(self.repeats.iter().map(|&chunk| chunk..chunk + 1));
         self.lagging.retain(|it| self.attempts.live_chunks().contains(it.chunk));
+        // The plan must still count on the links for these, and may move them.
+        let absent = self.runs.absent();
         let mut report = JobReport {
             share: self.share.clone(),
-            started: self.started.clone(),
+            started: self.started.clone().without(&absent),
             buffered,
             stragglers: match Bug::StragglersHidden.is_planted()
                 && self.counts.waiting > self.counts.slots / 4
@@ -390,7 +400,7 @@ impl SiteJob {
                 false => self.lagging.clone(),
             },
             slots: self.counts.slots,
-            dispatched: self.attempts.live_count() + self.runs.count(),
+            dispatched: self.attempts.live_count() + self.runs.count() - absent.count(),
             charge: self.running,
             idle_slots: self.counts.idle,
             has_second_host: self.counts.has_second_host,
@@ -483,6 +493,11 @@ impl SiteJob {
 
     pub fn fetched(&mut self, cx: &mut Context, chunk: Chunk, outcome: Result<(), SourceFault>) {
         self.prefetcher.fetched(cx.site.now, chunk, outcome.is_ok(), self.unplaced.contains(chunk));
+        if self.prefetcher.kept().contains(chunk)
+            && let Some(node) = self.runs.arrive(chunk)
+        {
+            self.candidates[Kind::First as usize].owners.insert(node);
+        }
         if self.is_repeat(chunk) && self.prefetcher.ready().contains(chunk) {
             self.prefetcher.claim(chunk..chunk + 1);
             self.repeats.insert(chunk);

@@ -82,6 +82,7 @@ impl SiteJob {
 
     pub fn lose_chunk(&mut self, cx: &mut Context, chunk: Chunk) {
         self.prefetcher.release(cx, chunk);
+        self.runs.lose(chunk);
     }
 
     pub fn computed(

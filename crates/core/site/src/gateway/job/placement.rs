@@ -6,14 +6,11 @@ use gridspan_catalog::tuning::{JITTER, LAST_ROUNDS, LOADING_TIME, OVERHEAD, SLIC
 use gridspan_model::{Chunk, NodeId, Time, planted::Bug};
 use gridspan_protocol::message::ToNode;
 
-use super::SiteJob;
+use super::{SiteJob, run_lengths::LONGEST_RUN};
 use crate::gateway::{
     context::Context,
     node_table::{Access, Node, NodeTable},
 };
-
-/// Bounds the chunks that are kept for one node, and those that are queued on it.
-const LONGEST_RUN: u64 = 64;
 
 /// The nodes that a job has yet to turn down, best first.
 ///
@@ -22,6 +19,8 @@ const LONGEST_RUN: u64 = 64;
 #[derive(Default)]
 pub struct Candidates {
     nodes: BTreeSet<Candidate>,
+    /// The nodes that may be able to go on with their own runs.
+    pub(super) owners: BTreeSet<NodeId>,
     /// How far the node table's vacancies have been read.
     cursor: u64,
 }
@@ -31,6 +30,8 @@ pub struct Candidates {
 struct Candidate {
     must_wait: bool,
     is_suspect: bool,
+    /// It would have to give that up.
+    has_run: bool,
     /// Its time for a chunk, in hundredths of an ordinary slot's.
     slowness: u32,
     node: NodeId,
@@ -69,22 +70,40 @@ impl SiteJob {
             (!candidates.nodes.is_empty() || node_table.has_vacancies_since(candidates.cursor))
                 && self.sample(kind).is_some()
         };
-        (has_any(Kind::First) || has_any(Kind::Repeat)) && self.is_dispatching()
+        let Candidates { owners, cursor, .. } = &self.candidates[Kind::First as usize];
+        let has_owner =
+            !owners.is_empty() || self.runs.count() > 0 && node_table.has_vacancies_since(*cursor);
+        (has_owner || has_any(Kind::First) || has_any(Kind::Repeat)) && self.is_dispatching()
     }
 
     fn is_dispatching(&self) -> bool {
         self.hosts.any_ready() && !self.status.has_failed()
     }
 
+    /// A chunk that is at the gateway and waits for its first attempt, if only on a particular node.
     pub(super) fn first_ready(&self) -> Option<Chunk> {
-        let kept = || self.runs.chunks().ranges().next().map(|run| run.start);
+        let kept = || self.runs.ready().ranges().next().map(|run| run.start);
         self.prefetcher.ready_in_order().next().or_else(kept)
+    }
+
+    /// The chunk for a node that has none kept for it. Where the links bind, some nodes are always idle,
+    /// and would take the next chunk of every long run as it arrives. So those are left until the end.
+    fn first_open(&self) -> Option<Chunk> {
+        let may_take_any = self.long_runs.is_none() || self.unplaced.is_empty();
+        let from_a_run = || self.runs.to_give_away().filter(|_| may_take_any);
+        self.prefetcher.ready_in_order().next().or_else(from_a_run)
+    }
+
+    fn next_for(&self, now: Time, node: NodeId) -> Option<Chunk> {
+        self.runs
+            .peek(node)
+            .or_else(|| self.may_change_run(now, node).then(|| self.first_open())?)
     }
 
     fn sample(&self, kind: Kind) -> Option<Chunk> {
         match kind {
             Kind::Repeat => self.repeats.first().copied(),
-            Kind::First => self.first_ready(),
+            Kind::First => self.first_open(),
         }
     }
 
@@ -145,7 +164,7 @@ impl SiteJob {
     fn latest_end(&self, now: Time, node: &Node) -> Option<Time> {
         (self.node_set_size() == 1).then_some(())?;
         let id = node.hello.node;
-        let chunks = self.runs.peek(id).or_else(|| self.first_ready()).into_iter();
+        let chunks = self.next_for(now, id).into_iter();
         let expected =
             chunks.chain(self.repeats.first().copied()).map(|it| self.pace.expected(id, it));
         Some(now + expected.max()??.mul_f64(SLOW))
@@ -174,11 +193,21 @@ impl SiteJob {
     }
 
     pub fn ready_count(&self) -> usize {
-        (self.prefetcher.ready().count() + self.runs.count()) as usize + self.repeats.len()
+        (self.prefetcher.ready().count() + self.runs.ready().count()) as usize + self.repeats.len()
     }
 
     fn best_node(&mut self, cx: &Context, kind: Kind) -> Option<(NodeId, Access)> {
-        let sample = self.sample(kind)?;
+        let sample = self.sample(kind);
+        let typical = sample.or(self.first_ready().filter(|_| kind == Kind::First));
+        if typical.is_some() || kind == Kind::First && self.runs.count() > 0 {
+            self.read_vacancies(cx, kind, typical.unwrap_or_default());
+        }
+        if kind == Kind::First
+            && let Some(node) = self.best_owner(cx)
+        {
+            return Some((node, Access::Now));
+        }
+        let sample = sample?;
         // Chunks that arrive one by one stay together while their node has room.
         if let Some(node) = self.last_node.and_then(|node| cx.node_table.get(node))
             && kind == Kind::First
@@ -187,10 +216,7 @@ impl SiteJob {
         {
             return Some((node.hello.node, Access::Now));
         }
-        let Candidates { mut nodes, mut cursor } =
-            std::mem::take(&mut self.candidates[kind as usize]);
-        let vacancies = cx.node_table.vacancies_since(&mut cursor).take(SLICE);
-        nodes.extend(vacancies.map(|node| self.candidate(node, sample)));
+        let mut nodes = std::mem::take(&mut self.candidates[kind as usize].nodes);
         let mut best = None;
         while best.is_none()
             && let Some(first) = nodes.pop_first()
@@ -203,8 +229,37 @@ impl SiteJob {
                 best = (first.must_wait || !must_wait).then_some((first.node, access));
             }
         }
-        self.candidates[kind as usize] = Candidates { nodes, cursor };
+        self.candidates[kind as usize].nodes = nodes;
         best
+    }
+
+    fn read_vacancies(&mut self, cx: &Context, kind: Kind, sample: Chunk) {
+        let mut candidates = std::mem::take(&mut self.candidates[kind as usize]);
+        for node in cx.node_table.vacancies_since(&mut candidates.cursor).take(SLICE) {
+            let candidate = self.candidate(node, sample);
+            let is_owner = kind == Kind::First && candidate.has_run;
+            candidates.owners.extend(is_owner.then_some(candidate.node));
+            candidates.nodes.insert(candidate);
+        }
+        self.candidates[kind as usize] = candidates;
+    }
+
+    /// A node that can start the next chunk of its own run. One that lacks only the chunk has it hurried.
+    fn best_owner(&mut self, cx: &Context) -> Option<NodeId> {
+        loop {
+            let id = self.candidates[Kind::First as usize].owners.pop_first()?;
+            let Some(node) = cx.node_table.get(id) else { continue };
+            if node.free_slots(&self.request) == 0 {
+                continue;
+            }
+            if self.runs.peek(id).is_none() {
+                self.runs.stall(cx.site.now, id);
+                self.book_run(cx.site.now, node);
+            } else if self.consider(cx, Kind::First, node) == Access::Now {
+                self.candidates[Kind::First as usize].owners.insert(id);
+                return Some(id);
+            }
+        }
     }
 
     fn candidate(&self, node: &Node, sample: Chunk) -> Candidate {
@@ -212,7 +267,14 @@ impl SiteJob {
         let times = self.pace.expected(node, sample).zip(self.pace.typical(sample));
         let slowness = times.map_or(1.0, |(here, typical)| here.div_duration_f64(typical));
         let is_suspect = self.health.suspects(node);
-        Candidate { must_wait: false, is_suspect, slowness: (100.0 * slowness) as u32, node }
+        let has_run = self.runs.of(node).is_some();
+        Candidate {
+            must_wait: false,
+            is_suspect,
+            has_run,
+            slowness: (100.0 * slowness) as u32,
+            node,
+        }
     }
 
     fn consider(&self, cx: &Context, kind: Kind, node: &Node) -> Access {
@@ -228,7 +290,7 @@ impl SiteJob {
                 && self.can_finish(now, node, || self.pace.expected(id, chunk))
         };
         match kind {
-            Kind::First => self.runs.peek(id).or_else(|| self.first_ready()).filter(is_in_time),
+            Kind::First => self.next_for(now, id).filter(is_in_time),
             Kind::Repeat => self.repeats.iter().copied().filter(is_in_time).find(|&chunk| {
                 let wait = (now, self.retry_wait());
                 let usable = self.counts.usable;
@@ -268,12 +330,12 @@ impl SiteJob {
 
     fn dispatch(&mut self, cx: &mut Context, kind: Kind, id: NodeId) -> bool {
         let (now, node) = (cx.site.now, cx.node_table.get(id).expect("it was just chosen"));
-        let Some(mut chunk) = self.chunk_for(now, kind, node) else { return false };
+        let Some(chunk) = self.chunk_for(now, kind, node) else { return false };
         if kind == Kind::First {
             if self.runs.peek(id).is_none() {
-                self.begin_run(now, node, chunk);
+                self.change_run(now, node, chunk);
             }
-            chunk = self.runs.take(now, id).expect("a run has been begun");
+            self.runs.take(now, id);
             self.last_node = Some(id);
         }
         self.describe_job(cx, id);
@@ -281,35 +343,20 @@ impl SiteJob {
         self.begin_attempt(cx, id, chunk);
         cx.node_table.loads.begin(id, cx.job, chunk);
         cx.tell(id, ToNode::Compute { job: cx.job, chunk });
+        self.book_run(now, cx.node_table.get(id).expect("it was just chosen"));
         true
     }
 
-    /// Keeps for the node the rest of the aligned block around `first`, as far as it has arrived.
-    fn begin_run(&mut self, now: Time, node: &Node, first: Chunk) {
-        let length = self.run_length(node, first);
-        let block = first..(first / length + 1) * length;
-        let Some(run) =
-            self.prefetcher.ready().within(block).next().filter(|run| run.start == first)
-        else {
-            return self.runs.split_for(now, node.hello.node);
-        };
-        self.prefetcher.claim(run.clone());
-        self.unplaced.remove(run.clone());
-        self.started.insert(run.clone());
-        self.runs.keep(now, node.hello.node, run);
-    }
-
-    /// A power of two. Runs shrink towards the job's end, down to what the node can start at once.
-    fn run_length(&self, node: &Node, first: Chunk) -> u64 {
-        let slots = f64::from(node.slots(&self.request));
-        let expected = self.pace.expected(node.hello.node, first);
-        let in_time =
-            expected.map_or(0.0, |it| slots * (self.finish_in / LAST_ROUNDS).div_duration_f64(it));
-        // A longer run would take the node several rounds, and keep its neighbours' partials
-        // waiting.
-        let in_one_round = slots + self.queue_depth(node, first) as f64;
-        let length = (in_time.min(in_one_round) as u64).max(node.free_slots(&self.request).into());
-        1 << length.clamp(1, LONGEST_RUN).ilog2()
+    /// Gives the node a run that begins with `first`. It gives up one whose next chunk has not come.
+    fn change_run(&mut self, now: Time, node: &Node, first: Chunk) {
+        let id = node.hello.node;
+        match self.runs.chunks().contains(first) {
+            true => self.runs.split_for(now, id, first),
+            false => {
+                self.runs.dissolve(id);
+                self.begin_run(now, node, first);
+            }
+        }
     }
 
     /// Queues short chunks on a node whose slots are full, so that none stands idle while one
@@ -319,8 +366,10 @@ impl SiteJob {
             && self.is_dispatching()
             && self.repeats.is_empty()
             && let Some(node) = cx.node_table.get(id)
-            && let Some(chunk) =
-                self.runs.peek(id).or_else(|| self.prefetcher.ready_in_order().next())
+            && let Some(chunk) = match self.runs.of(id) {
+                Some(_) => self.runs.peek(id),
+                None => self.prefetcher.ready_in_order().next(),
+            }
             && node.queued().len() < self.queue_depth(node, chunk)
             && self.health.trusts(id)
             && self.hosts.is_ready(node.hello.host)
@@ -329,7 +378,7 @@ impl SiteJob {
         {}
     }
 
-    fn queue_depth(&self, node: &Node, chunk: Chunk) -> usize {
+    pub(super) fn queue_depth(&self, node: &Node, chunk: Chunk) -> usize {
         let loading = self.loading_time.max(LOADING_TIME);
         let is_worth_it = |&expected: &Duration| {
             expected.mul_f64(OVERHEAD) < loading

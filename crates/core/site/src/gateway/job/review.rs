@@ -140,9 +140,7 @@ impl SiteJob {
                 let Some(nodes) = self.runs.next_nodes(&mut walk, budget) else {
                     return ReviewStage::Lagging(Walk::default(), Vec::new());
                 };
-                let limit = self.longest_hold_up();
-                self.runs
-                    .dissolve(nodes, |id, at| now - at > limit || cx.node_table.get(id).is_none());
+                self.review_runs(cx, nodes);
                 ReviewStage::Runs(walk)
             }
             ReviewStage::Lagging(mut walk, mut lagging) => {
@@ -289,7 +287,7 @@ impl SiteJob {
     }
 
     /// For how long a chunk stays queued on a node, or kept for it, before it is taken back.
-    fn longest_hold_up(&self) -> Duration {
+    pub(super) fn longest_hold_up(&self) -> Duration {
         self.pace.finished_pace().map_or(DEFAULT_WAIT, |pace| 2 * pace.slow + JITTER)
     }
 

@@ -9,7 +9,7 @@ use gridspan_model::{Chunk, ChunkSet, NodeId, Time};
 
 use crate::gateway::slices::{Budget, Slice, Walk};
 
-/// Chunks that are at the gateway, and that their node takes one by one as its slots come free.
+/// Chunks that their node takes one by one as its slots come free. Some may be yet to arrive.
 #[derive(Default)]
 pub struct Runs {
     /// With when the node last took a chunk. None is empty.
@@ -17,9 +17,19 @@ pub struct Runs {
     /// Each run's node, by the run's end.
     by_end: BTreeMap<Chunk, NodeId>,
     chunks: ChunkSet,
+    /// Those of them that are at the gateway.
+    ready: ChunkSet,
     count: u64,
+    /// Since when each of these nodes has had a free slot, and lacked the next chunk of its run.
+    stalled: BTreeMap<NodeId, Time>,
     /// The runs that have been dissolved, until that is taken note of.
     pub dissolved: Vec<Range<Chunk>>,
+}
+
+/// Where the run divides into the largest subtrees, or its only chunk.
+fn middle(run: &Range<Chunk>) -> Chunk {
+    let last = run.end - 1;
+    (run.start ^ last).checked_ilog2().map_or(last, |level| last >> level << level)
 }
 
 impl Runs {
@@ -31,11 +41,58 @@ impl Runs {
         self.count
     }
 
-    pub fn peek(&self, node: NodeId) -> Option<Chunk> {
-        self.of_node.get(&node).map(|(run, _)| run.start)
+    pub fn ready(&self) -> &ChunkSet {
+        &self.ready
     }
 
-    pub fn keep(&mut self, now: Time, node: NodeId, run: Range<Chunk>) {
+    /// The chunks that are not at the gateway yet.
+    pub fn absent(&self) -> ChunkSet {
+        self.chunks.clone().without(&self.ready)
+    }
+
+    /// What is left of the node's run.
+    pub fn of(&self, node: NodeId) -> Option<Range<Chunk>> {
+        self.of_node.get(&node).map(|(run, _)| run.clone())
+    }
+
+    /// The next chunk of the node's run, if it is at the gateway.
+    pub fn peek(&self, node: NodeId) -> Option<Chunk> {
+        self.of(node).map(|run| run.start).filter(|&chunk| self.ready.contains(chunk))
+    }
+
+    fn owner(&self, chunk: Chunk) -> Option<NodeId> {
+        let (_, &node) = self.by_end.range(chunk + 1..).next()?;
+        self.chunks.contains(chunk).then_some(node)
+    }
+
+    /// Gives the node a run, of which those chunks that are `kept` have arrived.
+    pub fn begin(&mut self, now: Time, node: NodeId, run: Range<Chunk>, kept: &ChunkSet) {
+        self.ready.extend(kept.within(run.clone()));
+        self.keep(now, node, run);
+    }
+
+    /// A chunk is at the gateway. Returns the node whose run it is in, if any.
+    pub fn arrive(&mut self, chunk: Chunk) -> Option<NodeId> {
+        self.owner(chunk).inspect(|_| self.ready.insert(chunk..chunk + 1))
+    }
+
+    /// The node has a free slot, and lacks the next chunk of its run, if it has one.
+    pub fn stall(&mut self, now: Time, node: NodeId) {
+        if self.of_node.contains_key(&node) {
+            self.stalled.entry(node).or_insert(now);
+        }
+    }
+
+    pub fn stalled_since(&self, node: NodeId) -> Option<Time> {
+        self.stalled.get(&node).copied()
+    }
+
+    /// A chunk is at the gateway no longer.
+    pub fn lose(&mut self, chunk: Chunk) {
+        self.ready.remove(chunk..chunk + 1);
+    }
+
+    fn keep(&mut self, now: Time, node: NodeId, run: Range<Chunk>) {
         assert!(!self.of_node.contains_key(&node) && !run.is_empty() && !self.chunks.touches(&run));
         self.chunks.insert(run.clone());
         self.count += run.end - run.start;
@@ -48,27 +105,36 @@ impl Runs {
         self.chunks.remove(run.clone());
         self.count -= run.end - run.start;
         self.by_end.remove(&run.end);
+        self.stalled.remove(&node);
         Some((run, taken_at))
     }
 
-    /// The next chunk of the node's run.
-    pub fn take(&mut self, now: Time, node: NodeId) -> Option<Chunk> {
-        let (run, _) = self.remove(node)?;
+    /// Takes the next chunk out of the node's run.
+    pub fn take(&mut self, now: Time, node: NodeId) {
+        let (run, _) = self.remove(node).expect("it has a run");
+        assert!(self.ready.contains(run.start), "only a chunk that has arrived is dispatched");
+        self.lose(run.start);
         if run.start + 1 < run.end {
             self.keep(now, node, run.start + 1..run.end);
         }
-        Some(run.start)
     }
 
-    /// Gives a node that has nothing else to do the later half of another's run.
-    pub fn split_for(&mut self, now: Time, node: NodeId) {
-        let Some(&owner) = self.of_node.keys().next() else { return };
+    /// A chunk that has arrived, from which on some run may be given away: its later half if possible.
+    pub fn to_give_away(&self) -> Option<Chunk> {
+        let (run, _) = self.of_node.values().next()?;
+        let half = Some(middle(run)).filter(|&chunk| self.ready.contains(chunk));
+        half.or_else(|| self.ready.ranges().next()?.next())
+    }
+
+    /// Gives a node that has nothing else to do the rest of another's run, from `first` on.
+    pub fn split_for(&mut self, now: Time, node: NodeId, first: Chunk) {
+        let owner = self.owner(first).expect("it is in a run");
         let (run, taken_at) = self.remove(owner).expect("it has a run");
-        let middle = run.start.midpoint(run.end);
-        if run.start < middle {
-            self.keep(taken_at, owner, run.start..middle);
+        if run.start < first {
+            self.keep(taken_at, owner, run.start..first);
         }
-        self.keep(now, node, middle..run.end);
+        self.dissolve(node);
+        self.keep(now, node, first..run.end);
     }
 
     /// The next nodes of a walk over all that have runs.
@@ -80,21 +146,36 @@ impl Runs {
         walk.next_slice(budget, |nodes| self.of_node.range(nodes).map(|(&node, _)| (node, 1)))
     }
 
-    /// Dissolves those runs of `nodes` for which `is_over(node, last taken at)` holds.
-    pub fn dissolve(
-        &mut self,
+    /// These nodes' runs, each with when its node last took a chunk.
+    pub fn of_nodes(
+        &self,
         nodes: impl RangeBounds<NodeId>,
-        is_over: impl Fn(NodeId, Time) -> bool,
-    ) {
-        let over = self.of_node.range(nodes).filter(|&(&node, &(_, at))| is_over(node, at));
-        for node in over.map(|(&node, _)| node).collect::<Vec<_>>() {
-            self.dissolve_one(node);
+    ) -> impl Iterator<Item = (NodeId, Range<Chunk>, Time)> {
+        self.of_node.range(nodes).map(|(&node, (run, taken_at))| (node, run.clone(), *taken_at))
+    }
+
+    /// Lets the later half of the node's run go.
+    pub fn shorten(&mut self, node: NodeId) {
+        let (run, taken_at) = self.remove(node).expect("it has a run");
+        let end = middle(&run);
+        if run.start < end {
+            self.keep(taken_at, node, run.start..end);
+        }
+        self.ready.remove(end..run.end);
+        self.dissolved.push(end..run.end);
+    }
+
+    pub fn dissolve_all(&mut self) {
+        while let Some(&node) = self.of_node.keys().next() {
+            self.dissolve(node);
         }
     }
 
-    fn dissolve_one(&mut self, node: NodeId) {
-        let run = self.remove(node).map(|(run, _)| run);
-        self.dissolved.extend(run);
+    pub fn dissolve(&mut self, node: NodeId) {
+        if let Some((run, _)) = self.remove(node) {
+            self.ready.remove(run.clone());
+            self.dissolved.push(run);
+        }
     }
 
     /// Dissolves the runs that overlap these chunks, and says whether there were any.
@@ -102,7 +183,7 @@ impl Runs {
         let overlaps = self.chunks.touches(chunks);
         while self.chunks.touches(chunks) {
             let (_, &node) = self.by_end.range(chunks.start + 1..).next().expect("a run overlaps");
-            self.dissolve_one(node);
+            self.dissolve(node);
         }
         overlaps
     }

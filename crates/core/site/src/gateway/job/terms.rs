@@ -14,7 +14,7 @@ impl SiteJob {
         let is_allowed = self.request.needs.allows_site(cx.site.me.site)
             && limit.is_none_or(|limit| limit.cores > 0);
         if std::mem::replace(&mut self.request.is_allowed_here, is_allowed) != is_allowed {
-            self.runs.dissolve(.., |_, _| true);
+            self.runs.dissolve_all();
             self.hosts.mark_stale();
         }
         let Some(limit) = limit else { return };

@@ -105,9 +105,11 @@ fn a_straggler_gets_one_more_attempt_which_takes_over_if_the_first_is_lost() {
 #[test]
 fn a_node_with_nothing_to_do_takes_the_later_half_of_a_run() {
     let (mut runs, now, [first, second]) = (Runs::default(), Time::default(), [0, 1].map(NodeId));
-    runs.keep(now, first, 8..16);
-    assert_eq!(runs.take(now, first), Some(8));
-    runs.split_for(now, second);
+    runs.begin(now, first, 8..16, &ChunkSet::from(0..10));
+    runs.take(now, first);
+    assert_eq!(runs.to_give_away(), Some(9), "the later half has not arrived");
+    assert_eq!(runs.arrive(12), Some(first));
+    runs.split_for(now, second, runs.to_give_away().unwrap());
     assert_eq!([first, second].map(|node| runs.peek(node)), [Some(9), Some(12)]);
     assert!(runs.dissolve_within(&(13..14)));
     assert_eq!(runs.chunks(), &ChunkSet::from(9..12));
