@@ -1,7 +1,9 @@
 //! Cost: one message from each rank to its leader, and then that of [`share`], from all sites at
-//! once. Each rank holds a second copy of the result meanwhile.
+//! once. Long blocks also go round their site's [`Ring`]. Each rank holds a second copy of the result meanwhile.
 
-use super::share::{Part, Payload, share};
+use gridspan_rank::Rank;
+
+use super::share::{Part, Payload, Ring, share};
 use crate::{buffer::Buffer, call::Call, intra_site::LEADER};
 
 /// This rank's buffers in an all-gather.
@@ -26,21 +28,25 @@ impl Allgather {
             parts.push(Part { site_index, range: start..end });
         }
         let mut payload = vec![0; end];
-        if call.inter_site.is_some() {
-            for (index, &rank) in communicator.site_communicator().ranks.iter().enumerate() {
-                let block = if index == LEADER {
-                    self.mine.read()
-                } else {
-                    call.intra_site.receive(index).into()
-                };
-                let place = &mut payload[places[rank as usize].clone()];
-                call.check_length(rank, block.len() as u64, place.len());
-                place.copy_from_slice(&block);
+        let here = &communicator.site_communicator().ranks;
+        let place_of = |rank: &Rank| places[*rank as usize].clone();
+        let ring = Ring::of(&Vec::from_iter(here[1..].iter().map(place_of)));
+        let mut store = |rank: Rank, block: &[u8]| {
+            let place = &mut payload[place_of(&rank)];
+            call.check_length(rank, block.len() as u64, place.len());
+            place.copy_from_slice(block);
+        };
+        let mine = self.mine.read();
+        store(communicator.me, &mine);
+        match (&ring, &call.inter_site) {
+            (Some(_), _) => {}
+            (None, None) => call.intra_site.send(LEADER, &mine),
+            (None, Some(_)) => {
+                let followers = here.iter().enumerate().skip(1);
+                followers.for_each(|(index, &rank)| store(rank, &call.intra_site.receive(index)));
             }
-        } else {
-            call.intra_site.send(LEADER, &self.mine.read());
         }
-        share(call, Payload::Growing(&mut payload), &parts);
+        share(call, Payload::Growing(&mut payload), &parts, ring.unwrap_or_default());
         self.blocks.iter().zip(places).for_each(|(block, place)| block.write(&payload[place]));
     }
 }

@@ -1,6 +1,6 @@
 //! Cost: one message from the root to its leader, and then that of [`share`].
 
-use super::share::{Part, Payload, share};
+use super::share::{Part, Payload, Ring, share};
 use crate::{buffer::Buffer, call::Call, intra_site::LEADER};
 
 pub fn broadcast(call: &Call, buffer: Buffer) {
@@ -12,15 +12,15 @@ pub fn broadcast(call: &Call, buffer: Buffer) {
         if position.index != LEADER {
             call.intra_site.send(LEADER, &bytes);
         }
-        return share(call, Payload::Known(&bytes), &parts);
+        return share(call, Payload::Known(&bytes), &parts, Ring::default());
     }
     if call.inter_site.as_ref().is_some_and(|inter_site| inter_site.me == position.site_index) {
         let bytes = call.intra_site.receive(position.index);
         call.check_length(root, bytes.len() as u64, buffer.bytes());
-        share(call, Payload::Known(&bytes), &parts);
+        share(call, Payload::Known(&bytes), &parts, Ring::default());
         return buffer.write(&bytes);
     }
     let mut target = buffer.target();
-    share(call, Payload::Growing(target.bytes()), &parts);
+    share(call, Payload::Growing(target.bytes()), &parts, Ring::default());
     target.finish();
 }

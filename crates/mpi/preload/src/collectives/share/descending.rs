@@ -25,13 +25,14 @@ pub struct Descending<'a> {
 }
 
 impl<'a> Descending<'a> {
-    /// Those of the parts that begin at this site are here already.
-    pub fn new<'b>(
+    /// This site's part is here already. The followers do not need its end, the range `circulated`.
+    pub fn new(
         call: &'a Call,
         payload: &Payload,
-        parts: impl Iterator<Item = &'b Part>,
+        parts: &[Part],
+        circulated: Range<usize>,
     ) -> Self {
-        let missing_bytes = payload.bytes().len();
+        let missing_bytes = payload.bytes().len() - circulated.len();
         let mut descending = Self {
             call,
             descent: Descent::new(call.intra_site.size, missing_bytes),
@@ -41,8 +42,9 @@ impl<'a> Descending<'a> {
             under_way: Vec::new(),
         };
         let here = call.communicator.position().site_index;
-        let own = parts.filter(|part| part.site_index == here);
-        own.for_each(|part| descending.add(part.range.clone()));
+        if let Some(own) = parts.iter().find(|part| part.site_index == here) {
+            descending.add(own.range.start..own.range.end - circulated.len());
+        }
         descending
     }
 

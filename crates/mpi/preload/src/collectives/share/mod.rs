@@ -7,6 +7,7 @@
 mod descending;
 mod pipelined;
 mod pushed;
+mod ring;
 
 use std::ops::Range;
 
@@ -16,6 +17,7 @@ use gridspan_collective::{
     plan::{Algorithm, Allowed},
 };
 
+pub use self::ring::Ring;
 use self::{descending::Descending, pipelined::PipelinedBroadcast};
 use super::plans::Plan;
 use crate::{
@@ -67,9 +69,9 @@ impl Payload<'_> {
     }
 }
 
-/// The parts cover the payload.
-pub fn share(call: &Call, payload: Payload, parts: &[Part]) {
-    let Some(inter_site) = &call.inter_site else { return follow(call, payload) };
+/// The parts cover the payload. A leader has all of its site's part but the blocks of the ring.
+pub fn share(call: &Call, mut payload: Payload, parts: &[Part], mut ring: Ring) {
+    let Some(inter_site) = &call.inter_site else { return follow(call, payload, &ring) };
     let bytes = payload.bytes().len();
     let stripes = pushed::stripes(parts, bytes);
     let allowed = Allowed {
@@ -79,19 +81,23 @@ pub fn share(call: &Call, payload: Payload, parts: &[Part]) {
         pulled: true,
     };
     let plan = Plan::of(call, inter_site, bytes, None, || (pushed::traffic(&stripes), allowed));
-    match plan.as_deref().map(|plan| (plan, &plan.algorithm)) {
-        None | Some((_, Algorithm::AtOnce)) => lead_at_once(call, inter_site, payload, parts),
-        Some((plan, Algorithm::OnTrees(trees))) => {
-            pushed::run(call, inter_site, (plan, trees), payload, &stripes);
-        }
+    let descending = Descending::new(call, &payload, parts, ring.range());
+    let algorithm = plan.as_deref().map(|plan| (plan, &plan.algorithm));
+    if let Some((plan, Algorithm::OnTrees(trees))) = algorithm {
+        return pushed::run(call, inter_site, (plan, trees), (payload, ring), &stripes, descending);
+    }
+    ring.collect(call, &mut payload, usize::MAX);
+    match algorithm {
         Some((_, Algorithm::Pulled)) => {
-            PipelinedBroadcast::new(call, inter_site, payload, parts).run();
+            PipelinedBroadcast::new(call, inter_site, payload, parts, descending).run();
         }
+        _ => lead_at_once(call, inter_site, payload, parts, descending),
     }
 }
 
-fn follow(call: &Call, mut payload: Payload) {
-    let mut missing = payload.bytes().len();
+fn follow(call: &Call, mut payload: Payload, ring: &Ring) {
+    ring.circulate(call, &mut payload);
+    let mut missing = payload.bytes().len() - ring.range().len();
     let descent = Descent::new(call.intra_site.size, missing);
     while missing > 0 {
         let message = call.intra_site.receive_down(descent);
@@ -103,7 +109,13 @@ fn follow(call: &Call, mut payload: Payload) {
     }
 }
 
-fn lead_at_once(call: &Call, inter_site: &InterSite, mut payload: Payload, parts: &[Part]) {
+fn lead_at_once(
+    call: &Call,
+    inter_site: &InterSite,
+    mut payload: Payload,
+    parts: &[Part],
+    mut descending: Descending,
+) {
     let parts = || parts.iter().filter(|part| !part.range.is_empty());
     for mine in parts().filter(|part| part.site_index == inter_site.me) {
         let body = Bytes::copy_from_slice(&payload.bytes()[mine.range.clone()]);
@@ -112,7 +124,6 @@ fn lead_at_once(call: &Call, inter_site: &InterSite, mut payload: Payload, parts
             .others()
             .for_each(|site_index| inter_site.send(site_index, lane, Topic::Whole, body.clone()));
     }
-    let mut descending = Descending::new(call, &payload, parts());
     for theirs in parts().filter(|part| part.site_index != inter_site.me) {
         let frame = inter_site.receive(|header| header.site_index == theirs.site_index);
         payload.store(call, theirs.range.clone(), &frame.body);

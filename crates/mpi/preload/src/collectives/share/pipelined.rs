@@ -34,6 +34,7 @@ impl<'a> PipelinedBroadcast<'a> {
         inter_site: &'a InterSite,
         payload: Payload<'a>,
         parts: &'a [Part],
+        descending: Descending<'a>,
     ) -> Self {
         // A site that is merely late must not be taken for one that has lost its pieces.
         inter_site.wait_for_all();
@@ -49,7 +50,7 @@ impl<'a> PipelinedBroadcast<'a> {
         Self {
             broadcasts: parts.iter().map(broadcast).collect(),
             start: Instant::now(),
-            descending: Descending::new(call, &payload, parts.iter()),
+            descending,
             call,
             inter_site,
             payload,

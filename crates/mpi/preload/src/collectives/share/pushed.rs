@@ -8,7 +8,7 @@ use gridspan_collective::{
     plan::{Carrier, Copying, Effect, Flow, Stripe, Traffic, Trees, stripe_bytes},
 };
 
-use super::{Descending, Part, Payload};
+use super::{Descending, Part, Payload, Ring};
 use crate::{
     call::Call,
     collectives::plans::Plan,
@@ -42,16 +42,17 @@ pub fn run(
     call: &Call,
     inter_site: &InterSite,
     (plan, trees): (&Plan, &Trees),
-    mut payload: Payload,
+    (mut payload, mut ring): (Payload, Ring),
     stripes: &[Part],
+    mut descending: Descending,
 ) {
     let mut carrier = Carrier::new(trees, inter_site.me);
-    let mut descending = Descending::new(call, &payload, stripes.iter());
     let mut own = (0..stripes.len()).filter(|&stripe| stripes[stripe].site_index == inter_site.me);
     let lanes = plan.lanes_of_copies(call, inter_site.me);
     let mut missing = stripes.len();
     while missing > 0 {
         if let Some(stripe) = own.next() {
+            ring.collect(call, &mut payload, stripes[stripe].range.end);
             let bytes = Bytes::copy_from_slice(&payload.bytes()[stripes[stripe].range.clone()]);
             carrier.bring(stripe, bytes, &Copying);
             missing -= 1;
@@ -78,5 +79,7 @@ pub fn run(
             }
         }
     }
+    // The last followers may have sent empty blocks.
+    ring.collect(call, &mut payload, usize::MAX);
     descending.finish(&payload);
 }
