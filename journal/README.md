@@ -188,6 +188,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Shared memory between the ranks of a node, and eager sends between sites](mpi-shared-memory.md)
 - [A site's own transports](a-sites-own-transports.md)
 - [Collectives are planned from agreed measurements](collectives-by-predicted-time.md)
+- [A leader's cable carries about two copies](a-leaders-cable.md)
 - [Floating-point reductions within a site](reductions-within-a-site.md)
 - [`-N`, and the options that people type by habit](mpirun-options.md)
 - [A job's folder: FUSE, interposition, or somebody else's file system](fuse-or-interposition.md)
