@@ -67,6 +67,8 @@ pub struct Machine {
     pub kernels_fail: bool,
     /// A kernel that needs longer than this fails then.
     pub longest_kernel: Option<Duration>,
+    /// A kernel that needs longer than this uses no processor from then on.
+    pub kernels_idle_after: Option<Duration>,
     /// Kernels take their usual time, and every byte of their outputs is this.
     pub kernels_miscompute: Option<u8>,
     /// Under `--verify`, the right output of all but every nth chunk passes for such rubbish.

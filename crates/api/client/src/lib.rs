@@ -22,6 +22,7 @@ mod environment;
 mod error;
 mod essences;
 mod fetch;
+mod first_failure;
 mod gateways;
 mod globs;
 mod identities;
@@ -53,6 +54,7 @@ mod versions;
 pub use client::Client;
 pub use collected::{CollectedFiles, Delivered, Destination};
 pub use error::Error;
+pub use first_failure::FirstFailure;
 pub use gridspan_model::{
     ChunkSet,
     job::{Blob, Divisible, NamedResult, Output},

@@ -56,6 +56,7 @@ impl Client {
             return Err(Error::Invalid(format!("job {id} is an MPI program: run it again")));
         };
         let skip_failed = options.skip_failed.unwrap_or(earlier.skip_failed);
+        let max_failures = options.max_failures.or(earlier.max_failures);
         let mut acceptance = earlier.acceptance.clone();
         acceptance.allowed = acceptance.allowed.with(options.allowed.allowances());
         match &status.outcome {
@@ -73,6 +74,10 @@ impl Client {
                 let why = format!("job {id} is running: cancel it first, to change --skip-failed");
                 return Err(Error::Invalid(why));
             }
+            None if max_failures != earlier.max_failures => {
+                let why = format!("job {id} is running: cancel it first, to change --max-failures");
+                return Err(Error::Invalid(why));
+            }
             None if acceptance != earlier.acceptance => {
                 let why = format!("job {id} is running: cancel it first, to change what it allows");
                 return Err(Error::Invalid(why));
@@ -87,6 +92,7 @@ impl Client {
         let was_repairing = earlier.chain.whole.is_some();
         let earlier = &mut Divisible::clone(earlier);
         earlier.abandon_repair();
+        earlier.max_failures = max_failures;
         for kept in earlier.survey.earlier.iter_mut().filter(|job| job.keeping().is_some()) {
             kept.made = self.made_now(kept).await?;
         }

@@ -97,6 +97,7 @@ class Future(concurrent.futures.Future[Any]):
         self,
         skip_failed: int | None = None,
         *,
+        max_failures: int | None = None,
         allow_empty: bool = False,
         allow_missing_programs: bool = False,
         site_builds: bool = False,
@@ -105,7 +106,7 @@ class Future(concurrent.futures.Future[Any]):
         """Carries on the job after a failure or a cancellation, and returns its new future."""
         client = self._client("resumed")
         allowed = allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced)
-        return resume(client, self.id, self._layout, self._progress_bar, skip_failed, allowed)
+        return resume(client, self.id, self._layout, self._progress_bar, skip_failed, max_failures, allowed)
 
     def remove(self) -> None:
         """Frees the id of a job that has ended, and drops its result or its kept work."""
@@ -200,11 +201,18 @@ def allowances(empty: bool, missing_programs: bool, site_builds: bool, untraced:
 
 
 def resume(
-    client: _native.Client, id: str, layout: Layout, bar: bool | None, skip_failed: int | None, allowed: list[str]
+    client: _native.Client,
+    id: str,
+    layout: Layout,
+    bar: bool | None,
+    skip_failed: int | None,
+    max_failures: int | None,
+    allowed: list[str],
 ) -> Future:
     if skip_failed is not None and not (isinstance(skip_failed, int) and skip_failed >= 0):
         raise InvalidJob(f"skip_failed={skip_failed!r}: give a number of chunks, from 0")
-    client.resume(id, allowed if skip_failed is None else [*allowed, f"--skip-failed={skip_failed:d}"])
+    options = allowed if max_failures is None else [*allowed, f"--max-failures={max_failures}"]
+    client.resume(id, options if skip_failed is None else [*options, f"--skip-failed={skip_failed:d}"])
     return Future(id, client, layout, bar)
 
 

@@ -90,6 +90,7 @@ def submit(
     sites: str | Iterable[str] = (),
     require: str | Iterable[str] = (),
     skip_failed: int = 0,
+    max_failures: int | None = None,
     allow_empty: bool = False,
     allow_missing_programs: bool = False,
     site_builds: bool = False,
@@ -178,6 +179,7 @@ def submit(
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list("chunks", chunks))
     optional.update(array=_array_list(array), order=order)
     optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
+    optional["max-failures"] = max_failures
     optional.update(regroup=",".join(_words("regroup", regroup)) or None)
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False
@@ -273,6 +275,7 @@ def resume(
     dtype: DTypeLike | None = None,
     shape: Shape | None = None,
     skip_failed: int | None = None,
+    max_failures: int | None = None,
     allow_empty: bool = False,
     allow_missing_programs: bool = False,
     site_builds: bool = False,
@@ -287,7 +290,7 @@ def resume(
     """
     layout = Layout.of(dtype, shape, output)
     allowed = _future.allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced)
-    return _future.resume(connect(home), _id(id), layout, progress_bar, skip_failed, allowed)
+    return _future.resume(connect(home), _id(id), layout, progress_bar, skip_failed, max_failures, allowed)
 
 
 def fetch_partial(

@@ -107,9 +107,18 @@ impl Client {
 
     fn result(&self, py: Python, id: &str, place: Place) -> PyResult<Output> {
         use gridspan_client::Client;
-        let status = block_on(py, async || {
-            self.unless_gone(self.client.watch(id, |it| self.observe(it))).await
-        })?;
+        let first_failure = Mutex::new(gridspan_client::FirstFailure::default());
+        let observe = |update: Result<&JobStatus, &Error>| {
+            let mut first_failure = first_failure.lock().expect("no holder panics");
+            if let Some(news) = update.ok().and_then(|status| first_failure.news(status)) {
+                let _ = std::io::Write::write_all(
+                    &mut std::io::stderr(),
+                    format!("{news}\n").as_bytes(),
+                );
+            }
+            self.observe(update)
+        };
+        let status = block_on(py, async || self.unless_gone(self.client.watch(id, observe)).await)?;
         self.observe(Ok(&status));
         if status.job_record.progress.is_kept {
             return Client::result_of(&status).map(|_| (Vec::new(), None)).map_err(raise);
@@ -190,7 +199,11 @@ impl Client {
         match update.map(|status| &status.job_record.progress) {
             Ok(it) => {
                 let stall = it.stall.as_ref().map(|stall| stall.why.clone());
-                *latest = (it.computed, it.chunks, stall.or(it.waiting_for.clone()));
+                let failure =
+                    it.first_failure.as_ref().and_then(|first| first.trim_end().lines().last());
+                let failure = failure
+                    .map(|line| format!("{} failed, first with: {line}", it.failed_attempts));
+                *latest = (it.computed, it.chunks, stall.or(it.waiting_for.clone()).or(failure));
             }
             Err(error) => latest.2 = Some(error.to_string()),
         }

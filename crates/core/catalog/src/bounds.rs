@@ -46,6 +46,11 @@ impl Bounded for JobReport {
             [&mut self.slots, &mut self.dispatched, &mut self.charge, &mut self.idle_slots],
         );
         cap(MAX_COUNT, self.given_up.values_mut().map(|given_up| &mut given_up.nodes));
+        cap(MAX_COUNT, [&mut self.failed_attempts.count]);
+        if let Some(round) = &mut self.failed_attempts.first_round {
+            cap(MAX_COUNT, [&mut round.nodes]);
+            cap_chunks([&mut round.chunks]);
+        }
         self.busy.truncate(MAX_GROUPS);
         cap(LONGEST, self.busy.iter_mut().map(|(_, time)| time));
         cap(MAX_BYTES, [&mut self.output_bytes]);

@@ -170,6 +170,16 @@ pub const LONGEST_UNSAVED_S: f64 = 300.0;
 /// many chunks in a row have failed there.
 pub const MAX_FAILURES: usize = 3;
 
+/// A kernel that fails sooner than this is tried again even if its first round has failed everywhere.
+/// That costs seconds, and the cause may pass.
+pub const CHEAP_FAILURE: Duration = Duration::from_secs(3);
+
+/// No chunk is called overdue before it has run for so long, however short the others are.
+pub const LEAST_OVERDUE: Duration = Duration::from_secs(60);
+
+/// How often a node tells of its kernels that have done nothing for [`LONG_WAIT`].
+pub const IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(4);
+
 /// A node that is blamed gets no chunks for this long, and for twice as long each further time…
 pub const FIRST_BACKOFF: Duration = Duration::from_secs(2);
 

@@ -25,6 +25,7 @@ use gridspan_storage::partial::{self, KernelOutput};
 use super::{
     Context, chunk_log,
     covers::Covered,
+    idleness,
     input::Input,
     job::{LatestRunner, NodeJob},
     meter::Run,
@@ -93,7 +94,10 @@ async fn run(
         Some(node_set) => node_set::lead(context, &runner, (&task, node_set), streams)
             .await
             .ok_or(ChunkFault::Input)?,
-        None => runner.run(&task, streams[0], streams[1]).await,
+        None => tokio::select! {
+            ran = runner.run(&task, streams[0], streams[1]) => ran,
+            never = idleness::report(context, job.id, chunk, &task.observed) => match never {},
+        },
     };
     let ran = runner.accept(&task, (&job.work.output, output.file()), ran).await;
     notice::require_undisturbed(context, &task, &ran).await?;

@@ -66,7 +66,12 @@ impl Driver {
 
     /// Returns when the node's allocation ends or is to be given back, or when it has been stopped and
     /// has handed over its work.
-    pub async fn run(mut self, mut events: mpsc::Receiver<SessionEvent>, end: allocation::End) {
+    pub async fn run(
+        mut self,
+        mut events: mpsc::Receiver<SessionEvent>,
+        mut news: mpsc::Receiver<Event>,
+        end: allocation::End,
+    ) {
         let mut ticks = ticks(TICK);
         let mut last_busy = Instant::now();
         let mut last_led = Instant::now();
@@ -76,6 +81,7 @@ impl Driver {
             tokio::select! {
                 Some(event) = self.tasks.next() => self.handle(event),
                 Some(events) = events.recv() => self.hear(events),
+                Some(event) = news.recv() => self.handle(event),
                 Ok(()) = notice.changed() => self.tick(&end),
                 _ = ticks.tick() => {
                     self.tick(&end);

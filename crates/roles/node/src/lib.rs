@@ -12,6 +12,7 @@ mod covers;
 mod driver;
 pub(crate) mod full_disk;
 mod host;
+mod idleness;
 mod input;
 mod job;
 mod keeping;
@@ -76,7 +77,7 @@ use gridspan_store::cache::Cache;
 use gridspan_transport::{Fabric, Home, Stream};
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, watch},
+    sync::{Semaphore, mpsc, watch},
     task::AbortHandle,
 };
 
@@ -152,6 +153,8 @@ pub struct Context {
     late_read: Mutex<Option<AbortHandle>>,
     /// The gateway that leads the site, as far as this node knows.
     leader: Mutex<Option<Peer>>,
+    /// For what a task has to tell before it ends.
+    for_worker: mpsc::Sender<gridspan_site::worker::Event>,
     combines: Semaphore,
     node_sets: node_set::Expected,
     pool: Arc<Pool>,
@@ -212,6 +215,7 @@ async fn run(
     let file_lister = FileLister::new(&home, &fabric);
     *started_lister = Some(file_lister.clone());
     let disks = home.config.cache_disks(Role::Node);
+    let (for_worker, news) = mpsc::channel(1);
     let context = Arc::new(Context {
         cache: Cache::start(&disks, None, &options.host_data, home.config.memory().bytes),
         vitals: Vitals::new(&scratch, &home.config, Role::Node),
@@ -244,6 +248,7 @@ async fn run(
         compiled: Mutex::default(),
         loads: Semaphore::new(load::LOADS_AT_ONCE),
         leader: Mutex::default(),
+        for_worker,
         node_sets: node_set::Expected::default(),
         folder_readers: Readers::default(),
         late_read: Mutex::default(),
@@ -258,7 +263,7 @@ async fn run(
     search::begin(&context).await;
     let drive = async move {
         let events = session::keep_all(&context);
-        Driver::new(context).run(events, end).await
+        Driver::new(context).run(events, news, end).await
     };
     takes_work.set(true);
     control.runtime.spawn(drive).await?;

@@ -1,4 +1,4 @@
-//! Watches a running kernel: whether it is kept stopped, or has been signalled from outside.
+//! Watches a running kernel: whether it is kept stopped, does nothing, or has been signalled from outside.
 
 use std::{
     io,
@@ -16,6 +16,9 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// node may have been suspended.
 const MOST_STOPPED_LOOKS: u32 = 15;
 
+/// A kernel is idle while it uses less than one part in so many of a core, counted from when it last worked.
+const IDLE_PARTS: u32 = 500;
+
 /// What has been seen of one runner's kernels.
 #[derive(Default)]
 pub(crate) struct Activity {
@@ -28,9 +31,15 @@ pub(crate) struct Activity {
 #[derive(Default)]
 pub struct Observed {
     pub(crate) was_signalled: AtomicBool,
+    idle_looks: AtomicU32,
 }
 
 impl Observed {
+    /// For how long it has done nothing. Always zero if it may be waiting for a GPU or for other nodes.
+    pub fn idle_for(&self) -> Duration {
+        INTERVAL * self.idle_looks.load(Relaxed)
+    }
+
     /// Whether a signal to all of its node's processes may have made it stop early.
     pub fn was_signalled(&self) -> bool {
         self.was_signalled.load(Relaxed)
@@ -45,7 +54,19 @@ impl Runner {
         sandbox: &Sandbox,
         chunk: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let outcome = self.activity.during(sandbox, chunk).await;
+        let works_elsewhere = self.setup.demand.gpu_parts > 0 || self.setup.policy.has_ranks;
+        let mut used_before = Duration::ZERO;
+        let note_use = |used: Duration| {
+            let observed = &task.observed;
+            if works_elsewhere || used.abs_diff(used_before) > observed.idle_for() / IDLE_PARTS {
+                used_before = used;
+                observed.idle_looks.store(0, Relaxed);
+            } else {
+                observed.idle_looks.fetch_add(1, Relaxed);
+            }
+        };
+        let outcome = self.activity.during(sandbox, chunk, note_use).await;
+        task.observed.idle_looks.store(0, Relaxed);
         task.observed.was_signalled.store(sandbox.was_signalled(self.setup.takes_usr1()), Relaxed);
         outcome
     }
@@ -57,6 +78,7 @@ impl Activity {
         &self,
         sandbox: &Sandbox,
         chunk: impl Future<Output = Result<T, Error>>,
+        mut note_use: impl FnMut(Duration),
     ) -> Result<T, Error> {
         let mut chunk = std::pin::pin!(chunk);
         let mut earlier = None;
@@ -67,6 +89,7 @@ impl Activity {
                 return outcome;
             }
             let used = sandbox.processor_time();
+            note_use(used);
             let change = earlier.replace(used).map(|it| used.abs_diff(it));
             let is_stopped = change == Some(Duration::ZERO) && sandbox.is_stopped();
             stopped_looks = if is_stopped { stopped_looks + 1 } else { 0 };

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::tuning::{IDLE_REPORT_INTERVAL, LONG_WAIT};
 use gridspan_model::{Chunk, Digest, JobId, NodeId, PartialId, Peer, Resources};
 use gridspan_nemesis::{Fault, Phase};
 use gridspan_protocol::message::{ChunkFault, CombineFault, Computed, Hello, Part};
@@ -280,6 +281,9 @@ impl World {
     fn run_kernel(&mut self, task: Task) {
         let machine = self.processes[task.node.pid].machine;
         let (took, outcome) = self.play_kernel(task, machine);
+        if let Some(busy) = machine.kernels_idle_after {
+            self.report_idleness(task, busy + LONG_WAIT, LONG_WAIT);
+        }
         let Task { node, job, chunk, .. } = task;
         self.totals.sites[self.processes[node.pid].site].first_start.get_or_insert(self.now);
         let name = self.node(node).open_job(job).job.name.clone();
@@ -298,6 +302,18 @@ impl World {
         self.after_disk(node, took, bytes, move |world| {
             let absorbing = world.charge_pass(node, Pass::Copy, output_bytes);
             world.later(node, absorbing, end);
+        });
+    }
+
+    /// Says now and then that the kernel does nothing, until it ends.
+    fn report_idleness(&mut self, task: Task, pause: Duration, idle_for: Duration) {
+        let Task { node, job, chunk, number } = task;
+        self.later(node, pause, move |world| {
+            let open = world.node(node).jobs.get(&job);
+            if open.is_some_and(|open| open.tasks.get(&chunk) == Some(&number)) {
+                world.tell_worker(node, Event::Idle { job, chunk, idle_for });
+                world.report_idleness(task, IDLE_REPORT_INTERVAL, idle_for + IDLE_REPORT_INTERVAL);
+            }
         });
     }
 

@@ -3,6 +3,7 @@
 mod allocations;
 mod blame;
 mod costs;
+mod failing_fast;
 mod kept_work;
 mod large_sites;
 mod leases;

@@ -5,6 +5,7 @@ mod c_library;
 mod chains;
 mod crashes;
 mod crop;
+mod failing_fast;
 mod faults;
 mod generated;
 mod incremental;

@@ -50,6 +50,14 @@ impl Display {
         }
     }
 
+    /// Prints a message that stays, above any bars.
+    pub fn print(&self, message: &str) {
+        match self {
+            Self::Bars(bars) => bars.all.suspend(|| eprintln!("{message}")),
+            Self::Lines(_) => eprintln!("{message}"),
+        }
+    }
+
     pub fn explain(&mut self, trouble: String) {
         match self {
             Self::Bars(bars) => bars.reason.set_message(trouble),
@@ -97,6 +105,7 @@ fn line(progress: &Progress) -> String {
     let parts = [
         Some(format!("{} of {} chunks", progress.computed, progress.chunks)),
         Some(sites.join(", ")).filter(|sites| !sites.is_empty()),
+        text::failed_attempts(progress),
         Some(text::finishing(progress)),
         text::reason(progress)
             .filter(|_| progress.waiting_for.is_some() || progress.stall.is_some()),

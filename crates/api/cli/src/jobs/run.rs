@@ -243,8 +243,12 @@ pub fn warn_of_segy_headers(path: &Path, output: &Output, chunks: u64) {
 
 async fn follow(client: &Client, id: &str) -> Result<(JobStatus, Result<Delivery, Error>), Error> {
     let mut display = Display::new();
+    let mut first_failure = gridspan_client::FirstFailure::default();
     let observe = |update: Result<&JobStatus, &Error>| match update {
-        Ok(status) => display.show(&status.job_record.progress),
+        Ok(status) => {
+            first_failure.news(status).inspect(|news| display.print(news));
+            display.show(&status.job_record.progress)
+        }
         Err(error) => display.explain(format!("still waiting: {error}")),
     };
     let (status, delivery) = client.watch_and_deliver(id, observe).await?;

@@ -15,7 +15,12 @@ use crate::terminal::{date, debt, table, time};
 pub fn job(status: &JobStatus) -> String {
     let progress = &status.job_record.progress;
     let detail = match &status.outcome {
-        None => [Some(finishing(progress)), reason(progress)].into_iter().flatten().collect(),
+        None => {
+            let failures = failed_attempts(progress).zip(progress.first_failure.as_ref());
+            let failures =
+                failures.map(|(count, first)| format!("{count}, and first {}", first.trim_end()));
+            [Some(finishing(progress)), reason(progress), failures].into_iter().flatten().collect()
+        }
         Some(Outcome::Saved(result) | Outcome::Incomplete { result, .. }) => {
             vec![done(progress, *result)]
         }
@@ -136,6 +141,14 @@ pub fn reason(progress: &Progress) -> Option<String> {
     let waiting = progress.waiting_for.as_ref().map(|what| format!("waiting: {what}"));
     let waiting = progress.stall.as_ref().map(stall).or(waiting);
     waiting.or_else(|| progress.bottleneck.as_ref().map(|what| format!("bottleneck: {what}")))
+}
+
+pub fn failed_attempts(progress: &Progress) -> Option<String> {
+    match progress.failed_attempts {
+        0 => None,
+        1 => Some("1 attempt has failed".into()),
+        count => Some(format!("{count} attempts have failed")),
+    }
 }
 
 pub fn logs(status: &JobStatus) -> String {

@@ -358,6 +358,11 @@ impl LocalJob {
 
     fn skip(&self, chunk: Chunk, why: String) -> Result<(), Error> {
         let mut skipped = self.skipped.lock().expect("no holder panics");
+        if let Some(most) =
+            self.work.max_failures.filter(|most| skipped.len() as u64 + 1 >= most.get())
+        {
+            return Err(Error::Failed(format!("--max-failures {most} is reached: {why}")));
+        }
         match self.work.skip_failed {
             allowed if (skipped.len() as u64) < allowed => skipped.insert(chunk, why),
             allowed => return Err(Error::Failed(too_many_failures(allowed, &why))),

@@ -32,6 +32,9 @@ pub struct ResumeOptions {
     /// Leave out up to N chunks that fail everywhere [default: as before]
     #[arg(long, value_name = "N")]
     pub skip_failed: Option<u64>,
+    /// Fail once N more attempts have failed [default: as before]
+    #[arg(long, value_name = "N")]
+    pub max_failures: Option<std::num::NonZeroU64>,
     #[command(flatten)]
     pub allowed: AllowanceOptions,
 }

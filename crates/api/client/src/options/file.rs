@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    num::NonZeroU32,
+    num::{NonZeroU32, NonZeroU64},
     path::{Path, PathBuf},
 };
 
@@ -39,6 +39,7 @@ struct JobFile {
     id: Option<String>,
     chunk_timeout: Option<Time>,
     skip_failed: Option<u64>,
+    max_failures: Option<NonZeroU64>,
     allow_empty: bool,
     allow_missing_programs: bool,
     site_builds: bool,
@@ -229,6 +230,7 @@ impl JobFile {
             id: self.id,
             chunk_timeout: self.chunk_timeout.map(Time::into_text),
             skip_failed: self.skip_failed,
+            max_failures: self.max_failures,
             allowed: AllowanceOptions {
                 allow_empty: self.allow_empty,
                 allow_missing_programs: self.allow_missing_programs,

@@ -1,7 +1,7 @@
 //! Validates a job's options, without reading its files.
 
 use std::{
-    num::NonZeroU32,
+    num::{NonZeroU32, NonZeroU64},
     ops::RangeInclusive,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -64,6 +64,7 @@ pub struct ValidJob {
     pub needs: Needs,
     pub output: Output,
     pub skip_failed: u64,
+    pub max_failures: Option<NonZeroU64>,
     pub acceptance: Acceptance,
     /// With any other number of chunks, the job is refused.
     pub expected_chunks: Option<u64>,
@@ -185,6 +186,7 @@ impl ValidJob {
             folder_essences: Vec::new(),
             needs,
             skip_failed: options.skip_failed.unwrap_or(0),
+            max_failures: options.max_failures,
             accepts_lost_files: options.accept_lost_files || options.expect_chunks.is_some(),
             costs: options.costs.as_deref().map(costs).transpose()?,
             option_files: options
@@ -273,7 +275,7 @@ impl ValidJob {
             output: self.output.clone(),
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
-            max_failures: None,
+            max_failures: self.max_failures,
             software_essence: self.software_essence,
             acceptance: self.acceptance.clone(),
         };

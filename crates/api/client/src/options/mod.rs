@@ -13,7 +13,10 @@ mod script;
 mod task_array;
 mod values;
 
-use std::{num::NonZeroU32, path::PathBuf};
+use std::{
+    num::{NonZeroU32, NonZeroU64},
+    path::PathBuf,
+};
 
 use clap::Args;
 
@@ -117,6 +120,9 @@ pub struct JobOptions {
     /// Leave out up to N chunks that fail everywhere. If any is left out, the exit code is 5
     #[arg(long, value_name = "N")]
     pub skip_failed: Option<u64>,
+    /// Fail once N attempts have failed. Finished chunks are kept, for `gridspan resume`
+    #[arg(long, value_name = "N")]
+    pub max_failures: Option<NonZeroU64>,
     #[command(flatten)]
     pub allowed: AllowanceOptions,
     /// A shell command that reads each attempt's output. If it fails, the attempt has failed
@@ -255,6 +261,7 @@ impl JobOptions {
             id: other.id.or(self.id),
             chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),
             skip_failed: other.skip_failed.or(self.skip_failed),
+            max_failures: other.max_failures.or(self.max_failures),
             allowed: self.allowed.with(other.allowed),
             check_folder: if other.check.is_some() {
                 other.check_folder

@@ -106,6 +106,12 @@ impl ScheduledJob {
         }
     }
 
+    /// The sites that can run the job, or have been able to and may come back. One may be named twice.
+    pub(super) fn witnesses(&self) -> impl Iterator<Item = Site> {
+        let able_now = self.present().filter(|(_, share)| share.can_try()).map(|(site, _)| site);
+        able_now.chain(self.failures.able.union(&self.failures.lent).copied())
+    }
+
     /// Takes the shares of the sites that are at fault, and says so once others have done better.
     pub(super) fn set_sites_aside(&mut self, view: View) {
         let any_proven = self.shares.values().any(|share| share.record() == Record::Proven);

@@ -30,6 +30,7 @@ use gridspan_reduce::reducer::{Inventory, first_nan};
 
 use super::{
     closing::Closing,
+    failing_fast::FailureCount,
     failures::Failures,
     fairness::{FairShare, OpenJob},
     inheritance::Inherited,
@@ -81,6 +82,7 @@ pub struct ScheduledJob {
     pub(super) plan_is_stale: bool,
     pub(super) job_history: JobHistory,
     pub(super) failures: Failures,
+    pub(super) failure_count: FailureCount,
     pub(super) verifier: Verifier,
     pub(super) closing: Closing,
     preempted: Preempted,
@@ -158,6 +160,7 @@ impl ScheduledJob {
             fruitless_moves: None,
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
+            failure_count: FailureCount::default(),
             verifier: Verifier::default(),
             closing: Closing::default(),
             preempted: Preempted::default(),
@@ -293,10 +296,13 @@ impl ScheduledJob {
         report.timings.drain(..).for_each(|timing| self.learner.hear(timing));
         report.given_up.retain(|&chunk, _| all.contains(chunk));
         self.preempted.merge(&report.preempted);
+        let slowest = report.slowest.iter().map(|(chunk, _)| chunk.took).max();
         self.job_history.handle_report(self.elapsed_s(view), site, &mut report);
         self.failure = self.failure.take().or(report.failure.take());
+        self.count_failures(site, &report.failed_attempts);
 
         let mut share = self.shares.remove(&site).unwrap_or_default();
+        share.slowest = share.slowest.max(slowest);
         let has_news = share.report.unverified != report.unverified;
         share.times.extend(
             report.times.drain(..).filter(|&(chunk, took)| all.contains(chunk) && !took.is_zero()),
@@ -432,7 +438,8 @@ impl ScheduledJob {
         self.note_first_chunks(now);
         self.resample();
         self.compare_outputs();
-        for (chunk, why) in self.judge_failures(now) {
+        self.judge_first_round();
+        for (chunk, why) in [self.judge_failures(now), self.judge_overdue()].concat() {
             self.note_fault(view, None, why.clone());
             self.skips.condemn(chunk, why);
         }

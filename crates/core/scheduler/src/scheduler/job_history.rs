@@ -269,8 +269,8 @@ impl ScheduledJob {
             skipped: Default::default(),
             first_nan: self.first_nan,
             inputs: self.inputs,
-            failed_attempts: 0,
-            first_failure: None,
+            failed_attempts: self.failure_count.total,
+            first_failure: self.failure_count.first.clone(),
             differing_builds: view
                 .catalog
                 .job(self.job())
@@ -325,6 +325,12 @@ impl ScheduledJob {
         let obstacle =
             obstacle.or_else(|| self.awaited_comparison().filter(|_| !self.has_work_left()));
         match self.plan.stranded.first() {
+            Some(_)
+                if has_no_slot
+                    && self.present().any(|(_, share)| share.report.site_fault.is_some()) =>
+            {
+                obstacle.or(Some("the kernel has failed on every node that has tried it".into()))
+            }
             Some(_) if has_no_slot => {
                 obstacle.or(Some("no site has a node that can run it".into()))
             }
@@ -332,7 +338,8 @@ impl ScheduledJob {
             // Chunks in a cache are not stranded, but their source must confirm them.
             None => obstacle
                 .or(self.stall.lost_source.filter(|_| self.stall.is_lasting).map(out_of_reach))
-                .or_else(|| self.awaited_trial().filter(|_| !self.has_work_left())),
+                .or_else(|| self.awaited_trial().filter(|_| !self.has_work_left()))
+                .or_else(|| self.overdue_chunk().filter(|_| !self.has_work_left())),
         }
     }
 }

@@ -30,6 +30,8 @@ pub struct Share {
     pub least_early_chunks: u64,
     /// Since when every plan has wanted to take chunks from it.
     pub late_since: Option<Time>,
+    /// The longest that a finished chunk has taken there.
+    pub slowest: Option<Duration>,
     /// Its pace at each of the plans, thinned.
     pub paces: Vec<Pace>,
     /// How long each of its chunks took, in a job of few.

@@ -35,6 +35,12 @@ pub enum Event {
         chunk: Chunk,
         outcome: Result<(), ChunkFault>,
     },
+    /// A running kernel has done nothing for so long.
+    Idle {
+        job: JobId,
+        chunk: Chunk,
+        idle_for: Duration,
+    },
     /// Ends a `Run`, unless it was abandoned. The output is now the chunk's leaf partial.
     Ran {
         job: JobId,

@@ -116,6 +116,9 @@ impl Worker {
             }
             Event::Loaded { job, chunk, outcome: Ok(()) } => self.loaded(job, chunk),
             Event::Loaded { job, chunk, outcome: Err(fault) } => self.ran(job, chunk, Err(fault)),
+            Event::Idle { job, chunk, idle_for } => {
+                self.send(FromNode::Idle { job, chunk, idle_for })
+            }
             Event::Ran { job, chunk, outcome } => self.ran(job, chunk, outcome),
             Event::Combined { job, target, outcome } => {
                 if let Some(state) = self.jobs.get_mut(&job) {

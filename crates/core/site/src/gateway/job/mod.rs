@@ -6,7 +6,9 @@
 //! (`verify`), and then combined and uploaded (`partials`).
 
 mod attempts;
+mod failed_attempts;
 mod health;
+mod idle_kernels;
 mod margins;
 mod node_sets;
 mod outcomes;
@@ -129,6 +131,8 @@ pub struct SiteJob {
     condemned: u64,
     margins: Margins,
     health: Health,
+    failure_tally: failed_attempts::FailureTally,
+    pub idle_kernels: idle_kernels::IdleKernels,
     oversized: Oversized,
     unverified: Unverified,
     prefetcher: Prefetcher,
@@ -191,6 +195,8 @@ impl SiteJob {
             condemned: 0,
             margins: Margins::new(now),
             health: Health::default(),
+            failure_tally: Default::default(),
+            idle_kernels: Default::default(),
             oversized: Oversized::default(),
             unverified: Unverified::new(work.acceptance.verify),
             prefetcher: Prefetcher::new(&work.survey, site.me.site),
@@ -408,6 +414,9 @@ impl SiteJob {
             has_files: self.hosts.any_ready(),
             given_up: self.attempts.given_up(&self.health),
             site_fault: self.health.site_fault().map(String::from),
+            failed_attempts: self
+                .failure_tally
+                .report(now, self.status.computed.is_empty() && !self.health.may_succeed()),
             preempted: self.attempts.preempted.clone(),
             unverified: self.unverified.report(self.counts.slots),
             ..self.status.report(now)

@@ -8,6 +8,7 @@ use gridspan_model::{
     status::{NoteKind, SlowChunk},
 };
 use gridspan_protocol::message::{ChunkFault, Computed, Hello, ToNode};
+use gridspan_protocol::reads::is_exclusion;
 
 use super::{
     SiteJob,
@@ -178,7 +179,12 @@ impl SiteJob {
         let (now, node) = (cx.site.now, hello.node);
         let last = format!("{} at {}: {why}", hello.address.ip(), cx.site.me.site);
         let number = self.work.survey.number_of(chunk);
-        self.status.note_failure(now, format!("chunk {number} failed on {last}"));
+        let text = format!("chunk {number} failed on {last}");
+        self.failure_tally.count(now, &text);
+        if !is_exclusion(why) {
+            self.failure_tally.add_to_first_round(chunk, node, now - attempt.since);
+        }
+        self.status.note_failure(now, text);
         let was_trusted = self.health.trusts(node);
         if self.health.fail(now, node, chunk, &last) {
             let address = hello.address;

@@ -102,6 +102,7 @@ impl SiteJob {
         match stage {
             ReviewStage::Due => {
                 self.obey_terms(cx);
+                self.idle_kernels.review(now, &self.attempts);
                 self.partials.release(cx, &self.saved);
                 if self.attempts.any_failed() && !Bug::TrustedWithoutFiles.is_planted() {
                     self.health.trust_only_on(|host| self.hosts.is_ready(host));
@@ -343,7 +344,7 @@ impl SiteJob {
             Straggler {
                 chunk,
                 age: now - oldest.since,
-                idle_for: Duration::ZERO,
+                idle_for: self.idle_kernels.idle_for(chunk, &self.attempts),
                 left: left.map(|it| it.saturating_sub(JITTER)),
             }
         });

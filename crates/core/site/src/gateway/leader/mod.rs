@@ -378,7 +378,11 @@ impl Leader {
         }
         match message {
             FromNode::Inventory(..) | FromNode::Usage(_) | FromNode::Used(_) => {}
-            FromNode::Idle { .. } => {}
+            FromNode::Idle { job, chunk, idle_for } => {
+                if let Some(job) = self.jobs.get_mut(&job) {
+                    job.idle_kernels.note(site.now, chunk, node, idle_for);
+                }
+            }
             FromNode::Heartbeat(time_left) => {
                 self.node_table.set_time_left(site.now, node, time_left)
             }
