@@ -24,6 +24,7 @@ nav:
       - Using:
           - docs/guide/running-jobs.md
           - docs/guide/task-arrays.md
+          - docs/guide/checkpoints.md
           - docs/guide/seismic-files.md
           - docs/guide/chains.md
           - docs/guide/combine-order.md

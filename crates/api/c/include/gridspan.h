@@ -121,6 +121,26 @@ int gridspan_write(const void *bytes, size_t length);
  * window lies within one result, and `first_cell` counts the cells of the results before it too. */
 int gridspan_write_window(uint64_t first_cell, uint64_t count, const void *cells, size_t cell_bytes);
 
+/* Checkpoints within a chunk, for a job with --checkpoint-signal or --checkpoint-every. They need no
+ * signal handler. In any other job there is never a notice or a state, and saving does nothing.
+ *
+ *     size_t length;
+ *     const void *saved = gridspan_state(&length);
+ *     if (saved) memcpy(&shot, saved, length); else begin(&shot);
+ *     while (advance(&shot))
+ *         if (gridspan_notice()) gridspan_save_state(&shot, sizeof shot);
+ */
+
+/* Returns 1 if the node has asked for a checkpoint since the last was saved, and else 0. */
+int gridspan_notice(void);
+
+/* The chunk's last saved state, perhaps from another node, or NULL if it must begin from nothing. It
+ * is valid until the next call, or the next chunk. The chunk's whole output is to be written afresh. */
+const void *gridspan_state(size_t *length);
+
+/* Saves a state in place of the last. Carry on afterwards: the node stops the kernel if it must. */
+int gridspan_save_state(const void *bytes, size_t length);
+
 #ifdef __cplusplus
 }
 #endif

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridspan_client::Error;
-use gridspan_kernel::Chunks;
+use gridspan_kernel::{Chunks, checkpoint::Checkpoints};
 use memmap2::Mmap;
 
 use crate::{code, failed, null};
@@ -32,6 +32,9 @@ static CHUNKS: Mutex<Option<Chunks>> = Mutex::new(None);
 /// The current chunk's input and output.
 static CURRENT: Mutex<Option<(Mmap, File)>> = Mutex::new(None);
 
+/// What `gridspan_state` last returned.
+static STATE: Mutex<Option<Mmap>> = Mutex::new(None);
+
 /// The variables that came with the last chunk, which the next may not have.
 static VARIABLES: Mutex<Vec<(String, String)>> = Mutex::new(Vec::new());
 
@@ -50,6 +53,7 @@ pub extern "C" fn gridspan_next_job() -> c_int {
 
 fn take(chunk: &mut Chunk) -> io::Result<bool> {
     let (mut chunks, mut current) = (CHUNKS.lock().unwrap(), CURRENT.lock().unwrap());
+    STATE.lock().unwrap().take();
     if current.take().is_some() {
         // The node must see a result that has gone there by mistake.
         // SAFETY: the C library keeps this stream valid, even once it is closed.
@@ -108,6 +112,42 @@ pub unsafe extern "C" fn gridspan_write_window(
         append([first_cell, count].map(u64::to_le_bytes).as_flattened())?;
         append(cells)
     }))
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn gridspan_notice() -> c_int {
+    checkpoints().is_some_and(|checkpoints| checkpoints.has_notice()).into()
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn gridspan_state(length: Option<&mut usize>) -> *const u8 {
+    let path = checkpoints().and_then(|checkpoints| checkpoints.state());
+    // SAFETY: a state is replaced by a rename, and never written to once it is declared.
+    let map = |path| File::open(path).and_then(|file| unsafe { Mmap::map(&file) });
+    let mut state = STATE.lock().unwrap();
+    *state = path.map(|path| or_fail_chunk(map(path)));
+    if let Some(length) = length {
+        *length = state.as_ref().map_or(0, |bytes| bytes.len());
+    }
+    state.as_ref().map_or(std::ptr::null(), |bytes| bytes.as_ptr())
+}
+
+/// # Safety
+/// The pointers are as `gridspan.h` says.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn gridspan_save_state(bytes: *const u8, length: usize) -> c_int {
+    let save = |bytes| {
+        let Some(checkpoints) = checkpoints() else { return Ok(()) };
+        std::fs::write(checkpoints.draft(), bytes)
+            .and_then(|()| checkpoints.declare())
+            .map_err(failed)
+    };
+    // SAFETY: the header asks this of the caller.
+    code(unsafe { borrowed(bytes, length) }.and_then(save))
+}
+
+fn checkpoints() -> Option<Checkpoints> {
+    CHUNKS.lock().unwrap().as_ref()?.checkpoints().cloned()
 }
 
 fn append(bytes: &[u8]) -> Result<(), Error> {

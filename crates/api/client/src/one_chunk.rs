@@ -288,6 +288,9 @@ fn script(command: &Command, folder: &Path, scratch: &Path) -> String {
             script += &format!("export {}={}\n", quote(name), quote(value));
         }
     }
+    if command.environment.contains_key(OsStr::new("GRIDSPAN_CHECKPOINT")) {
+        script += "export GRIDSPAN_CHECKPOINT=\"$(mktemp -d \"$PWD/checkpoint-XXXXXX\")\"\n";
+    }
     // The wrapper of an image file names the kernel's working folder.
     let own = command.directory.to_string_lossy();
     let here = |word: &OsStr| word.to_string_lossy().replace(&*own, &folder.to_string_lossy());

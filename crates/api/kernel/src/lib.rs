@@ -12,6 +12,7 @@
 //! kernel, and is then given one chunk. To stay warm between jobs, see [`Chunks::next_job`].
 
 pub mod channel;
+pub mod checkpoint;
 
 use std::{
     env,
@@ -22,6 +23,7 @@ use std::{
 };
 
 use channel::Message;
+use checkpoint::Checkpoints;
 
 /// One chunk that a kernel has been given, with the files to read and to write.
 pub struct Chunk {
@@ -44,6 +46,7 @@ pub struct Chunks {
     has_taken: bool,
     /// The node has announced another job, which has not been accepted yet.
     has_next_job: bool,
+    checkpoints: Option<Checkpoints>,
 }
 
 impl Chunks {
@@ -56,12 +59,18 @@ impl Chunks {
             // Fails at once in a program that no node has started.
             number_in("GRIDSPAN_CHUNK")?;
         }
-        Ok(Self { channel, chunks, has_taken: false, has_next_job: false })
+        Ok(Self { channel, chunks, has_taken: false, has_next_job: false, checkpoints: None })
+    }
+
+    /// Those of the chunk that was last taken, if its job has asked for checkpoints.
+    pub fn checkpoints(&self) -> Option<&Checkpoints> {
+        self.checkpoints.as_ref()
     }
 
     /// Declares the last chunk's output complete, and waits for the job's next chunk.
     pub fn take(&mut self) -> io::Result<Option<Chunk>> {
         let has_taken = std::mem::replace(&mut self.has_taken, true);
+        self.checkpoints.take().into_iter().for_each(Checkpoints::finish);
         let given = match &mut self.channel {
             _ if self.has_next_job => None,
             Some(channel) => {
@@ -96,6 +105,7 @@ impl Chunks {
                 ))
             }
         };
+        self.checkpoints = given.as_ref().and_then(|(.., variables)| Checkpoints::among(variables));
         let chunks = self.chunks;
         Ok(given.map(|(number, [input, output], variables)| Chunk {
             number,

@@ -2,6 +2,7 @@
 
 import operator
 import os
+import signal
 import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping
@@ -82,6 +83,8 @@ def submit(
     id: str | None = None,
     env: Mapping[str, str] | None = None,
     chunk_timeout: float | None = None,
+    checkpoint_signal: str | signal.Signals | None = None,
+    checkpoint_every: float | str | None = None,
     priority: int = 0,
     keep: float | str | None = None,
     cpus: int | Literal["all"] | None = None,
@@ -144,6 +147,9 @@ def submit(
     combined by place, which `crop` and the traces' coordinates also give, unless `order` is `"survey"`.
     With `incremental`, the name of a series, only the chunks that differ from that series' last job are computed.
 
+    With `checkpoint_signal` or `checkpoint_every`, a function that finds `chunk.notice` true should call `chunk.save`.
+    If its node is then taken, the chunk's next attempt finds that value in `chunk.state`.
+
     With `warm`, the kernels then wait for your next job that has the same modules, software, `env` and
     broadcast names. They keep what their modules hold, and get that job's function and values afresh.
 
@@ -179,7 +185,8 @@ def submit(
     optional.update(incremental=incremental, output=output, tasks=tasks, chunks=_chunk_list("chunks", chunks))
     optional.update(array=_array_list(array), order=order)
     optional.update({"check": check, "verify": verify, "expect-chunks": expect_chunks, "keep": keep})
-    optional["max-failures"] = max_failures
+    optional.update({"max-failures": max_failures, "checkpoint-every": checkpoint_every})
+    optional["checkpoint-signal"] = getattr(checkpoint_signal, "name", checkpoint_signal)
     optional.update(regroup=",".join(_words("regroup", regroup)) or None)
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False

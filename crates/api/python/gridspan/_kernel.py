@@ -5,6 +5,7 @@ import math
 import mmap
 import operator
 import os
+import pickle
 import struct
 import sys
 import threading
@@ -53,6 +54,31 @@ class Chunk:
     def path(self) -> str:
         """A file with its bytes, for libraries and programs that want one. Only read it."""
         return self._input.path()
+
+    @property
+    def notice(self) -> bool:
+        """Whether the node has asked for a checkpoint since the last `save`."""
+        return _source().has_notice()
+
+    @property
+    def state(self) -> Any:
+        """What was last given to `save` for this chunk, perhaps on another node, or `None`. Each use reads it anew."""
+        path = _source().state()
+        if path is None:
+            return None
+        with open(path, "rb") as file:
+            return pickle.load(file)
+
+    def save(self, state: object) -> None:
+        """Takes a checkpoint of any value that can be pickled. Carry on afterwards: the node stops you if it must.
+
+        It does nothing unless the job has `checkpoint_signal` or `checkpoint_every`.
+        """
+        draft = _source().draft()
+        if draft is not None:
+            with open(draft, "wb") as file:
+                pickle.dump(state, file, pickle.HIGHEST_PROTOCOL)
+            _source().declare_draft()
 
     def box(self, name: str) -> tuple[slice, ...]:
         """Where this chunk's part of a cropped array lies in the whole: a slice for each axis."""

@@ -3,8 +3,10 @@
 use std::{
     fs::File,
     os::fd::{AsRawFd, RawFd},
+    path::PathBuf,
 };
 
+use gridspan_kernel::checkpoint::Checkpoints;
 use pyo3::prelude::*;
 
 /// Under `gridspan mpirun`, takes a checkpoint once all ranks have called it. Elsewhere it does nothing.
@@ -49,6 +51,23 @@ impl Chunks {
     fn declare_empty(&self) {
         // If it cannot be said, the attempt may fail and ask for --allow-empty.
         self.files.iter().for_each(|[_, output]| _ = gridspan_kernel::declare_empty(output));
+    }
+
+    fn has_notice(&self) -> bool {
+        self.source.checkpoints().is_some_and(Checkpoints::has_notice)
+    }
+
+    fn state(&self) -> Option<PathBuf> {
+        self.source.checkpoints()?.state()
+    }
+
+    /// `None` if the job has not asked for checkpoints.
+    fn draft(&self) -> Option<PathBuf> {
+        self.source.checkpoints().map(Checkpoints::draft)
+    }
+
+    fn declare_draft(&self) -> PyResult<()> {
+        Ok(self.source.checkpoints().map_or(Ok(()), Checkpoints::declare)?)
     }
 
     fn next_job(&mut self) -> bool {

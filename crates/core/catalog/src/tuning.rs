@@ -192,6 +192,9 @@ pub const LEAST_HANDOVER: Duration = Duration::from_secs(10);
 
 pub const HANDOVER_MARGIN: u32 = 4;
 
+/// Kernels that take checkpoints are asked for one so long before their node's allocation ends.
+pub const CHECKPOINT_NOTICE: Duration = Duration::from_secs(20);
+
 /// The most nodes, attempts and partials that one event looks at: about a millisecond's worth.
 pub const SLICE: usize = 2048;
 

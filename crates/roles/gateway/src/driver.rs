@@ -7,7 +7,7 @@ use futures::FutureExt;
 use gridspan_catalog::message::Message;
 use gridspan_io::tasks::{Tasks, ticks};
 use gridspan_model::{
-    Chunk, ChunkSet, FileId, HostId, JobId, NodeId, PartialId, Peer, Time, status::MemoryUse,
+    Chunk, ChunkSet, FileId, HostId, JobId, NodeId, PartialId, Peer, Role, Time, status::MemoryUse,
 };
 use gridspan_protocol::{
     lease::is_step,
@@ -143,7 +143,12 @@ impl Driver {
 
     fn receive(&mut self, from: Peer, bytes: &[u8]) {
         match wire::decode(bytes) {
-            Ok(message) => self.handle(Event::Message { from, message }),
+            Ok(message) => {
+                if let (Message::Directive(directive), Role::Replica) = (&message, from.role) {
+                    self.context.checkpoints.kept.forget_ended(directive.next_job, &directive.open);
+                }
+                self.handle(Event::Message { from, message })
+            }
             Err(error) => tracing::warn!(%from, %error, "cannot read a message"),
         }
         for (&job, &number) in self.gateway.closing_checks() {

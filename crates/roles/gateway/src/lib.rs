@@ -7,6 +7,7 @@ mod broadcast;
 mod buffer;
 mod cache;
 mod callers;
+mod checkpoints;
 mod checkups;
 mod chunk_logs;
 mod client_api;
@@ -98,6 +99,7 @@ pub struct Context {
     uploads: client_api::ownership::Uploads,
     upkeep: held::Upkeep,
     callers: callers::Callers,
+    checkpoints: checkpoints::Checkpoints,
     checkups: checkups::Checkups,
     file_lister: FileLister,
     survey_index: SurveyIndex,
@@ -159,6 +161,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         uploads: <_>::default(),
         upkeep: <_>::default(),
         callers: <_>::default(),
+        checkpoints: <_>::default(),
         checkups: <_>::default(),
         file_lister,
         survey_index: SurveyIndex::open(folder.join(".gridspan-index")),

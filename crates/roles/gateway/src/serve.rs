@@ -110,6 +110,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Hash(request, cached) => {
             calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
         }
+        Call::Checkpoint(request) => {
+            super::checkpoints::serve(&context, caller, request, stream).await
+        }
         Call::Step(part) => steps::serve(&context, part, stream).await,
         Call::Read(job, report) if is_step(job) => {
             calls::reply_after(stream, async { context.steps.admit(job, me.site, report) }).await

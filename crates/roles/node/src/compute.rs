@@ -23,7 +23,9 @@ use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
 
 use super::{
-    Context, chunk_log,
+    Context,
+    checkpoints::{self, Keeper},
+    chunk_log,
     covers::Covered,
     idleness,
     input::Input,
@@ -39,6 +41,7 @@ pub async fn compute(
     job: io::Result<Arc<NodeJob>>,
     chunk: Chunk,
     node_set: Option<NodeSet>,
+    verifies: bool,
 ) -> Result<Computed, ChunkFault> {
     let job = job.map_err(own_fault)?;
     if let Some(node_set) = node_set.as_ref().filter(|node_set| node_set.rank > 0) {
@@ -55,8 +58,16 @@ pub async fn compute(
     let mut metered = meter(&context, &job);
     let attempt = Attempt { file: label.file(), key: label.key(), ..Attempt::default() };
     metered.attempt = Some((job.id, attempt));
-    let running =
-        run(&context, &job, (chunk, input), node_set, (variables, printed.clone()), metered);
+    let running = async {
+        let mut keeper =
+            Keeper::begin(&context, &job, (chunk, input.digest()), verifies, &printed).await;
+        let kernel = (variables, printed.clone(), keeper.as_mut());
+        let outcome = run(&context, &job, (chunk, input), node_set, kernel, metered).await;
+        match keeper {
+            Some(keeper) => keeper.conclude(outcome).await,
+            None => outcome,
+        }
+    };
     // A repair counts its own chunks, so only the kernel's number outlasts it.
     let number = job.work.survey.number_of(chunk);
     match chunk_log::send_during(running, &context, (job.id, number), &printed).await {
@@ -71,7 +82,7 @@ async fn run(
     job: &Arc<NodeJob>,
     (chunk, mut input): (Chunk, Input),
     node_set: Option<NodeSet>,
-    (variables, printed): (Vec<(String, String)>, Printed),
+    (variables, printed, keeper): (Vec<(String, String)>, Printed, Option<&mut Keeper>),
     mut metered: Run,
 ) -> Result<Computed, ChunkFault> {
     let began = Instant::now();
@@ -85,6 +96,7 @@ async fn run(
     };
     task.variables.extend(variables);
     task.printed = printed;
+    task.checkpoints = keeper.as_ref().map(|keeper| keeper.checkpoints.clone());
     let standing = task.standing.doubt();
     metered.follow(&mut task);
     let (files, runner) = ready(context, job, &mut task).await?;
@@ -94,10 +106,20 @@ async fn run(
         Some(node_set) => node_set::lead(context, &runner, (&task, node_set), streams)
             .await
             .ok_or(ChunkFault::Input)?,
-        None => tokio::select! {
-            ran = runner.run(&task, streams[0], streams[1]) => ran,
-            never = idleness::report(context, job.id, chunk, &task.observed) => match never {},
-        },
+        None => {
+            let running = async {
+                tokio::select! {
+                    ran = runner.run(&task, streams[0], streams[1]) => ran,
+                    never = idleness::report(context, job.id, chunk, &task.observed) => match never {},
+                }
+            };
+            let attempt =
+                checkpoints::Attempt { input: &input, task: &task, files: &files, runner: &runner };
+            match keeper {
+                Some(keeper) => keeper.during(attempt, running).await?,
+                None => running.await,
+            }
+        }
     };
     let ran = runner.accept(&task, (&job.work.output, output.file()), ran).await;
     notice::require_undisturbed(context, &task, &ran).await?;
@@ -292,7 +314,7 @@ async fn ready(
 
 /// A kernel that has just ended has succeeded only if the job's files are still as they were. They
 /// are checked after a failure too, so that a damaged copy does not fail every later chunk.
-async fn judge(
+pub async fn judge(
     context: &Arc<Context>,
     job: &Arc<NodeJob>,
     files: &Arc<Unpacked>,

@@ -4,7 +4,7 @@
 //! its tasks in the order in which they were handed over.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     io,
     sync::Arc,
     time::{Duration, Instant},
@@ -38,6 +38,8 @@ pub struct Driver {
     described: HashMap<JobId, (Arc<Divisible>, u64, User)>,
     /// The chunk that each gateway has last named, and where it is.
     located: HashMap<Peer, ((JobId, Chunk), Location)>,
+    /// The chunks that are about to be computed a second time for `--verify`.
+    verifying: HashSet<(JobId, Chunk)>,
     tasks: Tasks<(JobId, Task), Event>,
     /// Lets the ranks of the latest rank launcher start.
     drained: Option<oneshot::Sender<()>>,
@@ -59,6 +61,7 @@ impl Driver {
             sessions: HashMap::new(),
             described: HashMap::new(),
             located: HashMap::new(),
+            verifying: HashSet::new(),
             tasks: Tasks::default(),
             drained: None,
         }
@@ -118,6 +121,7 @@ impl Driver {
             SessionEvent::Began(gateway, sender) => {
                 tokio::spawn(self.context.meter.clone().report(gateway, sender.downgrade()));
                 self.sessions.insert(gateway, sender);
+                self.context.gateways.lock().unwrap().insert(gateway);
             }
             SessionEvent::Told(gateway, ToNode::Saved(number)) => {
                 self.context.meter.note_saved(gateway, number)
@@ -129,6 +133,9 @@ impl Driver {
             SessionEvent::Told(gateway, ToNode::ChunkIsAt { job, chunk, location }) => {
                 self.located.insert(gateway, ((job, chunk), *location));
             }
+            SessionEvent::Told(_, ToNode::Verifies { job, chunk }) => {
+                self.verifying.insert((job, chunk));
+            }
             SessionEvent::ShutOut => {
                 self.handle(Event::ShutOut);
                 let context = self.context.clone();
@@ -137,6 +144,7 @@ impl Driver {
             SessionEvent::Told(gateway, order) => self.handle(Event::Told(gateway, order)),
             SessionEvent::Ended(gateway) => {
                 self.sessions.remove(&gateway);
+                self.context.gateways.lock().unwrap().remove(&gateway);
                 self.handle(Event::SessionEnded(gateway));
             }
         }
@@ -180,9 +188,10 @@ impl Driver {
                 self.tasks.start((job, Task::Chunk(chunk)), task);
             }
             Effect::Run { job, chunk, node_set } => {
+                let verifies = self.verifying.remove(&(job, chunk));
                 let task = self.job(job).then(async move |job| {
                     let alarm = job.as_ref().map(|job| job.alarm.clone()).unwrap_or_default();
-                    let computing = compute::compute(context, job, chunk, node_set);
+                    let computing = compute::compute(context, job, chunk, node_set, verifies);
                     alarm.guard(computing).await.unwrap_or(Err(ChunkFault::Input))
                 });
                 let task = task.map(move |outcome| Event::Ran { job, chunk, outcome });
@@ -228,6 +237,7 @@ impl Driver {
             Effect::Close(job) => {
                 self.tasks.stop_all(|&(owner, _)| owner == job);
                 self.described.remove(&job);
+                self.verifying.retain(|&(owner, _)| owner != job);
                 tokio::spawn(async move {
                     let closed = context.jobs.lock().unwrap().remove(&job);
                     drop(closed);

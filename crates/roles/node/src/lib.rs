@@ -2,6 +2,7 @@
 
 mod activity;
 mod allocation;
+mod checkpoints;
 mod chunk_log;
 mod classes;
 mod combine;
@@ -128,6 +129,7 @@ pub struct Context {
     pub is_cordoned: watch::Sender<bool>,
     pub folder_readers: Readers,
     notice: watch::Receiver<notice::Notice>,
+    end: allocation::End,
     file_lister: FileLister,
     /// As they were when the node started.
     exports: Exports,
@@ -151,6 +153,8 @@ pub struct Context {
     loads: Semaphore,
     /// A read of this host's exports that was given up. Until it ends, chunks come from a gateway.
     late_read: Mutex<Option<AbortHandle>>,
+    /// Those with which it has a session.
+    gateways: Mutex<std::collections::BTreeSet<Peer>>,
     /// The gateway that leads the site, as far as this node knows.
     leader: Mutex<Option<Peer>>,
     /// For what a task has to tell before it ends.
@@ -237,6 +241,7 @@ async fn run(
         exports: file_lister.exports().await?,
         file_lister,
         notice,
+        end: end.clone(),
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
@@ -247,6 +252,7 @@ async fn run(
         disturbed: rank_reads::DisturbedJobs::default(),
         compiled: Mutex::default(),
         loads: Semaphore::new(load::LOADS_AT_ONCE),
+        gateways: Mutex::default(),
         leader: Mutex::default(),
         for_worker,
         node_sets: node_set::Expected::default(),

@@ -16,6 +16,7 @@ mod globs;
 mod harvest;
 mod placing;
 mod staging;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ pub use globs::Globs;
 pub use harvest::{Harvest, WorkingFolder};
 pub use placing::Replaced;
 pub use staging::{Staged, Uncollected};
+pub use state::{FileTime, State};
 
 /// The archive's own entries lie in this folder, and the client's drafts begin with its name. So no
 /// name at the top of a working folder that begins with it is collected.

@@ -67,7 +67,12 @@ impl Runner {
         };
         let outcome = self.activity.during(sandbox, chunk, note_use).await;
         task.observed.idle_looks.store(0, Relaxed);
-        task.observed.was_signalled.store(sandbox.was_signalled(self.setup.takes_usr1()), Relaxed);
+        let was_signalled = match self.setup.kernel.checkpointing.filter(|_| outcome.is_ok()) {
+            // It has said that it is done, or has not had that signal.
+            Some(asked) => sandbox.was_signalled_other_than(asked.signal),
+            None => sandbox.was_signalled(self.setup.takes_usr1()),
+        };
+        task.observed.was_signalled.store(was_signalled, Relaxed);
         outcome
     }
 }

@@ -114,6 +114,15 @@ impl Runner {
         self.judge(&mishaps, false, stderr)
     }
 
+    /// Why the attempt that runs in this sandbox will not count, if that is known already. A process may
+    /// have died of the `excused` signal.
+    pub(crate) fn mishap_so_far(&self, sandbox: &Sandbox, excused: Option<i32>) -> Option<String> {
+        let mut mishaps = sandbox.processes.so_far();
+        mishaps.crash.take_if(|signal| Some(*signal) == excused);
+        let oversight = mishaps.oversight.clone().or_else(|| sandbox.trace.as_ref()?.oversight());
+        oversight.or_else(|| fault(&mishaps, false, self.setup.acceptance.allowed))
+    }
+
     /// The rest of the judgement, once all of a chunk's output is in `output`.
     pub async fn accept(
         &self,

@@ -1,6 +1,7 @@
 //! Runs a job's kernel. Nodes and the single-machine reference share this, so they cannot differ.
 
 mod activity;
+mod checkpoints;
 mod command;
 mod compiled;
 mod disk;
@@ -45,6 +46,7 @@ use self::{
 };
 pub use self::{
     activity::Observed,
+    checkpoints::{Checkpoints, Snapshot},
     compiled::CompiledCode,
     disk::is_disk_full,
     long_lived::IdleKernels,
@@ -110,6 +112,7 @@ pub struct Prepared {
     pub sandbox: Sandbox,
     compiled: Lease,
     task: Task,
+    checkpoints: Option<checkpoints::Folder>,
     _slot: Slot,
 }
 
@@ -217,7 +220,12 @@ impl Runner {
         command.envs(self.setup.variables_of(task, &sandbox));
         self.setup.furnish(&sandbox.home(), &files)?;
         compiled.announce(&self.setup.kernel, &mut command);
-        Ok(Prepared { command, sandbox, compiled, task: task.clone(), _slot: slot })
+        let checkpoints = match line {
+            Some(_) => None,
+            None => self.checkpoint_folder(task, &sandbox).await?,
+        };
+        command.envs(checkpoints.as_ref().map(checkpoints::Folder::variable));
+        Ok(Prepared { command, sandbox, compiled, task: task.clone(), checkpoints, _slot: slot })
     }
 
     async fn new_sandbox(&self, mut policy: Policy) -> io::Result<(Sandbox, Lease)> {
@@ -245,7 +253,7 @@ impl Runner {
     /// The second half. The kernel also gets the `extra` descriptor, under the number beside it.
     pub async fn run_prepared(
         &self,
-        Prepared { command, sandbox, mut compiled, task, _slot }: Prepared,
+        Prepared { command, sandbox, mut compiled, task, checkpoints, _slot }: Prepared,
         mut input: &File,
         output: &File,
         extra: Option<(RawFd, OwnedFd)>,
@@ -257,6 +265,7 @@ impl Runner {
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         process.printed = task.printed.clone();
         let stderr = process.run_to_end(&sandbox, self.setup.kernel.timeout);
+        let stderr = self.take_checkpoints((&task, checkpoints), (&sandbox, &mut compiled), stderr);
         let stderr = self.observe(&task, &sandbox, stderr).await;
         drop(lap);
         if let Some(seen) = self.sightings(&sandbox, &mut compiled).await {

@@ -131,13 +131,20 @@ impl Runner {
         }
         kernel.process.printed = task.printed.clone();
         kernel.rested = None;
-        let variables = self.setup.variables_of(task, &kernel.sandbox);
+        let checkpoints = self.checkpoint_folder(task, &kernel.sandbox).await?;
+        let mut variables = self.setup.variables_of(task, &kernel.sandbox);
+        variables.extend(checkpoints.as_ref().map(crate::checkpoints::Folder::variable));
         // Files' times come from this clock, which lags behind the exact one.
         let began = clock_gettime(ClockId::RealtimeCoarse);
         // If it has died, the wait below says how.
         let _ = channel::send(&kernel.channel, task.number, files, &variables);
         let unproved = kernel.unproved.as_ref();
         let done = kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout);
+        let done = self.take_checkpoints(
+            (task, checkpoints),
+            (&kernel.sandbox, &mut kernel.compiled),
+            done,
+        );
         let done = tokio::select! {
             done = self.observe(task, &kernel.sandbox, task.stopwatch.time(done)) => done,
             () = close_if_ordinary(unproved, &kernel.sandbox, files[1], &mut kernel.is_closed) => {

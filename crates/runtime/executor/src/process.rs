@@ -36,6 +36,11 @@ impl Printed {
         (cut_bytes + end.len() as u64 > bytes).then(|| (*cut_bytes, end.clone()))
     }
 
+    /// Adds a line of Gridspan's own.
+    pub fn note(&self, text: &str) {
+        self.add(format!("gridspan: {text}\n").as_bytes());
+    }
+
     fn add(&self, bytes: &[u8]) {
         let (cut_bytes, end) = &mut *self.0.lock().unwrap();
         end.extend(bytes);

@@ -28,6 +28,8 @@ pub struct Task {
     pub sightings: Arc<Mutex<Sightings>>,
     pub standing: Standing,
     pub observed: Arc<Observed>,
+    /// Present if a node keeps its kernel's checkpoints.
+    pub checkpoints: Option<Arc<crate::Checkpoints>>,
     /// Its long-lived kernel has printed text, and has not yet written any output.
     pub(crate) has_only_printed: Arc<AtomicBool>,
     /// What its kernel has left in its working folder.

@@ -55,6 +55,17 @@ fn a_kernel_that_returns_nothing_through_the_library_needs_no_allowance() {
 }
 
 #[test]
+fn a_c_kernel_finds_its_own_chunks_state_whether_or_not_it_stays_alive() {
+    let workstation = Workstation::new();
+    build(&workstation, "cc", "testing/system/tests/jobs/stateful.c", "stateful");
+    for flag in ["--long-lived", ""] {
+        let job = "--input eight --split bytes:4 --reduce concat --checkpoint-every 100ms";
+        workstation.run(&format!("gridspan run {job} {flag} -o out -- ./stateful"));
+        assert_eq!(workstation.read("out"), b"abcdefgh");
+    }
+}
+
+#[test]
 fn a_program_may_fork_and_is_not_killed_by_a_broken_pipe() {
     let workstation = Workstation::new();
     build(&workstation, "cc", "testing/system/tests/jobs/host.c", "host");

@@ -3,6 +3,7 @@
 mod bad_input;
 mod c_library;
 mod chains;
+mod checkpoints;
 mod crashes;
 mod crop;
 mod failing_fast;

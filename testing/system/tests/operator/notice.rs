@@ -120,3 +120,25 @@ fn a_node_that_is_stopped_finishes_its_chunk_and_hands_over_all_that_it_has() {
     assert_each_chunk_ended_once(&world);
     world.wait_for_nodes(3);
 }
+
+/// This Slurm signals every process of the node, so the kernel hears of it before its node can ask.
+#[test]
+fn a_kernel_that_saves_its_state_as_its_allocation_is_cancelled_goes_on_elsewhere() {
+    let mut world = World::whole("");
+    let slurm = Slurm::start(&world);
+    let number = lend(&world, &slurm, 1);
+    let kernel = r#"chdir $ENV{GRIDSPAN_CHECKPOINT};
+        if (-e "state") { print "restored\n"; exit }
+        $SIG{TERM} = sub { open NEW, ">new"; close NEW; rename "new", "state"; print "short\n"; exit };
+        open READY, ">$ARGV[0]/ready"; sleep 600"#;
+    let job = "--id job --require lent --tasks 1 --reduce concat --checkpoint-signal TERM";
+    world.run(USER, &format!("gridspan submit {job} -- perl -e '{kernel}' $PWD/open"));
+    wait_until("the kernel runs", || world.path("open/ready").exists());
+    slurm.run(&format!("scancel {number}"));
+    wait_until("the allocation ends", || slurm.run("squeue -h").is_empty());
+    drop(slurm);
+
+    start_lent_node(&mut world, "c/node/n1", "");
+    world.run(USER, "timeout 120 gridspan wait job; gridspan fetch job -o out");
+    assert_eq!(lines(&world, "out"), ["restored"]);
+}

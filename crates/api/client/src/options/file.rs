@@ -38,6 +38,8 @@ struct JobFile {
     output: Option<String>,
     id: Option<String>,
     chunk_timeout: Option<Time>,
+    checkpoint_signal: Option<String>,
+    checkpoint_every: Option<Time>,
     skip_failed: Option<u64>,
     max_failures: Option<NonZeroU64>,
     allow_empty: bool,
@@ -229,6 +231,8 @@ impl JobFile {
             output: self.output.map(|path| beside(path).into()),
             id: self.id,
             chunk_timeout: self.chunk_timeout.map(Time::into_text),
+            checkpoint_signal: self.checkpoint_signal,
+            checkpoint_every: self.checkpoint_every.map(Time::into_text),
             skip_failed: self.skip_failed,
             max_failures: self.max_failures,
             allowed: AllowanceOptions {

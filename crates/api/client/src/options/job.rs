@@ -403,7 +403,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         array: None,
         collecting: None,
         view: None,
-        checkpointing: None,
+        checkpointing: super::checkpointing::checkpointing(options)?,
     })
 }
 

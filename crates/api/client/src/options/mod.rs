@@ -1,6 +1,7 @@
 //! A job as its user writes it: on the command line, in a TOML file, or from C or Python.
 
 mod acceptance;
+mod checkpointing;
 mod collecting;
 mod crop;
 mod file;
@@ -117,6 +118,13 @@ pub struct JobOptions {
     /// Kill a kernel that takes longer over one chunk, and try elsewhere: seconds, or such as 10m
     #[arg(long, value_name = "TIME")]
     pub chunk_timeout: Option<String>,
+    /// Send kernels this signal, such as USR1, when their node has notice. One that then renames its state
+    /// to $GRIDSPAN_CHECKPOINT/state finds it there on the next node. It must leave `done` beside it at its end
+    #[arg(long, value_name = "NAME")]
+    pub checkpoint_signal: Option<String>,
+    /// Also send that signal, by default USR1, at these intervals: seconds, or such as 10m
+    #[arg(long, value_name = "TIME")]
+    pub checkpoint_every: Option<String>,
     /// Leave out up to N chunks that fail everywhere. If any is left out, the exit code is 5
     #[arg(long, value_name = "N")]
     pub skip_failed: Option<u64>,
@@ -260,6 +268,8 @@ impl JobOptions {
             output: other.output.or(self.output),
             id: other.id.or(self.id),
             chunk_timeout: other.chunk_timeout.or(self.chunk_timeout),
+            checkpoint_signal: other.checkpoint_signal.or(self.checkpoint_signal),
+            checkpoint_every: other.checkpoint_every.or(self.checkpoint_every),
             skip_failed: other.skip_failed.or(self.skip_failed),
             max_failures: other.max_failures.or(self.max_failures),
             allowed: self.allowed.with(other.allowed),

@@ -94,7 +94,7 @@ impl Launcher {
             processors: processor_set(&command.processors),
             umask: command.umask,
             stack_bytes: command.stack_bytes,
-            ignores_usr1: super::broadcast_signals::programs_ignore_usr1() && !command.takes_usr1,
+            ignores_usr1: super::outside_signals::programs_ignore_usr1() && !command.takes_usr1,
             outer_id: [0; 16],
             errno: 0,
         };

@@ -217,6 +217,18 @@ impl ProcessWatch {
         *self.0.lock().unwrap() = Seen::default();
     }
 
+    /// What [`take`](Self::take) would give of the processes that have ended by themselves.
+    pub(crate) fn so_far(&self) -> Mishaps {
+        let mut seen = self.0.lock().unwrap();
+        seen.look_at_unreaped(Target::All);
+        seen.look_at_ends();
+        Mishaps {
+            hidden_failure: seen.pipelines.so_far(),
+            unheeded_failure: seen.unheeded.so_far(),
+            ..seen.mishaps.clone()
+        }
+    }
+
     /// What has happened since the last call.
     pub(crate) fn take(&self) -> Mishaps {
         let mut seen = self.0.lock().unwrap();

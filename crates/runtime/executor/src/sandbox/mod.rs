@@ -4,7 +4,6 @@
 //! number of programs. A start therefore costs no more than it does in a shell.
 
 mod account;
-mod broadcast_signals;
 mod cgroup;
 mod child;
 mod choice;
@@ -26,6 +25,7 @@ mod listings;
 mod mishaps;
 mod modes;
 mod mounts;
+mod outside_signals;
 mod pinned;
 mod pipelines;
 mod protocol;
@@ -67,14 +67,15 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::mishaps::{Mishaps, ProcessWatch};
+use self::{cgroup::Cgroup, firewall::Observers, host_mounts::HostMounts};
 pub use self::{
-    broadcast_signals::pass_on_ignored_usr1,
     cgroup::Cgroups,
     child::{Child, SpawnError},
     detours::PathUse,
     firewall::Firewall,
     helper::Helper,
     isolation::Isolation,
+    outside_signals::pass_on_ignored_usr1,
     pinned::Pinned,
     protocol::{Command, Ending},
     read_only::write_only_in,
@@ -90,7 +91,6 @@ pub use self::{
     usage::Excess,
     view::{TEMPORARY_FOLDERS, View},
 };
-use self::{cgroup::Cgroup, firewall::Observers, host_mounts::HostMounts};
 
 /// What the programs in a sandbox may do. Of the host's files they have only the system's programs
 /// and libraries, and what is listed here. Of two paths that enclose a file, the longer one decides.

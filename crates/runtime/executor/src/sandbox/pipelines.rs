@@ -208,11 +208,16 @@ impl Pipelines {
     /// The first failure that a pipeline has hidden. A pipe that nobody has as its input is the shell's
     /// own, as for `$(solver)`, whose status the script gets.
     pub(super) fn take(&mut self) -> Option<Failure> {
-        let is_hidden = |(pipe, _): &(u64, Failure)| self.read.get(pipe) == Some(&true);
-        let hidden = self.failures.drain(..).find(is_hidden);
+        let hidden = self.so_far();
+        self.failures.clear();
         self.read.retain(|&pipe, _| self.outputs.values().any(|output| output.pipe == pipe));
         self.inherited.clear();
-        hidden.map(|(_, failure)| failure)
+        hidden
+    }
+
+    pub(super) fn so_far(&self) -> Option<Failure> {
+        let hidden = self.failures.iter().find(|(pipe, _)| self.read.get(pipe) == Some(&true));
+        hidden.map(|(_, failure)| failure.clone())
     }
 }
 

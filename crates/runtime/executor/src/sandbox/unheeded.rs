@@ -72,6 +72,10 @@ impl Unheeded {
     pub(super) fn take(&mut self) -> Option<Failure> {
         self.hidden.take()
     }
+
+    pub(super) fn so_far(&self) -> Option<Failure> {
+        self.hidden.clone()
+    }
 }
 
 /// `names` are those of the program's file, and of a link by which it may have been run. If no line has

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_catalog::tuning::{JITTER, LAST_ROUNDS, LOADING_TIME, OVERHEAD, SLICE, SLOW};
+use gridspan_catalog::tuning::{
+    CHECKPOINT_NOTICE, JITTER, LAST_ROUNDS, LEAST_HANDOVER, LOADING_TIME, OVERHEAD, SLICE, SLOW,
+};
 use gridspan_model::{Chunk, NodeId, Time, planted::Bug};
 use gridspan_protocol::message::ToNode;
 
@@ -138,6 +140,10 @@ impl SiteJob {
     }
 
     pub(super) fn time_needed(&self, expected: Option<Duration>) -> Duration {
+        // Such a chunk need not end on the node, which must only get somewhere with it.
+        if self.work.kernel.checkpointing.is_some() {
+            return CHECKPOINT_NOTICE + LEAST_HANDOVER;
+        }
         if self.margins.are_waived {
             return expected.unwrap_or_default();
         }
@@ -342,6 +348,9 @@ impl SiteJob {
         self.prefetcher.draw(chunk);
         self.begin_attempt(cx, id, chunk);
         cx.node_table.loads.begin(id, cx.job, chunk);
+        if self.work.kernel.checkpointing.is_some() && self.unverified.chunks().contains(chunk) {
+            cx.tell(id, ToNode::Verifies { job: cx.job, chunk });
+        }
         cx.tell(id, ToNode::Compute { job: cx.job, chunk });
         self.book_run(now, cx.node_table.get(id).expect("it was just chosen"));
         true
