@@ -265,6 +265,7 @@ impl Runner {
         let mut process = process.map_err(|error| self.explain(error, &sandbox))?;
         process.printed = task.printed.clone();
         let stderr = process.run_to_end(&sandbox, self.setup.kernel.timeout);
+        let stderr = sandbox.outlast_signals(stderr);
         let stderr = self.take_checkpoints((&task, checkpoints), (&sandbox, &mut compiled), stderr);
         let stderr = self.observe(&task, &sandbox, stderr).await;
         drop(lap);

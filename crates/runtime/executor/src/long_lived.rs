@@ -140,6 +140,7 @@ impl Runner {
         let _ = channel::send(&kernel.channel, task.number, files, &variables);
         let unproved = kernel.unproved.as_ref();
         let done = kernel.process.run_until_done(&mut kernel.channel, self.setup.kernel.timeout);
+        let done = kernel.sandbox.outlast_signals(done);
         let done = self.take_checkpoints(
             (task, checkpoints),
             (&kernel.sandbox, &mut kernel.compiled),

@@ -6,6 +6,7 @@
 use std::{
     mem, ptr,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 
 use libc::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, c_int};
@@ -14,6 +15,9 @@ use super::{
     Sandbox,
     signals::{Status, bit_of},
 };
+
+/// Slurm signals a step's processes one by one, the youngest first. It takes less than this to reach the subreaper.
+const SPREAD: Duration = Duration::from_millis(500);
 
 static PROGRAMS_IGNORE_USR1: AtomicBool = AtomicBool::new(false);
 
@@ -34,6 +38,22 @@ pub(super) fn programs_ignore_usr1() -> bool {
 }
 
 impl Sandbox {
+    /// Runs the `chunk`. Where the batch system is known to signal kernels, one that may have ended for
+    /// that reason is held until the evidence has come too.
+    pub(crate) async fn outlast_signals<T, E>(
+        &self,
+        chunk: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let outcome = chunk.await;
+        let may_catch =
+            |signal| self.trace.as_ref().is_none_or(|trace| trace.has_had_handler(signal));
+        if programs_ignore_usr1() && (outcome.is_err() || may_catch(SIGTERM) || may_catch(SIGUSR1))
+        {
+            tokio::time::sleep(SPREAD).await;
+        }
+        outcome
+    }
+
     /// Whether a signal from outside may have ended one of its programs, or reached a handler.
     pub(crate) fn was_signalled(&self, takes_usr1: bool) -> bool {
         self.harmful_signals(takes_usr1).next().is_some()
