@@ -141,6 +141,9 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A search that is told of changes](a-search-that-is-told-of-changes.md)
 - [Which gaps in the guards remain](which-gaps-in-the-guards-remain.md)
 - [What the fixes of 0.6 cost](what-the-fixes-of-0.6-cost.md)
+- [Notice for lent nodes](notice-for-lent-nodes.md)
+- [Checkpoints within a chunk](checkpoints-within-a-chunk.md)
+- [Failing fast](failing-fast.md)
 
 ## Files and kernels
 
