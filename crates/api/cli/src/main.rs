@@ -25,9 +25,6 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 
-#[global_allocator]
-static HEAP: gridspan_daemon::heap::Heap = gridspan_daemon::heap::Heap;
-
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {
