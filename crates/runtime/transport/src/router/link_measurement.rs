@@ -62,7 +62,8 @@ impl Router {
             let sites = (self.me.site, neighbour.peer.site);
             if sites.0 == sites.1 {
                 neighbour.hop_meter.record(now, neighbour.send_queue.drained());
-                neighbour.tune_lanes(neighbour.hop_meter.rate(), self.lateness);
+                // The kernel's buffers bridge a host's stalls, so they do not shrink with the estimate.
+                neighbour.tune_lanes(INSIDE_SITE, self.lateness);
                 continue;
             }
             neighbour.tune_lanes(self.view.capacity(sites), self.lateness);
