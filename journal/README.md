@@ -89,6 +89,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 ## The fabric
 
 - [Fast links](fast-links.md)
+- [Fast, long links](fast-long-links.md)
+- [Relays give credit](relays-give-credit.md)
 - [Work that grows with the links](work-that-grows-with-the-links.md)
 - [A queue that the receiver sees](a-queue-that-the-receiver-sees.md)
 - [The queue on the way back](the-queue-on-the-way-back.md)

@@ -67,7 +67,7 @@ kept about four fifths of the rate that the lab gives a healthy one. What the sl
   All 32 that I sampled began at houston in its last round, and again within 6 s at another site. The likely cause is `back_up_lagging`, which copies late attempts to idle slots.
   No node was dropped in that run. Its few uploads and fetches that failed with `NotFound` came in those seconds, and were of single outputs. Those had probably just been discarded as duplicates.
 - Each part of a combine, and each upload, still makes a connection. A file that the leader sees and the nodes do not is read only through the leader.
-- Relays still drop what they have no room for, and a hop inside a site is taken to carry 10 Gb/s.
+- Relays dropped what they had no room for, until they [gave credit](relays-give-credit.md).
 
 ## A gateway's first measurement
 
