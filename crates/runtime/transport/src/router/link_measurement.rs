@@ -63,10 +63,13 @@ impl Router {
             if sites.0 == sites.1 {
                 neighbour.hop_meter.record(now, neighbour.send_queue.drained());
                 // The kernel's buffers bridge a host's stalls, so they do not shrink with the estimate.
-                neighbour.tune_lanes(INSIDE_SITE, self.lateness);
+                neighbour.lanes.tune(INSIDE_SITE, self.lateness);
+                neighbour.send_queue.turn_bytes =
+                    neighbour.lanes.turn_bytes(neighbour.hop_meter.rate());
                 continue;
             }
-            neighbour.tune_lanes(self.view.capacity(sites), self.lateness);
+            neighbour.lanes.tune(self.view.capacity(sites), self.lateness);
+            neighbour.send_queue.turn_bytes = neighbour.lanes.turn_bytes(self.view.capacity(sites));
             if !leads_to(links, neighbour) {
                 neighbour.meter.forget();
             } else if let (None, Some(inherited)) =
