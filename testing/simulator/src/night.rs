@@ -19,7 +19,7 @@ use gridspan_model::{
     workload::{self, Event, Geometry, Workload},
 };
 use gridspan_nemesis::Phase;
-use gridspan_planner::InitialState;
+use gridspan_planner::{Footprint, InitialState};
 use gridspan_protocol::request::{Request, Response};
 
 use crate::{
@@ -394,7 +394,7 @@ fn forecast_s(world: &World, workload: &Workload, job: &SimulatedJob) -> Option<
         network: Network::clone(&world.net.view(world.site_index(workload.model.at))),
         chunk_bytes: job.work.mean_chunk_bytes(),
         output_bytes: earlier.output_bytes,
-        returned_bytes: job.work.output.returned_bytes(earlier.output_bytes, job.work.chunks()),
+        returned_bytes: Footprint::of(&job.work, earlier.output_bytes).returned_bytes(),
         sources: job.work.sources(),
         files: (workload.model.at, job.work.file_bytes()),
         sites: sites.collect(),

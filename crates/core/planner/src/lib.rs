@@ -12,10 +12,12 @@ mod blocks;
 mod bottleneck;
 mod finale;
 mod flows;
+mod footprint;
 mod initial;
 mod layout;
 mod learn;
 mod longest_first;
+mod patches;
 mod program;
 mod queue;
 mod routes;
@@ -31,10 +33,12 @@ pub use assign::Move;
 pub use bottleneck::{Bottleneck, Limit};
 pub use finale::FinaleChoice;
 pub use flows::{Flows, max_flow};
+pub use footprint::Footprint;
 use gridspan_model::{ChunkSet, Network, Rate, Site, cost::Costs, job::Source};
 pub use initial::InitialState;
 pub use layout::{Allotment, Candidate, Layout};
 pub use learn::Learner;
+pub use patches::Patches;
 pub use queue::ChunkQueue;
 pub use routes::open_links;
 use serde::Serialize;
@@ -132,7 +136,7 @@ impl Problem {
             false => sites().map(Slots::count).reduce(f64::min).unwrap_or(0.0),
         };
         let chunks: u64 = self.sources.iter().map(|source| source.chunks.count()).sum();
-        let most = chunks / (tuning::GRAINS_PER_SITE * self.sites.len().max(1) as u64);
+        let most = chunks / (tuning::knob("GRAINS", 8.0) as u64 * self.sites.len().max(1) as u64);
         1 << (costs_nothing as u64).min(most).max(1).ilog2()
     }
 

@@ -10,7 +10,7 @@ use gridspan_model::{
     status::Outcome,
     workload::Workload,
 };
-use gridspan_planner::{InitialState, Plan, open_links};
+use gridspan_planner::{Footprint, InitialState, Plan, open_links};
 use gridspan_protocol::request::JobSummary;
 use serde_json::json;
 
@@ -157,7 +157,7 @@ async fn state_of_cluster(
         network: open_links(&cluster.network, &work.sources(), work.needs.may_relay).into_owned(),
         chunk_bytes: work.mean_chunk_bytes(),
         output_bytes,
-        returned_bytes: work.output.returned_bytes(output_bytes, work.chunks()),
+        returned_bytes: Footprint::of(&work, output_bytes).returned_bytes(),
         sources: work.sources(),
         costs: work.first_costs(earlier.as_ref()).clone(),
         files: (work.files_at().unwrap_or(client.site()), work.file_bytes()),

@@ -8,8 +8,11 @@ use gridspan_catalog::{
         INPUT_PER_PARTIAL, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
     },
 };
-use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
-use gridspan_planner::{FinaleChoice, Flows, Move, Plan, Problem, Slots, open_links};
+use gridspan_model::{ChunkSet, Network, Rate, Site, Time, job::Source};
+use gridspan_planner::tuning::knob;
+use gridspan_planner::{
+    FinaleChoice, Flows, Footprint, Move, Patches, Plan, Problem, Slots, open_links,
+};
 use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
@@ -82,6 +85,7 @@ impl ScheduledJob {
             self.choose_finales(&unstarted, fraction, is_listed);
         }
         let network = open_links(view.network, &self.sources, self.work.needs.may_relay);
+        self.revise_patches(&network);
         let routes = self.routes(&network);
         let slots = |(site, share)| (site, self.slots_at(now, &routes, site, share, fraction));
         let problem = Problem {
@@ -89,8 +93,8 @@ impl ScheduledJob {
             network: network.clone().into_owned(),
             link_share: fraction,
             chunk_bytes: self.sent_bytes(),
-            returned_bytes: self.returned_bytes(),
-            sources: self.sources.clone(),
+            returned_bytes: self.footprint().returned_bytes(),
+            sources: self.planned_sources(),
             unstarted,
             is_informed,
             costs: self.learner.estimate().costs.clone(),
@@ -170,7 +174,7 @@ impl ScheduledJob {
             (f64::from(count) * ((slots + idle) / running).min(1.0), left.as_secs_f64() - age_s)
         });
         let return_s = share.saving_time.as_secs_f64();
-        let growth = self.returned_bytes() as f64 / self.output_bytes().max(1) as f64;
+        let growth = self.footprint().growth(slots.min(self.expected_of(site) as f64));
         let mut at = Slots {
             free: busy.filter(|&(count, _)| count > 0.0).collect(),
             idle,
@@ -180,9 +184,9 @@ impl ScheduledJob {
                 .files_time(routes, site, share)
                 .saturating_sub(report.stalled)
                 .as_secs_f64(),
-            return_s,
-            last_return_s: return_s * (1.0 + slots.min(self.expected_of(site) as f64) * growth),
-            held: report.buffered.clone().with(self.cached_at(site, share)),
+            return_s: return_s * self.footprint().split(),
+            last_return_s: return_s * growth,
+            held: self.held_at(site, report.buffered.clone().with(self.cached_at(site, share))),
             assigned: share.queue.clone(),
             finale: share.finale.clone(),
         };
@@ -239,8 +243,38 @@ impl ScheduledJob {
         self.shares.values().map(|share| share.report.output_bytes).fold(earlier, u64::max)
     }
 
-    pub(super) fn returned_bytes(&self) -> u64 {
-        self.work.output.returned_bytes(self.output_bytes(), self.tree.chunks())
+    pub(super) fn footprint(&self) -> Footprint {
+        Footprint::of(&self.work, self.output_bytes())
+    }
+
+    /// While a holder is out of reach, the plan must know which chunks are really its own.
+    fn revise_patches(&mut self, network: &Network) {
+        if self.work.survey.order.is_plain() || self.sources.len() < 2 {
+            return;
+        }
+        let flows = Flows::of(network);
+        let is_reached = |site: Site| {
+            let others = self.sources.iter().filter(|source| source.site != site);
+            others.into_iter().all(|source| flows.between(source.site, site).bytes_per_second > 0.0)
+        };
+        let is_whole = self.present().all(|(site, _)| is_reached(site));
+        let chunks_a_partial = match self.output_bytes() {
+            0 => f64::INFINITY,
+            bytes => knob("PRICE", 2.0) * bytes as f64 / self.chunk_bytes as f64,
+        };
+        self.patches = (is_whole && knob("PRICE", 2.0) > 0.0)
+            .then(|| Patches::new(&self.work.survey, chunks_a_partial));
+    }
+
+    pub(super) fn planned_sources(&self) -> Vec<Source> {
+        self.patches.as_ref().map_or(&self.sources, |patches| &patches.sources).clone()
+    }
+
+    pub(super) fn held_at(&self, site: Site, copies: ChunkSet) -> ChunkSet {
+        match &self.patches {
+            Some(patches) => patches.held_at(site, copies),
+            None => copies,
+        }
     }
 
     /// What a partial adds to the traffic.

@@ -54,6 +54,8 @@ pub struct ScheduledJob {
     pub(super) work: Arc<Divisible>,
     pub(super) tree: Tree,
     pub(super) sources: Vec<Source>,
+    /// How the plan sees them, if their chunks lie mixed on the map.
+    pub(super) patches: Option<gridspan_planner::Patches>,
     pub(super) chunk_bytes: u64,
 
     /// What the last job on this survey found out, as far as it holds for this one.
@@ -145,6 +147,7 @@ impl ScheduledJob {
             spec: spec.clone(),
             tree: work.tree(),
             sources: work.sources(),
+            patches: None,
             chunk_bytes: work.mean_chunk_bytes(),
 
             shares: BTreeMap::new(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use gridspan_model::{ChunkSet, Network, Site, cost::Costs, first_chunks, job::Survey};
-use gridspan_planner::{Allotment, Candidate, Layout, open_links};
+use gridspan_planner::{Allotment, Candidate, Layout, Patches, open_links};
 use gridspan_protocol::cache::{Assignment, Offer};
 
 /// Staging does not wait for all of a share to pass thin links. The other sites take the rest
@@ -31,11 +31,23 @@ pub fn assign(
         cached: offer.cached.clone(),
         room: offer.room,
     };
-    let sites = offers.iter().map(|(&site, offer)| (site, candidate(offer))).collect();
-    let (sources, costs) = (&survey.sources(), &Costs::default());
+    // No output has been seen, and a job that is ordered by place is taken to have large ones.
+    let patches = Patches::new(survey, f64::INFINITY);
+    let sites = offers.iter().map(|(&site, offer)| {
+        let cached = patches.held_at(site, offer.cached.clone());
+        (site, Candidate { cached, ..candidate(offer) })
+    });
+    let sites = sites.collect();
+    let (sources, costs) = (&patches.sources, &Costs::default());
     let network = &*open_links(network, sources, may_relay);
     let layout = Layout { network, sources, costs, sites };
-    let allotments = layout.allot();
+    let mut allotments = layout.allot();
+    for (&site, allotment) in &mut allotments {
+        let strays = patches.strays_at(site, &allotment.held).without(&offers[&site].cached);
+        let room = offers[&site].room - allotment.to_fetch.count();
+        allotment.to_fetch.extend(first_chunks(strays.ranges(), room));
+        allotment.without_room += strays.count().saturating_sub(room);
+    }
     let limits = limits(&layout, &allotments);
 
     let mut assignments = BTreeMap::new();

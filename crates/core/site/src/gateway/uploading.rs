@@ -77,7 +77,9 @@ impl UploadPolicy<'_> {
     /// sibling will take half of the time that is left, and if most of it lies beyond what one
     /// chunk writes, which is all that the sibling may overlap.
     pub fn shortens_end(&self, bytes: u64, output_bytes: u64, wait_s: f64) -> bool {
-        bytes / 2 > output_bytes.max(LARGE_BYTES / 8) && 2.0 * wait_s > self.finish_in.as_secs_f64()
+        (bytes as f64 / gridspan_planner::tuning::knob("END", 2.0)) as u64
+            > output_bytes.max(LARGE_BYTES / 8)
+            && 2.0 * wait_s > self.finish_in.as_secs_f64()
     }
 
     /// Whether a second node should have a partial that waits for its sibling.

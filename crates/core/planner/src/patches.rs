@@ -1,0 +1,80 @@
+//! Lets the plan deal whole patches of the map where several holders' chunks lie mixed.
+//!
+//! The plan gives each holder its own chunks first. An order by place may interleave those, and every
+//! sliver would then be a partial of its own. So the plan is told that each mixed block of the tree has
+//! one holder. Sites still fetch each chunk from where it really is.
+
+use std::collections::BTreeMap;
+
+use gridspan_model::{
+    ChunkSet, Site,
+    job::{Source, Survey},
+};
+
+/// A job is looked at in so many blocks, or up to twice as many.
+const BLOCKS: u64 = 64;
+
+/// A survey's holders, as a plan is to see them.
+#[derive(Clone, Debug)]
+pub struct Patches {
+    pub sources: Vec<Source>,
+    /// Each holder's own chunks in the blocks that have been given one holder.
+    mixed: BTreeMap<Site, ChunkSet>,
+}
+
+impl Patches {
+    /// A block stays in slivers if their partials, each of which is as costly on the links as
+    /// `chunks_a_partial` inputs, cost less than bringing its chunks together.
+    pub fn new(survey: &Survey, chunks_a_partial: f64) -> Self {
+        let real = survey.sources();
+        let mut sources = real.clone();
+        let mut mixed = BTreeMap::<Site, ChunkSet>::new();
+        if survey.order.is_plain() || real.len() < 2 {
+            return Self { sources, mixed };
+        }
+        // The chunks that each holder has lost to others, so that all keep about as many as they have.
+        let mut owed = vec![0i64; real.len()];
+        let chunks = survey.chunks();
+        let width = 1 << (chunks / BLOCKS).max(1).ilog2();
+        for block in (0..chunks).step_by(width).map(|first| first..chunks.min(first + width as u64))
+        {
+            let own = |source: &Source| ChunkSet::from_iter(source.chunks.within(block.clone()));
+            let parts = Vec::from_iter(real.iter().map(own));
+            let slivers: usize = parts.iter().map(|part| part.ranges().count()).sum();
+            let count = block.end - block.start;
+            let strays = count - parts.iter().map(ChunkSet::count).max().unwrap_or(0);
+            if strays == 0 || slivers as f64 * chunks_a_partial < strays as f64 {
+                continue;
+            }
+            for ((source, part), owed) in sources.iter_mut().zip(&parts).zip(&mut owed) {
+                source.chunks.remove(block.clone());
+                mixed.entry(source.site).or_default().extend(part.ranges());
+                *owed += part.count() as i64;
+            }
+            let holders = (0..real.len()).filter(|&holder| !parts[holder].is_empty());
+            let claim = |&holder: &usize| owed[holder] + parts[holder].count() as i64;
+            let holder = holders.max_by_key(claim).expect("the block has chunks");
+            owed[holder] -= count as i64;
+            sources[holder].chunks.insert(block);
+        }
+        Self { sources, mixed }
+    }
+
+    /// Whether the plan sees other holders than the real ones.
+    pub fn has_mixed_blocks(&self) -> bool {
+        !self.mixed.is_empty()
+    }
+
+    /// A site's `copies`, with those of its own chunks that lie among them. It caches none of those.
+    pub fn held_at(&self, site: Site, copies: ChunkSet) -> ChunkSet {
+        let own = self.mixed.get(&site).into_iter().flat_map(ChunkSet::ranges);
+        let among = own.filter(|own| copies.touches(&(own.start.saturating_sub(1)..own.end + 1)));
+        ChunkSet::from_iter(among).with(&copies)
+    }
+
+    /// Those of these chunks that lie in mixed blocks, and that are not the site's own.
+    pub fn strays_at(&self, site: Site, chunks: &ChunkSet) -> ChunkSet {
+        let others = self.mixed.iter().filter(|&(&holder, _)| holder != site);
+        others.fold(ChunkSet::default(), |strays, (_, own)| strays.with(&own.shared_with(chunks)))
+    }
+}
