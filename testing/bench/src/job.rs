@@ -73,6 +73,7 @@ impl Client<'_> {
             format!("--cells={}", workload.image_geometry().cells()),
         ]);
         words.extend(crop_option(night, folder));
+        words.extend((!workload.is_ordered_by_place()).then(|| "--order=survey".to_owned()));
         if let Some(batch) = night.batch() {
             let ranges = batch.ranges().map(|range| format!("{}-{}", range.start, range.end - 1));
             words.push(format!("--chunks={}", Vec::from_iter(ranges).join(",")));
@@ -90,9 +91,7 @@ impl Client<'_> {
     /// Returns what the command printed. Caches that are too small for the survey are no failure.
     pub fn stage(&self, night: &Night, folder: &str) -> Result<String> {
         let mut words = [vec!["stage".to_owned()], survey_options(night, folder)].concat();
-        words.extend(
-            crop_option(night, folder).filter(|_| night.workload.image_geometry().is_cropped()),
-        );
+        words.extend(crop_option(night, folder).filter(|_| night.workload.is_ordered_by_place()));
         self.call(&words)
     }
 

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use gridspan_model::workload::{Event, Workload};
+use gridspan_model::workload::{Event, Holder, Workload};
 use gridspan_simulator::{Caching, Night, Ratios, Trace, load_workload};
 use rayon::prelude::*;
 
@@ -218,6 +218,19 @@ fn small_outputs_at_a_surveys_edges_do_not_break_up_the_sites_sums() {
         let night = Night::simulate(&workload, seed, Trace::Off, false).unwrap();
         assert!(night.uploads.count <= 70, "seed {seed}: {night}");
     });
+}
+
+/// The order by place interleaves the holders' chunks where their lines meet, and in the infill.
+#[test]
+fn several_holders_of_one_map_do_not_cut_it_into_slivers() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/racetrack.toml");
+    let mut workload = load_workload(&file).unwrap().shrink(10.0).thin(20);
+    let shares = [("bergen", 0.4), ("oslo", 0.3), ("delft", 0.3)];
+    workload.survey.at =
+        shares.map(|(site, share)| Holder { site: site.parse().unwrap(), share }).into();
+    workload.survey.staged = false;
+    let night = Night::simulate(&workload, 0, Trace::Off, false).unwrap();
+    assert!(night.uploads.count <= 100, "{night}");
 }
 
 #[test]

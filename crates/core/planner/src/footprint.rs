@@ -1,18 +1,23 @@
 //! How many bytes the sum of some neighbouring leaves has.
 //!
 //! Along a line, each chunk adds its own part of the result to the sum. On a map, a patch of shots
-//! writes a margin on every side, so sums grow quickly at first and the sites' sums overlap much more.
+//! writes a margin on every side, so sums grow quickly at first, and overlap each other much more.
+//! journal/leaves-in-the-order-of-their-places.md has what each of these prices gains.
 
 use gridspan_model::job::Divisible;
 
-use crate::tuning::knob;
+/// On a map, a block that moves between sites is about such a part of the job.
+const MOVED_BLOCKS: f64 = 64.0;
+
+/// And the partials that leave the sites are about as large as so many equal ones would be.
+const RETURNED_BLOCKS: f64 = 16.0;
 
 /// The sizes of one job's partials, as far as they can be told from that of one output.
 #[derive(Clone, Copy, Debug)]
 pub struct Footprint {
     output_bytes: f64,
-    /// The result's bytes for each chunk.
-    step_bytes: f64,
+    /// Each chunk's own part of the result.
+    own_bytes: u64,
     chunks: f64,
     is_on_map: bool,
 }
@@ -21,8 +26,8 @@ impl Footprint {
     /// A job whose leaves had to be put in order is taken to lie on a map.
     pub fn of(work: &Divisible, output_bytes: u64) -> Self {
         Self {
-            output_bytes: output_bytes as f64,
-            step_bytes: work.output.returned_bytes(output_bytes, work.chunks()) as f64,
+            output_bytes: output_bytes.max(1) as f64,
+            own_bytes: work.output.returned_bytes(output_bytes, work.chunks()),
             chunks: work.chunks() as f64,
             is_on_map: !work.survey.order.is_plain(),
         }
@@ -30,33 +35,44 @@ impl Footprint {
 
     /// How many times as large as one output the sum of so many `chunks` is.
     pub fn growth(&self, chunks: f64) -> f64 {
-        let ground = chunks * self.step_bytes / self.output_bytes.max(1.0);
-        if !self.is_on_map || knob("LAST", 0.0) == 0.0 {
-            return 1.0 + ground;
+        let ground = |chunks: f64| chunks * self.own_bytes as f64 / self.output_bytes;
+        if !self.is_on_map {
+            return 1.0 + ground(chunks);
         }
-        self.on_map(chunks)
+        let square = (1.0 + ground(chunks).sqrt()).powi(2);
+        square.min(chunks).min(ground(self.chunks)).max(1.0)
     }
 
-    fn on_map(&self, chunks: f64) -> f64 {
-        let ground = chunks * self.step_bytes / self.output_bytes.max(1.0);
-        let whole = self.chunks * self.step_bytes / self.output_bytes.max(1.0);
-        (1.0 + ground.sqrt()).powi(2).min(chunks).min(whole).max(1.0)
-    }
-
-    /// What one more partial costs, in outputs.
-    pub fn split(&self) -> f64 {
-        if !self.is_on_map || knob("SPLIT", 0.0) == 0.0 {
-            return 1.0;
-        }
-        self.on_map(self.chunks / knob("SPLIT", 0.0))
+    /// What one more partial adds to the traffic, in outputs. On a map the cut has a length.
+    pub fn outputs_a_split(&self) -> f64 {
+        if self.is_on_map { self.growth(self.chunks / MOVED_BLOCKS) } else { 1.0 }
     }
 
     /// What each chunk adds to the partials that leave its site.
     pub fn returned_bytes(&self) -> u64 {
-        if !self.is_on_map || knob("RET", 0.0) == 0.0 {
-            return self.step_bytes as u64;
+        if !self.is_on_map {
+            return self.own_bytes;
         }
-        let chunks = (self.chunks / knob("RET", 0.0)).max(1.0);
-        (self.on_map(chunks) * self.output_bytes / chunks) as u64
+        let block = (self.chunks / RETURNED_BLOCKS).max(1.0);
+        (self.growth(block) * self.output_bytes / block) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Boxes of 20 by 20 cells, with one shot to each cell of a map of 128 by 128.
+    #[test]
+    fn a_square_of_shots_writes_its_ground_and_a_margin_on_every_side() {
+        let map =
+            Footprint { output_bytes: 400.0, own_bytes: 1, chunks: 16_384.0, is_on_map: true };
+        let cells = |footprint: Footprint, chunks| (400.0 * footprint.growth(chunks)).round();
+        assert_eq!([1.0, 1024.0, 16_384.0].map(|n| cells(map, n)), [400.0, 52.0 * 52.0, 16_384.0]);
+        assert_eq!(map.returned_bytes(), 2);
+
+        let line = Footprint { is_on_map: false, ..map };
+        assert_eq!(cells(line, 1024.0), 1424.0);
+        assert_eq!((line.returned_bytes(), line.outputs_a_split()), (1, 1.0));
     }
 }

@@ -5,7 +5,7 @@
 //! each link can carry so many, and whether all the remaining chunks fit is a linear program
 //! (`program`). Bisection finds the earliest time at which they do. `assign` turns that answer into
 //! ranges of chunks, or `longest_first` does if they are few. `learn` finds out what chunks cost. `layout` says where a survey should lie
-//! between jobs.
+//! between jobs. On a map, `footprint` says how large partials grow, and `patches` keeps several holders' chunks together.
 
 mod assign;
 mod blocks;
@@ -136,7 +136,7 @@ impl Problem {
             false => sites().map(Slots::count).reduce(f64::min).unwrap_or(0.0),
         };
         let chunks: u64 = self.sources.iter().map(|source| source.chunks.count()).sum();
-        let most = chunks / (tuning::knob("GRAINS", 8.0) as u64 * self.sites.len().max(1) as u64);
+        let most = chunks / (tuning::GRAINS_PER_SITE * self.sites.len().max(1) as u64);
         1 << (costs_nothing as u64).min(most).max(1).ilog2()
     }
 

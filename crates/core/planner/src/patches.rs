@@ -60,11 +60,6 @@ impl Patches {
         Self { sources, mixed }
     }
 
-    /// Whether the plan sees other holders than the real ones.
-    pub fn has_mixed_blocks(&self) -> bool {
-        !self.mixed.is_empty()
-    }
-
     /// A site's `copies`, with those of its own chunks that lie among them. It caches none of those.
     pub fn held_at(&self, site: Site, copies: ChunkSet) -> ChunkSet {
         let own = self.mixed.get(&site).into_iter().flat_map(ChunkSet::ranges);
@@ -76,5 +71,43 @@ impl Patches {
     pub fn strays_at(&self, site: Site, chunks: &ChunkSet) -> ChunkSet {
         let others = self.mixed.iter().filter(|&(&holder, _)| holder != site);
         others.fold(ChunkSet::default(), |strays, (_, own)| strays.with(&own.shared_with(chunks)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::job::{
+        Input, Listing, Order, OrderedBy, Places, Run, Selection, SiteFile, Split,
+    };
+
+    use super::*;
+
+    /// Two holders of 512 chunks each, which take turns along a line.
+    fn interleaved(sites: [Site; 2]) -> Survey {
+        let listing = Listing::from_iter(sites.map(|site| Input {
+            file: SiteFile { site, path: "/shots".into(), bytes: 512, stamp: 0 },
+            header_bytes: 0,
+            runs: vec![Run { bytes: 1, repeat: 512 }],
+        }));
+        let text = String::from_iter((0..1024).map(|number| format!("{}\n", number % 512)));
+        let places = Places::parse(text.as_bytes()).unwrap();
+        let order = Order::along(&places, None, OrderedBy::GivenPlaces);
+        Survey::choosing(&listing, &Selection::of_held(Split::File), None, order).unwrap().0
+    }
+
+    #[test]
+    fn mixed_blocks_get_one_holder_each_unless_partials_are_cheap() {
+        let sites = ["a", "b"].map(|name| name.parse().unwrap());
+        let survey = interleaved(sites);
+        assert_eq!(Patches::new(&survey, 0.1).sources, survey.sources());
+
+        let patches = Patches::new(&survey, 10.0);
+        let [first, second] = [0, 1].map(|holder| &patches.sources[holder].chunks);
+        assert_eq!((first.count(), first.clone().with(second)), (512, (0..1024).into()));
+        assert!(first.ranges().all(|range| range.start % 16 == 0 && range.end % 16 == 0));
+
+        let strays = patches.strays_at(sites[0], &(0..16).into());
+        assert_eq!((strays.count(), survey.site_of(1)), (8, Some(sites[1])));
+        assert!(patches.held_at(sites[0], strays).covers(&(0..16)));
     }
 }

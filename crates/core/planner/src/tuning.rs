@@ -74,8 +74,3 @@ pub const ENOUGH_TIMINGS: usize = 16;
 
 /// Large outputs make the samples fewer: one for each so many times an output's bytes of input.
 pub const INPUT_PER_SAMPLE: f64 = 16.0;
-
-/// TEMPORARY
-pub fn knob(name: &str, usual: f64) -> f64 {
-    std::env::var(name).map_or(usual, |text| text.parse().unwrap())
-}

@@ -119,11 +119,18 @@ impl Workload {
         self.image.geometry(self.map, self.survey.chunks())
     }
 
-    /// The order that a job has by default, on the `chosen` chunks or on all. Its places are those of
-    /// the model's boxes.
+    /// Whether its chunks are combined by place. The model's boxes give the places, and they know
+    /// nothing of classes of offset, each of which writes a volume of its own.
+    pub fn is_ordered_by_place(&self) -> bool {
+        self.model_geometry().is_cropped()
+            && self.image_geometry().is_cropped()
+            && self.map.is_none_or(|map| map.offsets == 1)
+    }
+
+    /// The order of a job on the `chosen` chunks, or on all.
     pub fn order(&self, chosen: Option<&ChunkSet>) -> Order {
         let model = self.model_geometry();
-        match model.is_cropped() && self.image_geometry().is_cropped() {
+        match self.is_ordered_by_place() {
             true => Order::along(&Places::of_boxes(&model.boxes()), chosen, OrderedBy::GivenPlaces),
             false => Order::plain(OrderedBy::Survey),
         }

@@ -8,11 +8,8 @@ use gridspan_catalog::{
         INPUT_PER_PARTIAL, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
     },
 };
-use gridspan_model::{ChunkSet, Network, Rate, Site, Time, job::Source};
-use gridspan_planner::tuning::knob;
-use gridspan_planner::{
-    FinaleChoice, Flows, Footprint, Move, Patches, Plan, Problem, Slots, open_links,
-};
+use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
+use gridspan_planner::{FinaleChoice, Flows, Footprint, Move, Plan, Problem, Slots, open_links};
 use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
@@ -85,8 +82,8 @@ impl ScheduledJob {
             self.choose_finales(&unstarted, fraction, is_listed);
         }
         let network = open_links(view.network, &self.sources, self.work.needs.may_relay);
-        self.revise_patches(&network);
         let routes = self.routes(&network);
+        self.revise_patches(&routes.flows);
         let slots = |(site, share)| (site, self.slots_at(now, &routes, site, share, fraction));
         let problem = Problem {
             is_listed,
@@ -184,7 +181,7 @@ impl ScheduledJob {
                 .files_time(routes, site, share)
                 .saturating_sub(report.stalled)
                 .as_secs_f64(),
-            return_s: return_s * self.footprint().split(),
+            return_s: return_s * self.footprint().outputs_a_split(),
             last_return_s: return_s * growth,
             held: self.held_at(site, report.buffered.clone().with(self.cached_at(site, share))),
             assigned: share.queue.clone(),
@@ -245,36 +242,6 @@ impl ScheduledJob {
 
     pub(super) fn footprint(&self) -> Footprint {
         Footprint::of(&self.work, self.output_bytes())
-    }
-
-    /// While a holder is out of reach, the plan must know which chunks are really its own.
-    fn revise_patches(&mut self, network: &Network) {
-        if self.work.survey.order.is_plain() || self.sources.len() < 2 {
-            return;
-        }
-        let flows = Flows::of(network);
-        let is_reached = |site: Site| {
-            let others = self.sources.iter().filter(|source| source.site != site);
-            others.into_iter().all(|source| flows.between(source.site, site).bytes_per_second > 0.0)
-        };
-        let is_whole = self.present().all(|(site, _)| is_reached(site));
-        let chunks_a_partial = match self.output_bytes() {
-            0 => f64::INFINITY,
-            bytes => knob("PRICE", 2.0) * bytes as f64 / self.chunk_bytes as f64,
-        };
-        self.patches = (is_whole && knob("PRICE", 2.0) > 0.0)
-            .then(|| Patches::new(&self.work.survey, chunks_a_partial));
-    }
-
-    pub(super) fn planned_sources(&self) -> Vec<Source> {
-        self.patches.as_ref().map_or(&self.sources, |patches| &patches.sources).clone()
-    }
-
-    pub(super) fn held_at(&self, site: Site, copies: ChunkSet) -> ChunkSet {
-        match &self.patches {
-            Some(patches) => patches.held_at(site, copies),
-            None => copies,
-        }
     }
 
     /// What a partial adds to the traffic.

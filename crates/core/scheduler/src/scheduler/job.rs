@@ -19,7 +19,7 @@ use gridspan_model::{
     status::JobRecord,
 };
 use gridspan_planner::{
-    Learner, Plan,
+    Learner, Patches, Plan,
     tuning::{INPUT_PER_SAMPLE, SAMPLES},
 };
 use gridspan_protocol::{
@@ -55,7 +55,7 @@ pub struct ScheduledJob {
     pub(super) tree: Tree,
     pub(super) sources: Vec<Source>,
     /// How the plan sees them, if their chunks lie mixed on the map.
-    pub(super) patches: Option<gridspan_planner::Patches>,
+    pub(super) patches: Option<Patches>,
     pub(super) chunk_bytes: u64,
 
     /// What the last job on this survey found out, as far as it holds for this one.

@@ -19,6 +19,7 @@ mod fairness;
 pub(crate) mod fit;
 mod forecast;
 mod gateway_room;
+mod holders;
 mod inheritance;
 mod job;
 mod job_history;

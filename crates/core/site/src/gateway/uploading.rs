@@ -54,6 +54,8 @@ pub struct UploadPolicy<'a> {
     pub loss_rate: f64,
     /// The fewest chunks that a mirror may have.
     pub least_mirrored: u64,
+    /// The leaves are ordered by place, so siblings are patches that overlap along a whole side.
+    pub is_on_map: bool,
 }
 
 impl UploadPolicy<'_> {
@@ -75,10 +77,10 @@ impl UploadPolicy<'_> {
 
     /// Whether a partial should leave so that the job's end has less to send. That is so if its
     /// sibling will take half of the time that is left, and if most of it lies beyond what one
-    /// chunk writes, which is all that the sibling may overlap.
+    /// chunk writes, which is all that the sibling may overlap along a line.
     pub fn shortens_end(&self, bytes: u64, output_bytes: u64, wait_s: f64) -> bool {
-        (bytes as f64 / gridspan_planner::tuning::knob("END", 2.0)) as u64
-            > output_bytes.max(LARGE_BYTES / 8)
+        !self.is_on_map
+            && bytes / 2 > output_bytes.max(LARGE_BYTES / 8)
             && 2.0 * wait_s > self.finish_in.as_secs_f64()
     }
 

@@ -320,6 +320,7 @@ impl SiteJob {
                 * chunk_time.unwrap_or_default().as_secs_f64(),
             // A new leader would take a single output's mirror for an output that has no digest.
             least_mirrored: if self.work.acceptance.verify.is_some() { 2 } else { 1 },
+            is_on_map: !self.work.survey.order.is_plain(),
         };
         self.partials.advance(cx, &self.coming, &policy);
         let demand = SlotDemand {
