@@ -43,6 +43,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [One ledger, one estimate of time left, one table of blame](three-ideas.md)
 - [Few large blocks](few-large-blocks.md)
 - [A survey's geometry, and the smallest output](a-surveys-geometry.md)
+- [Leaves in the order of their places](leaves-in-the-order-of-their-places.md)
 - [Handing over a chunk that moves](handing-over-a-chunk.md)
 - [Partials behind thin links, and costs that spread](partials-behind-thin-links.md)
 - [The fixed tree, or an exact sum](the-fixed-tree-or-an-exact-sum.md)

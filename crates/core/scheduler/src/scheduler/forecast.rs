@@ -172,6 +172,9 @@ impl ScheduledJob {
         });
         let return_s = share.saving_time.as_secs_f64();
         let growth = self.footprint().growth(slots.min(self.expected_of(site) as f64));
+        // With several holders the plan sees their chunks only roughly, and must stay free to mend shares.
+        let outputs_a_split =
+            if self.sources.len() == 1 { self.footprint().outputs_a_split() } else { 1.0 };
         let mut at = Slots {
             free: busy.filter(|&(count, _)| count > 0.0).collect(),
             idle,
@@ -181,7 +184,7 @@ impl ScheduledJob {
                 .files_time(routes, site, share)
                 .saturating_sub(report.stalled)
                 .as_secs_f64(),
-            return_s: return_s * self.footprint().outputs_a_split(),
+            return_s: return_s * outputs_a_split,
             last_return_s: return_s * growth,
             held: self.held_at(site, report.buffered.clone().with(self.cached_at(site, share))),
             assigned: share.queue.clone(),
