@@ -48,10 +48,13 @@ An order by holder, and by place within each, would keep each holder's chunks to
 | or as a 16th | 1.45, 1.43 | 1.16; 33; 8.9 |
 | and instead half as many grains a site | | 1.26; 38; 10.1 |
 | and instead no early upload to shorten the end | 1.37, 1.37 | 1.19; 25; 8.2 |
-| **all four that were kept,** 8 seeds | 1.39, 1.37 | 1.17; 21; 8.0 |
+| **all four that were kept,** with that price in every step; 8 seeds | 1.39, 1.37 | 1.17; 21; 8.0 |
 
 The gains in time do not add up, and those in bytes do. The returned bytes bound no plan here; they were kept because the plan was told one image where three leave.
 The early upload assumes that a sibling overlaps a partial by one box. On a map that made it split every block of eight shots, so one site's aligned share of 64 left as four partials. Those switches are in the commit "Try prices for partials on a map, and whole patches for mixed holders".
+
+**The higher price of a split holds only for a first job.** It took a first step from 1.50 to 1.47, and with three holders from 1.42 to 1.38. But it took a second step with three holders from 1.60 to 1.79.
+And once nodes were given long runs of chunks, it took `racetrack`'s later steps from 1.38 to 1.44 and 1.47 (6 seeds). The likely cause is that a repeated job begins from its caches, and needs more moves.
 
 On real processes, on a busy machine, the small survey put 12.3 images on the links by place alone, and 9.9 and 10.7 with the prices. A sliding window took 5.7. Each result equalled `run --local`.
 
@@ -66,7 +69,6 @@ The wrong guess was that holders have separate areas, and would stay apart. They
 | the same, staged | 4.70, 3.47; 92 | 4.97, 3.83; 1,340 | 1.89, 1.45; 102 |
 
 These are one seed each, and the last column is from a simulator that also charges machines, which adds about 0.05. The plan is now told that each mixed block has one holder, unless partials are cheaper than the inputs that this moves. It gets the truth while any holder is out of reach.
-Pricing a split higher took the first row's second step from 1.60 to 1.79 (4 seeds), so that price holds only for one holder.
 
 **A first job on several holders is still slower by place.** Chunks that could have stayed at home must cross once to meet their neighbours. `league` has three holders, and took 1.17 floors against 1.13, with twice the partials (one seed, before the prices, and with the same difference of simulators).
 

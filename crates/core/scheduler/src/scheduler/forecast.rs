@@ -172,9 +172,9 @@ impl ScheduledJob {
         });
         let return_s = share.saving_time.as_secs_f64();
         let growth = self.footprint().growth(slots.min(self.expected_of(site) as f64));
-        // With several holders the plan sees their chunks only roughly, and must stay free to mend shares.
+        // A repeated job's shares follow the caches and not the sites' paces, so it needs cheap moves.
         let outputs_a_split =
-            if self.sources.len() == 1 { self.footprint().outputs_a_split() } else { 1.0 };
+            if self.earlier.is_none() { self.footprint().outputs_a_split() } else { 1.0 };
         let mut at = Slots {
             free: busy.filter(|&(count, _)| count > 0.0).collect(),
             idle,
