@@ -59,7 +59,11 @@ impl ScheduledJob {
             let Some((time, site)) = ends.min() else { continue };
             let openings = sites.get_mut(&site).expect("it was just chosen");
             let is_free = openings.free.peek() == Some(&Reverse(Duration::ZERO));
-            let queue = self.time_for_pieces(&copied, first_site);
+            let queue = match self.are_stragglers_foreseen() || std::env::var("A").is_ok() {
+                true => self.time_for_pieces(&copied, first_site),
+                false if std::env::var("OLD").is_ok() => Duration::ZERO,
+                false => self.time_for_next_pieces(now, first_site, time),
+            };
             let wins = if is_blind {
                 is_free && self.needs_timing(now, chunk)
             } else {
@@ -74,18 +78,36 @@ impl ScheduledJob {
                 if is_free {
                     openings.queued += 1;
                     self.ledger.speculate(chunk, site);
+                    let first = self.shares.get_mut(&first_site).expect("it has the chunk");
+                    first.pieces_sent_at = now + queue.min(LONG_WAIT * 100);
                 }
             }
         }
+    }
+
+    /// If so, many chunks are copied at once. Otherwise they turn out late one by one.
+    fn are_stragglers_foreseen(&self) -> bool {
+        self.learner.estimate().has_each_cost && self.remembers_paces()
+    }
+
+    /// How long `site` takes to send the pieces that one more copy would leave it with, if the copy
+    /// takes `copy_time`. They queue behind those of earlier copies.
+    fn time_for_next_pieces(&self, now: Time, site: Site, copy_time: Duration) -> Duration {
+        if self.output_bytes() < LARGE_BYTES {
+            return Duration::ZERO;
+        }
+        let share = &self.shares[&site];
+        let sending = share.saving_time.saturating_mul(share.report.slots.max(1).ilog2());
+        let queued = share.pieces_sent_at.max(now) - now;
+        if std::env::var("C").is_ok() { return queued.saturating_add(sending); }
+        queued.max(copy_time).saturating_add(sending)
     }
 
     /// How long the further partials queue at the replicas or on their way out of `site`, if so many
     /// of each site's chunks are computed elsewhere. The closer together those lie, the fewer pieces
     /// each leaves.
     fn time_for_pieces(&self, copied: &BTreeMap<Site, u64>, site: Site) -> Duration {
-        // Other jobs' stragglers end far apart, and their pieces leave one by one.
-        let is_foreseen = self.learner.estimate().has_each_cost && self.remembers_paces();
-        if self.output_bytes() < LARGE_BYTES || !is_foreseen {
+        if self.output_bytes() < LARGE_BYTES {
             return Duration::ZERO;
         }
         let pieces = |site: &Site| {

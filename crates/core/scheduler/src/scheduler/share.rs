@@ -28,6 +28,8 @@ pub struct Share {
     pub saving_time: Duration,
     pub saving_interval: Duration,
     pub least_early_chunks: u64,
+    /// When its links will have sent the pieces that copies of its chunks have split its blocks into.
+    pub pieces_sent_at: Time,
     /// Since when every plan has wanted to take chunks from it.
     pub late_since: Option<Time>,
     /// The longest that a finished chunk has taken there.
