@@ -265,6 +265,22 @@ fn a_step_whose_costs_are_known_sends_no_more_partials_than_the_first() {
     assert!(first.ratio() < 1.5 && second.ratio() < 1.5, "{first}\n{second}");
 }
 
+/// Each chunk that another site finishes in luanda's place leaves luanda some eight partials more.
+/// Unpriced, such copies made the save take 35 s. A site that is slow throughout is still helped.
+#[test]
+fn stragglers_behind_thin_links_are_copied_only_if_their_pieces_can_leave_in_time() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/inversion.toml");
+    [("0.3", 3), ("1", 40)].into_par_iter().for_each(|(fraction, factor)| {
+        let mut workload = Workload { runs: 1, ..load_workload(&file).unwrap() }.thin(3);
+        let slow = format!(
+            "{{ at_s = 40, do = 'slow', site = 'luanda', fraction = {fraction}, factor = {factor} }}"
+        );
+        workload.events.push(Event::parse(&slow, &workload.topology).unwrap());
+        let night = Night::simulate(&workload, 0, Trace::Off, false).unwrap();
+        assert!(night.ratio() < if factor == 3 { 1.55 } else { 2.5 }, "{night}");
+    });
+}
+
 /// Two of oslo's nodes are taken every other second. Those that go first may have no mirrors.
 #[test]
 fn nodes_that_are_often_taken_lose_little_finished_work() {

@@ -50,6 +50,7 @@ impl ScheduledJob {
         let is_blind = !self.shares.keys().any(|&site| self.is_timed(site));
         let copied = self.present().map(|(site, _)| (site, self.ledger.copied_from(site)));
         let mut copied: BTreeMap<Site, u64> = copied.collect();
+        let most_pieces = self.pieces_without(&lagging);
         for (left, chunk, first_site) in lagging {
             let have_it = self.ledger.sites_with(chunk);
             let ends = sites
@@ -59,10 +60,9 @@ impl ScheduledJob {
             let Some((time, site)) = ends.min() else { continue };
             let openings = sites.get_mut(&site).expect("it was just chosen");
             let is_free = openings.free.peek() == Some(&Reverse(Duration::ZERO));
-            let queue = match self.are_stragglers_foreseen() || std::env::var("A").is_ok() {
+            let queue = match self.are_stragglers_foreseen() {
                 true => self.time_for_pieces(&copied, first_site),
-                false if std::env::var("OLD").is_ok() => Duration::ZERO,
-                false => self.time_for_next_pieces(now, first_site, time),
+                false => self.time_for_next_pieces(now, first_site, time, most_pieces[&first_site]),
             };
             let wins = if is_blind {
                 is_free && self.needs_timing(now, chunk)
@@ -79,7 +79,7 @@ impl ScheduledJob {
                     openings.queued += 1;
                     self.ledger.speculate(chunk, site);
                     let first = self.shares.get_mut(&first_site).expect("it has the chunk");
-                    first.pieces_sent_at = now + queue.min(LONG_WAIT * 100);
+                    first.pieces_sent_at = first.pieces_sent_at.max(now + queue);
                 }
             }
         }
@@ -90,17 +90,33 @@ impl ScheduledJob {
         self.learner.estimate().has_each_cost && self.remembers_paces()
     }
 
-    /// How long `site` takes to send the pieces that one more copy would leave it with, if the copy
-    /// takes `copy_time`. They queue behind those of earlier copies.
-    fn time_for_next_pieces(&self, now: Time, site: Site, copy_time: Duration) -> Duration {
-        if self.output_bytes() < LARGE_BYTES {
-            return Duration::ZERO;
-        }
+    /// How many partials each site would still have to send if all these chunks ran elsewhere. One
+    /// whose nodes all lag has few, since its stragglers lie side by side.
+    fn pieces_without(&self, lagging: &[(Duration, Chunk, Site)]) -> BTreeMap<Site, u32> {
+        let gone = self
+            .ledger
+            .kept()
+            .with(&lagging.iter().map(|&(_, chunk, _)| chunk..chunk + 1).collect());
+        let count = |share: &Share| match self.output_bytes() < LARGE_BYTES {
+            true => 0,
+            false => self.tree.subtrees(&share.report.started.clone().without(&gone)).len() as u32,
+        };
+        self.present().map(|(site, share)| (site, count(share))).collect()
+    }
+
+    /// When `site` would have sent the pieces that one more copy leaves it with, if the copy takes
+    /// `copy_time`. They queue behind those of earlier copies, and are at most `most_pieces` in all.
+    fn time_for_next_pieces(
+        &self,
+        now: Time,
+        site: Site,
+        copy_time: Duration,
+        most_pieces: u32,
+    ) -> Duration {
         let share = &self.shares[&site];
-        let sending = share.saving_time.saturating_mul(share.report.slots.max(1).ilog2());
-        let queued = share.pieces_sent_at.max(now) - now;
-        if std::env::var("C").is_ok() { return queued.saturating_add(sending); }
-        queued.max(copy_time).saturating_add(sending)
+        let sending = |pieces| share.saving_time.saturating_mul(pieces);
+        let queued = (share.pieces_sent_at.max(now) - now).max(copy_time);
+        queued.saturating_add(sending(share.report.slots.max(1).ilog2())).min(sending(most_pieces))
     }
 
     /// How long the further partials queue at the replicas or on their way out of `site`, if so many
