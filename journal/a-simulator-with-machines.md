@@ -46,7 +46,8 @@ The real hosts' mean load of 50% would hide this, since 28 of the 60 machines we
 - **`inversion`, by 17 to 42%.** Real kernels started after 6 to 21 s, and simulated ones after 1 to 3. Reading and hashing the model, starting sandboxes and the first measuring of the links are not modelled.
   In two real steps a few chunks also came 20 s late, for a cause that was never traced.
 - **Its saves of 33 to 70 s do not show.** Simulated ones take 1 to 7 s. They follow the partials that leave the sites, which were three times as many in those runs. Slower cores move the simulator that way: `--core-speed 0.3 --stolen 0.2` gives 2.85 and 3.12 floors, with 4.7 and 5.9 GB.
-  There the sums break up because the plan swings and shreds the shares, early enough for the pieces to cross in time. In the real runs luanda's links were full of partials from the last chunks on, after only eight moves, so the cause differs.
+  There the sums break up because the plan swings and shreds the shares, early enough for the pieces to cross in time. In the real runs luanda's links were full of partials from the last chunks on, after only eight moves.
+  Slowing some of luanda's nodes late in the step does show such a save, and [led to its likely cause](copies-of-stragglers-leave-pieces.md).
 - **`offsets`, by 12 and 40%.** Its bytes agree. On those machines plain TCP got four fifths of bergen's nominal links, and the simulated links are nominal, while this job keeps them 90% full. That fits 1.32. The 1.94 is not explained.
 - **The light `inversion`, by 12 to 22%,** which is 1.6 to 3.2 s of a step of 12. All 300 nodes of the lab share 32 cores, and a job's start costs more than is modelled.
 

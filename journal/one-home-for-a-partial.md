@@ -63,6 +63,23 @@ The seal read the whole result back, after the last tile. A tile is now read bac
 **The price:** a tile that rots between its writing and the seal now counts as saved, like one that rots just after. Its checksums still keep its bytes from any user, and the scrub repairs it.
 I did not sync each tile by itself. Its write-back begins at once, tiles do not outlive their process, and only a sealed result counts.
 
+## Real processes
+
+7c116ad8 against 3e990f31, in turn on 32 quiet cores. Other changes lie between them too, such as credit on relays.
+The night is `--shrink 20 --thin 10 --seed 1` with an aperture of 0.015, so that its outputs exceed 1 MiB. Its result has 0.1 GB, and it ran once on each.
+
+| | before | after |
+| --- | ---: | ---: |
+| the night: GB of partials that replicas wrote; of tiles | 3.17; 0.90 | 0.54; 0.29 |
+| for each byte of five copies, with 0.2 GB for the last two | 8.5 | **2.0** |
+| floors | 1.084 | 1.067 |
+| one dense output of 1 GB on three sites with 10 Gb/s, from its kernel's end to saved: a lab's first job, three runs | 3.21 to 3.52 s | 3.27 to 3.48 s |
+| its second job | 3.49 to 3.87 s | **4.01 to 4.43 s** |
+| the seal, on the slower reducer | 0.17 to 0.25 s | 0.10 to 0.15 s |
+
+**The aim of 1.6 s for 1 GB is missed, and the second job got slower.** The seal was never the cost there. The partial takes 1.4 to 2.3 s from the node to its own site's replica, and only then do its tiles cross.
+Two cables in turn take 1.6 s even at their full rate, so blocks must be passed on as they arrive. Whether the reading back of tiles or another change slowed the second job was not found out.
+
 ## Soundness
 
 The seeds from 809000000 have narrow outputs over 64 MiB, half with kernels that never give the same bits twice, half with store hosts that fail, and a third with allocations that end.

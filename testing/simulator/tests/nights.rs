@@ -277,7 +277,7 @@ fn stragglers_behind_thin_links_are_copied_only_if_their_pieces_can_leave_in_tim
         );
         workload.events.push(Event::parse(&slow, &workload.topology).unwrap());
         let night = Night::simulate(&workload, 0, Trace::Off, false).unwrap();
-        assert!(night.ratio() < if factor == 3 { 1.55 } else { 2.5 }, "{night}");
+        assert!(night.ratio() < 1.6, "{night}");
     });
 }
 

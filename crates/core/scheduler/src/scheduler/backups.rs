@@ -104,7 +104,7 @@ impl ScheduledJob {
         self.present().map(|(site, share)| (site, count(share))).collect()
     }
 
-    /// When `site` would have sent the pieces that one more copy leaves it with, if the copy takes
+    /// How long until `site` has sent the pieces that one more copy leaves it with, if the copy takes
     /// `copy_time`. They queue behind those of earlier copies, and are at most `most_pieces` in all.
     fn time_for_next_pieces(
         &self,
