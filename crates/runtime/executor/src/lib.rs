@@ -139,7 +139,10 @@ impl Runner {
                 (policy.root, policy.readable) = (Some(root.path.clone()), Vec::new());
                 policy.exports.clear();
             }
-            other => policy.readable.extend(other.iter().map(|it| it.path.clone())),
+            other => {
+                policy.sealed = other.as_ref().map(|software| software.path.clone());
+                policy.readable.extend(policy.sealed.clone());
+            }
         }
         policy.readable.extend(setup.files.iter().map(|(_, path)| path.clone()));
         policy.readable.extend(setup.box_folder.clone());

@@ -1196,6 +1196,27 @@ async fn a_hidden_file_is_missed_through_a_link_in_the_kernels_folder_too() {
 }
 
 #[tokio::test]
+async fn what_a_kernel_reaches_by_way_of_its_software_is_traced_each_time() {
+    let folder = folder();
+    let path = folder.path().join("data/software");
+    fs::create_dir_all(&path).unwrap();
+    fs::write(path.join("table"), "").unwrap();
+    std::os::unix::fs::symlink(folder.path(), path.join("out")).unwrap();
+    let script =
+        "cd $FOLDER/data/software; cat table out/survey; [ -e none -o -e ../../statics ] || true";
+    let mut setup = setup(folder.path(), script);
+    setup.policy.isolation = isolations()[0];
+    setup.policy.traced_outside = Some(vec![folder.path().join("data")]);
+    setup.software = Some(Installed { kind: Software::Folder, path, wrapper: Vec::new() });
+    let runner = Runner::new(setup);
+    for _ in 0..2 {
+        let (_, seen) = traced(&runner).await;
+        let has = |name| seen.paths.iter().any(|(sighted, _)| sighted.path.ends_with(name));
+        assert_eq!(["survey", "statics", "table", "none"].map(has), [true, true, false, false]);
+    }
+}
+
+#[tokio::test]
 async fn what_a_kernel_has_cached_counts_as_read_again_and_is_dropped_once_its_source_changes() {
     let script =
         "[ -e $GRIDSPAN_CACHE/table ] && echo cached || cp $FOLDER/survey $GRIDSPAN_CACHE/table

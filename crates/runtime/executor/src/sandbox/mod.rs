@@ -162,6 +162,9 @@ pub struct Policy {
     /// If present, the owner learns which files programs use outside these folders, if the host
     /// lets it.
     pub traced_outside: Option<Vec<PathBuf>>,
+    /// The job's software, if it lies in one of those folders. Nothing can change it, so the trace
+    /// need not follow each path in it anew.
+    pub sealed: Option<PathBuf>,
     /// Even if they are not traced, kernels get a folder's names in the order in which traced ones do.
     pub sorts_names: bool,
     /// Whether the owner learns of processes that crash or miss a program, if the host lets it.
@@ -396,7 +399,12 @@ impl Sandbox {
             self.trace = policy.traced_outside.as_ref().filter(|_| filter.traces).map(|own| {
                 let own = own.iter().chain([&policy.scratch]);
                 let own = own.flat_map(|it| [Ok(it.clone()), it.canonicalize()]).flatten();
-                Trace::new(self.view.clone(), own.collect(), self.host_mounts.take())
+                Trace::new(
+                    self.view.clone(),
+                    own.collect(),
+                    policy.sealed.clone(),
+                    self.host_mounts.take(),
+                )
             });
             let (view, destinations) = (self.view.clone(), policy.destinations.clone());
             let own = [self.folder.home(), self.folder.temporary()]

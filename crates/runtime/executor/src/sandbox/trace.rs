@@ -18,7 +18,11 @@ use std::{
 };
 
 use libc::{c_int, c_long};
-use rustix::{io::Errno, process::Pid};
+use rustix::{
+    fs::{CWD, Mode, OFlags, ResolveFlags, openat2},
+    io::Errno,
+    process::Pid,
+};
 
 use super::{
     Command, Isolation, View,
@@ -418,6 +422,8 @@ struct Shared {
     view: View,
     /// The folders that hold jobs' own files.
     own: Vec<PathBuf>,
+    /// One within those that cannot change.
+    sealed: Option<PathBuf>,
     /// The host's folders and links that the sandbox shows, which stay as they were when it began.
     shown: Vec<Shown>,
     /// If it has mounts of its own: the host's, as they were before it began.
@@ -537,7 +543,13 @@ struct Place {
 }
 
 impl Trace {
-    pub(super) fn new(view: View, own: Vec<PathBuf>, mounts: Option<HostMounts>) -> Self {
+    pub(super) fn new(
+        view: View,
+        own: Vec<PathBuf>,
+        sealed: Option<PathBuf>,
+        mounts: Option<HostMounts>,
+    ) -> Self {
+        let sealed = sealed.filter(|sealed| own.iter().any(|folder| sealed.starts_with(folder)));
         let is_hosts = |(path, access): &&(PathBuf, Access)| {
             matches!(access, Access::Link | Access::Readable | Access::Writable)
                 && may_be_input(path, &view)
@@ -554,6 +566,7 @@ impl Trace {
         Self(Arc::new(Shared {
             view,
             own,
+            sealed,
             shown,
             mounts,
             has_own_root,
@@ -1089,6 +1102,10 @@ impl Trace {
         if let Some(known) = self.notes().places.get(path) {
             return known.clone();
         }
+        if self.stays_in_sealed(path) {
+            self.remember_place(path, None);
+            return None;
+        }
         let view = &self.0.view;
         let mut links = Vec::new();
         let real = may_be_input(path, view).then(|| view.resolve_through(path, &mut links));
@@ -1139,13 +1156,28 @@ impl Trace {
             _ => None,
         };
         if !is_redirectable {
-            let places = &mut self.notes().places;
-            if places.len() >= MOST_PATHS {
-                places.clear();
-            }
-            places.insert(path.into(), place.clone());
+            self.remember_place(path, place.clone());
         }
         place
+    }
+
+    fn remember_place(&self, path: &Path, place: Option<Place>) {
+        let places = &mut self.notes().places;
+        if places.len() >= MOST_PATHS {
+            places.clear();
+        }
+        places.insert(path.into(), place);
+    }
+
+    /// Whether the path lies in the sealed folder, with no link or `..` that could lead out. One call
+    /// tells, where to follow it part by part takes one for each.
+    fn stays_in_sealed(&self, path: &Path) -> bool {
+        let is_inside = self.0.sealed.as_ref().is_some_and(|sealed| path.starts_with(sealed));
+        let flags = OFlags::PATH | OFlags::CLOEXEC;
+        let open = || openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS);
+        is_inside
+            && path.iter().all(|part| part != "..")
+            && matches!(open(), Ok(_) | Err(Errno::NOENT | Errno::NOTDIR))
     }
 
     /// Another site may show what this one lacks or hides. But the folders on the way to what is
