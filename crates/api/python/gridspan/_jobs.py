@@ -105,6 +105,7 @@ def submit(
     nodes: int = 1,
     software: PathName | bool | None = None,
     warm: bool = False,
+    view: bool = False,
     costs: Iterable[float] | None = None,
     place: PathName | Iterable[float] | Iterable[Iterable[float]] | None = None,
     order: Literal["place", "survey"] | None = None,
@@ -215,6 +216,7 @@ def submit(
         *(["--accept-lost-files"] if accept_lost_files else []),
         *(["--long-lived"] if nodes == 1 else []),
         *(["--warm"] if warm else []),
+        *(["--view"] if view else []),
     ]
     options += [f"--env={name}={value}" for name, value in env.items()]
 

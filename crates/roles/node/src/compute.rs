@@ -402,7 +402,7 @@ async fn runner(
     if let Some(runner) = in_use(&job.runner.lock().unwrap()) {
         return Ok(runner);
     }
-    let (covered, policy) = {
+    let (covered, mut policy) = {
         let (context, job) = (context.clone(), job.clone());
         blocking(move || confinement(&context, &job)).await
     };
@@ -411,14 +411,23 @@ async fn runner(
         let (job, files) = (job.clone(), files.clone());
         blocking(move || warm::key(job.owner, &job.work.crops, &setup, &files))
     };
-    let key = match stays_warm(context, job) {
+    let mut key = match stays_warm(context, job) {
         true => Some(*files.warm_key.get_or_try_init(find_key).await?),
         false => None,
     };
+    let mut mounts = None;
+    if let Some(view) = job.view(context) {
+        if let Some(key) = &mut key {
+            // No trace will tell that a waiting kernel has loaded a program that has since been replaced.
+            let programs = job.reads.untraced(context).await.paths;
+            *key = blake3::keyed_hash(key.as_bytes(), format!("{programs:?}").as_bytes());
+        }
+        policy.folder_server = Some(mounts.insert(view.mounts(context, key).await).clone());
+    }
     let mut slot = job.runner.lock().unwrap();
     context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
     let (idle, classes) = key
-        .map(|key| context.warm.share(context, key, (job.owner, &covered), files))
+        .map(|key| context.warm.share(context, key, (job.owner, &covered), files, mounts))
         .transpose()?
         .unzip();
     classes.map(|classes| job.reads.classes.set(classes));
@@ -439,11 +448,14 @@ async fn runner(
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
 /// next run another user's work.
 fn stays_warm(context: &Context, job: &NodeJob) -> bool {
-    job.work.kernel.warm && context.isolation.isolates_users() && job.reads.is_traced()
+    let is_pinned = job.work.kernel.view.is_some() && context.shows_nothing_unpinned();
+    job.work.kernel.warm
+        && context.isolation.isolates_users()
+        && (job.reads.is_traced() || is_pinned)
 }
 
 /// It blocks.
-fn confinement(context: &Arc<Context>, job: &NodeJob) -> (Covered, Policy) {
+fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
     context.search_for_a_sandbox();
     let covered = context.covered_for(job.owner);
     let demand = job.work.needs.on(context.slots.capacity());
@@ -452,9 +464,8 @@ fn confinement(context: &Arc<Context>, job: &NodeJob) -> (Covered, Policy) {
         1 => context.policy(job.owner, scratch.to_owned(), demand),
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
-    if let Some((exports, view)) = job.work.kernel.view.as_ref().zip(job.view(context)) {
+    if let Some(exports) = &job.work.kernel.view {
         context.show_only(exports, &mut policy);
-        view.mount_in(&mut policy);
     }
     (covered, policy)
 }

@@ -21,12 +21,15 @@ use gridspan_protocol::{
     reads::{MOST_REPORT_BYTES, Report, Verdict},
 };
 use gridspan_view::{Cache, Mounts, Upstream, View};
+use tokio::sync::OnceCell;
 
 use super::{Context, job::NodeJob};
 
 /// One job's view on this node.
 pub struct JobView {
     view: Arc<View>,
+    /// Those of all the job's sandboxes here, some of which may be an earlier job's.
+    mounts: OnceCell<Arc<Mounts>>,
     /// Held while pins are reported, since the other slots wait for the same ones.
     saving: tokio::sync::Mutex<()>,
 }
@@ -63,14 +66,30 @@ impl NodeJob {
             let context = Arc::downgrade(context);
             let leader = Leader { context, job: self.id, stream: Redial::default() };
             let view = View::new(Cache::new(leader, self.folder.path().into()));
-            JobView { view, saving: tokio::sync::Mutex::default() }
+            JobView { view, mounts: OnceCell::new(), saving: tokio::sync::Mutex::default() }
         }))
     }
 }
 
+impl Drop for JobView {
+    fn drop(&mut self) {
+        self.mounts.get().inspect(|mounts| mounts.suspend());
+    }
+}
+
 impl JobView {
-    pub fn mount_in(&self, policy: &mut Policy) {
-        policy.folder_server = Some(Mounts::new(self.view.clone()));
+    /// Those of the kernels that wait under the `warm_key`, if what they were served still holds.
+    pub async fn mounts(&self, context: &Context, warm_key: Option<blake3::Hash>) -> Arc<Mounts> {
+        let find = || async {
+            while let Some((mounts, served)) = warm_key.and_then(|key| context.warm.claim(key)) {
+                if mounts.resume(served, self.view.clone()).await {
+                    return mounts;
+                }
+                context.warm.stop_users_of(&mounts);
+            }
+            Mounts::new(self.view.clone())
+        };
+        self.mounts.get_or_init(find).await.clone()
     }
 
     /// Adds to a kernel's failure why the view has refused something, if it has.

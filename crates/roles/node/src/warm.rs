@@ -21,8 +21,9 @@ use gridspan_model::{
     job::{Crop, Kernel, Program},
     software::Software,
 };
-use gridspan_protocol::message::Usage;
+use gridspan_protocol::{message::Usage, pins::Pins};
 use gridspan_software::shared_folder::is_in_memory;
+use gridspan_view::Mounts;
 use tokio::time::sleep;
 
 use super::{
@@ -52,6 +53,8 @@ struct Pool {
     key: blake3::Hash,
     owner: User,
     covered: Covered,
+    /// Of kernels with a view. One job at a time has them.
+    mounts: Option<Arc<Mounts>>,
     /// The runners of those jobs that are open hold it too.
     kernels: Arc<IdleKernels>,
     classes: Arc<Classes>,
@@ -70,10 +73,14 @@ impl WarmKernels {
         key: blake3::Hash,
         (owner, covered): (User, &Covered),
         files: &Arc<Unpacked>,
+        mounts: Option<Arc<Mounts>>,
     ) -> io::Result<(Arc<IdleKernels>, Arc<Classes>)> {
         let mut pools = self.0.lock().unwrap();
         let fits = |pool: &&mut Pool| {
-            pool.key == key && pool.covered == *covered && pool.links.is_in_place()
+            pool.key == key
+                && pool.has(mounts.as_ref())
+                && pool.covered == *covered
+                && pool.links.is_in_place()
         };
         if let Some(pool) = pools.iter_mut().find(fits) {
             pool.used = Instant::now();
@@ -89,6 +96,7 @@ impl WarmKernels {
             key,
             owner,
             covered: covered.clone(),
+            mounts,
             kernels: kernels.clone(),
             used,
             memory_bytes: None,
@@ -96,6 +104,17 @@ impl WarmKernels {
             links,
         });
         Ok((kernels, classes))
+    }
+
+    /// The mounts of kernels whose job has ended, and all that those have been served.
+    pub fn claim(&self, key: blake3::Hash) -> Option<(Arc<Mounts>, Pins)> {
+        let pools = self.0.lock().unwrap();
+        let mut mounts = pools.iter().filter(|pool| pool.key == key).flat_map(|pool| &pool.mounts);
+        mounts.find_map(|mounts| Some((mounts.clone(), mounts.claim()?)))
+    }
+
+    pub fn stop_users_of(&self, mounts: &Arc<Mounts>) {
+        self.0.lock().unwrap().retain(|pool| !pool.has(Some(mounts)));
     }
 
     pub fn owners(&self) -> BTreeSet<User> {
@@ -149,6 +168,10 @@ fn room_beside_jobs(context: &Context) -> Option<u64> {
 }
 
 impl Pool {
+    fn has(&self, mounts: Option<&Arc<Mounts>>) -> bool {
+        self.mounts.as_ref().map(Arc::as_ptr) == mounts.map(Arc::as_ptr)
+    }
+
     fn is_in_use(&self) -> bool {
         Arc::strong_count(&self.kernels) > 1
     }

@@ -227,9 +227,12 @@ impl Runner {
     async fn take_over(&self, kernel: &mut LongLived) -> Result<(), Error> {
         let outdated = || io::Error::other("it may have read what has changed since");
         kernel.compiled.pass_to(self.own_files).then_some(()).ok_or_else(outdated)?;
-        let trace = kernel.sandbox.trace.clone().ok_or_else(outdated)?;
-        let pass_on = move || trace.is_current().then(|| trace.pass_on());
-        tokio::task::spawn_blocking(pass_on).await.ok().flatten().ok_or_else(outdated)?;
+        // Runners with a view share kernels only once all that it has served them is confirmed.
+        if self.setup.policy.folder_server.is_none() {
+            let trace = kernel.sandbox.trace.clone().ok_or_else(outdated)?;
+            let pass_on = move || trace.is_current().then(|| trace.pass_on());
+            tokio::task::spawn_blocking(pass_on).await.ok().flatten().ok_or_else(outdated)?;
+        }
         self.setup
             .link_files(kernel.links.as_ref().expect("only warm kernels are shared").path())?;
         channel::send_next_job(&kernel.channel, self.setup.chunks.unwrap_or(0))?;

@@ -1,7 +1,7 @@
 //! Shows a job's kernels, at every site, one read-only copy of the submitter's site's exports.
 //!
 //! ```text
-//! kernel -> Linux -> mount -> View -> node's Cache -> site's Cache -> origin's Cache -> exports
+//! kernel -> Linux -> Mounts -> View -> node's Cache -> site's Cache -> origin's Cache -> exports
 //! ```
 //!
 //! Each [`Cache`] remembers whole listings and blocks for one job, and may forget them. Only the
@@ -11,13 +11,14 @@
 
 mod cache;
 mod facts;
-mod mount;
+mod fuse;
+mod mounts;
 mod spool;
 mod view;
 
 pub use self::{
     cache::{Cache, Upstream},
     facts::first_broken,
-    mount::Mounts,
+    mounts::Mounts,
     view::View,
 };

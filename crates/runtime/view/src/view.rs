@@ -1,7 +1,7 @@
 //! What one job's kernels on one node are told about the exports. Each answer is pinned before it is given.
 
 use std::{
-    collections::hash_map::{Entry, HashMap},
+    collections::HashMap,
     ops::Range,
     path::Path,
     sync::{Arc, Mutex},
@@ -75,6 +75,19 @@ impl View {
         self.served.lock().unwrap().denial.clone()
     }
 
+    pub(crate) fn pins(&self) -> Pins {
+        self.served.lock().unwrap().pins.clone().into_iter().collect()
+    }
+
+    /// Makes an earlier job's pins this job's too, if they all hold.
+    pub(crate) async fn take_over(&self, earlier: Pins) -> bool {
+        if facts::first_broken(&self.cache, &earlier).await != Ok(None) {
+            return false;
+        }
+        let served = &mut *self.served.lock().unwrap();
+        earlier.into_iter().all(|(pin, digest)| served.add(pin, digest).is_ok())
+    }
+
     /// `None` if nothing has that name.
     pub(crate) async fn entry(&self, path: &Path) -> Result<Option<Original>, Failure> {
         self.pin(path, Aspect::Entry, until_answered(|| facts::entry(&self.cache, path)).await)
@@ -130,21 +143,25 @@ impl View {
         if let Err(Refusal::Denied(why)) = &outcome {
             served.denial = Some(why.clone());
         }
-        let has_room = served.pins.len() < MOST_PINS;
-        match served.pins.entry(Pin { path: RawPath::new(path), aspect }) {
-            Entry::Occupied(known) if *known.get() == digest => {}
-            Entry::Occupied(_) => return Err(served.fail(pins::has_changed(path))),
-            Entry::Vacant(_) if !has_room => return Err(served.fail(pins::too_many(path))),
-            Entry::Vacant(place) => {
-                served.unsaved.insert(place.key().clone(), digest);
-                place.insert(digest);
-            }
-        }
+        served.add(Pin { path: RawPath::new(path), aspect }, digest)?;
         outcome.map_err(|_| Failure::Denied)
     }
 }
 
 impl Served {
+    fn add(&mut self, pin: Pin, digest: Digest) -> Result<(), Failure> {
+        match self.pins.get(&pin) {
+            Some(&known) if known == digest => Ok(()),
+            Some(_) => Err(self.fail(pins::has_changed(&pin.path))),
+            None if self.pins.len() >= MOST_PINS => Err(self.fail(pins::too_many(&pin.path))),
+            None => {
+                self.unsaved.insert(pin.clone(), digest);
+                self.pins.insert(pin, digest);
+                Ok(())
+            }
+        }
+    }
+
     fn fail(&mut self, why: String) -> Failure {
         self.fault.get_or_insert(why);
         Failure::Broken

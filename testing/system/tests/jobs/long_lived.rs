@@ -5,7 +5,7 @@ use gridspan_lab::testing::THREE_SITES;
 use crate::Workstation;
 
 /// Runs a line of shell for each chunk, which finds the chunk's output in `$OUT`.
-const KERNEL: &str = "import os, socket, subprocess, sys
+pub const KERNEL: &str = "import os, socket, subprocess, sys
 channel = socket.socket(fileno=0)
 while True:
     _, files, _, _ = socket.recv_fds(channel, 8, 3)

@@ -105,12 +105,16 @@ fn a_site_with_a_view_goes_on_while_the_users_site_is_away() {
     assert_eq!(fetch("cached"), "read\n".repeat(3));
 }
 
+/// A site with a wrapper has no `writable` folder, from which a kernel could read unseen.
+fn with_nothing_writable_at_east() -> Sites {
+    Sites::adjusted(&THREE_SITES.replace("nodes = 2", "nodes = 1"), |options, _| {
+        options.node_configs.entry(site("east")).or_default().wrapper = vec!["env".into()]
+    })
+}
+
 #[test]
 fn work_with_a_view_is_reused_exactly_while_all_that_it_was_served_is_the_same() {
-    // A site with a wrapper has no `writable` folder, from which a kernel could read unseen.
-    let sites = Sites::adjusted(THREE_SITES, |options, _| {
-        options.node_configs.entry(site("east")).or_default().wrapper = vec!["env".into()]
-    });
+    let sites = with_nothing_writable_at_east();
     let workstation = &sites.workstation;
     workstation.run("mkdir shots; echo 1 | tee shots/1 shots/2 table");
     let folder = workstation.path("").display().to_string();
@@ -135,4 +139,29 @@ fn work_with_a_view_is_reused_exactly_while_all_that_it_was_served_is_the_same()
     let named = format!("gridspan run --id monday {job}");
     workstation.run(&format!("{named} && {named} && rm optional"));
     workstation.fails(&named, 2, &["optional has changed"]);
+}
+
+#[test]
+fn a_warm_kernel_with_a_view_serves_the_next_job_only_while_all_that_it_was_served_is_the_same() {
+    let sites = with_nothing_writable_at_east();
+    let workstation = &sites.workstation;
+    workstation.write("kernel.py", crate::long_lived::KERNEL);
+    let folder = workstation.path("").display().to_string();
+    // The kernel counts its chunks, and keeps the table that it has read for the first.
+    let line = format!(
+        "[ -e table ] || cp {folder}/table .; echo >>count; (cat table; wc -l <count) >$OUT"
+    );
+    let run = format!(
+        "gridspan run --view --warm --sites east --tasks 1 --software none -b k=kernel.py \
+         --reduce concat -o /dev/stdout -- /usr/bin/python3 -BS {{k}} '{line}'"
+    );
+    for (change, expected) in [
+        ("echo old >table", "old\n1\n"),
+        ("touch unused", "old\n2\n"),
+        // The last job has not read the table itself.
+        ("echo newer >table", "newer\n1\n"),
+    ] {
+        workstation.lab.wait_until_nodes_have_no_job();
+        assert_eq!(workstation.run(&format!("{change}; {run}")), expected, "{change}");
+    }
 }

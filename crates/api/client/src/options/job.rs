@@ -136,8 +136,8 @@ impl ValidJob {
             fuse: options.view,
             ..options.needs.check()?
         };
-        if options.view && (needs.nodes.get() > 1 || options.warm) {
-            return Err(Error::Invalid("--view does not go with --nodes or --warm".into()));
+        if options.view && needs.nodes.get() > 1 {
+            return Err(Error::Invalid("--view does not go with --nodes".into()));
         }
         if needs.nodes.get() > 1 && (options.long_lived || options.warm) {
             return Err(Error::Invalid(

@@ -1,4 +1,4 @@
-//! Turns Linux's FUSE requests into questions to a [`View`].
+//! Turns Linux's FUSE requests into questions to a [`View`](crate::View).
 //!
 //! Nothing in a view ever changes, so Linux may keep each answer for good, and need not tell of opens.
 //! A listing gives Linux no attributes, or a kernel could learn of a file that has not been pinned.
@@ -6,7 +6,7 @@
 use std::{
     collections::HashMap,
     ffi::OsStr,
-    fmt, io,
+    io,
     os::{fd::OwnedFd, unix::ffi::OsStrExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -15,16 +15,15 @@ use std::{
 
 use fuser::*;
 use futures::FutureExt;
-use gridspan_executor::sandbox::FolderServer;
 use gridspan_model::{
     base::{BLOCK_BYTES, Listing},
     folder::{Kind, Original},
 };
 use rustix::process::{getegid, geteuid};
 use tokio::{runtime, sync::OnceCell};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::view::{Failure, View};
+use crate::{mounts::CurrentView, view::Failure};
 
 const FOR_GOOD: Duration = Duration::from_secs(1 << 30);
 
@@ -38,15 +37,9 @@ const TOP: Original = Original {
     is_linked: false,
 };
 
-/// Mounts one view in any number of sandboxes.
-pub struct Mounts {
-    view: Arc<View>,
-    runtime: runtime::Handle,
-}
-
 /// One export in one sandbox.
 struct Mount {
-    view: Arc<View>,
+    view: CurrentView,
     runtime: runtime::Handle,
     /// Ends the requests that wait. Linux cannot kill a process until its request is answered.
     ended: CancellationToken,
@@ -60,33 +53,20 @@ struct Inode {
     names: OnceCell<Arc<Listing>>,
 }
 
-impl Mounts {
-    /// Requests that must wait do so on the caller's runtime.
-    pub fn new(view: Arc<View>) -> Arc<Self> {
-        Arc::new(Self { view, runtime: runtime::Handle::current() })
-    }
-}
-
-impl fmt::Debug for Mounts {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a view")
-    }
-}
-
-impl FolderServer for Mounts {
-    fn serve(&self, folder: &Path, device: OwnedFd) -> io::Result<Box<dyn Send + Sync>> {
-        let ended = CancellationToken::new();
-        let top = Inode { path: folder.into(), entry: TOP, names: OnceCell::new() };
-        let mount = Mount {
-            view: self.view.clone(),
-            runtime: self.runtime.clone(),
-            ended: ended.clone(),
-            inodes: Arc::new(Mutex::new([(INodeNo::ROOT, Arc::new(top))].into())),
-        };
-        let session = Session::from_fd(mount, device, SessionACL::Owner, Config::default())?;
-        std::thread::Builder::new().name("view".into()).spawn(move || session.run())?;
-        Ok(Box::new(ended.drop_guard()))
-    }
+/// Serves one export until its sandbox has gone. To drop what this returns ends the requests that wait.
+pub fn serve(
+    view: CurrentView,
+    export: &Path,
+    device: OwnedFd,
+    runtime: runtime::Handle,
+) -> io::Result<DropGuard> {
+    let ended = CancellationToken::new();
+    let top = Inode { path: export.into(), entry: TOP, names: OnceCell::new() };
+    let inodes = Arc::new(Mutex::new([(INodeNo::ROOT, Arc::new(top))].into()));
+    let mount = Mount { view, runtime, ended: ended.clone(), inodes };
+    let session = Session::from_fd(mount, device, SessionACL::Owner, Config::default())?;
+    std::thread::Builder::new().name("view".into()).spawn(move || session.run())?;
+    Ok(ended.drop_guard())
 }
 
 impl Mount {
@@ -121,7 +101,8 @@ impl Filesystem for Mount {
         let inodes = self.inodes.clone();
         let path = self.inode(parent).path.join(name);
         self.run(async move {
-            let found = match view.entry(&path).await {
+            let wanted = &path;
+            let found = match view.ask(|view| async move { view.entry(wanted).await }).await {
                 Err(failure) => return reply.error(failure.into()),
                 // An entry with no number tells Linux to remember that the name is absent.
                 Ok(None) => attributes(INodeNo(0), &TOP),
@@ -173,8 +154,9 @@ impl Filesystem for Mount {
         let view = self.view.clone();
         let file = self.inode(number);
         self.run(async move {
-            let range = offset..offset.saturating_add(size.into());
-            match view.read(&file.path, &file.entry, range).await {
+            let Inode { path, entry, .. } = &*file;
+            let end = offset.saturating_add(size.into());
+            match view.ask(|view| async move { view.read(path, entry, offset..end).await }).await {
                 Ok(bytes) => reply.data(&bytes),
                 Err(failure) => reply.error(failure.into()),
             }
@@ -192,7 +174,9 @@ impl Filesystem for Mount {
         let view = self.view.clone();
         let folder = self.inode(number);
         self.run(async move {
-            let listing = match folder.names.get_or_try_init(|| view.names(&folder.path)).await {
+            let path = &folder.path;
+            let listing = || view.ask(|view| async move { view.names(path).await });
+            let listing = match folder.names.get_or_try_init(listing).await {
                 Ok(listing) => listing,
                 Err(failure) => return reply.error(failure.into()),
             };
