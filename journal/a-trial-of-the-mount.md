@@ -81,4 +81,4 @@ Do not give kernels this mount, and do not delete the tracer on the strength of 
 5. **Spread small files between nodes,** in packs, from a cache on each node's disk that outlasts a job.
 6. **Make pins durable, and cover contents.** Today a site holds its pins in memory, by stamp, and a stamp misses writes through a mapping. With one pinned digest for all sites, versions could not mix.
 
-That is a new server and not a reuse of this one. Try points 2 and 3 on one node first. If they miss 8 times a direct run, make the register cheap instead.
+That is a new server and not a reuse of this one. Try points 2 and 3 on one node first. If they miss 8 times a direct run, make the register cheap instead. [They met it.](a-view-for-kernels.md)

@@ -139,7 +139,9 @@ impl Context {
         let per_site = &config.node.per_site;
         let listed = config.exports.iter().chain(&config.node.readable);
         let listed = Vec::from_iter(listed.filter(|folder| !is_in(folder, per_site)).cloned());
-        let shown = |path: &&PathBuf| is_in(path, &policy.readable) && is_in(path, &listed);
+        let shown = |path: &&PathBuf| {
+            is_in(path, &policy.readable) && is_in(path, &listed) && !is_in(path, &policy.hidden)
+        };
         let own = Vec::from_iter(per_site.iter().filter(shown).cloned());
         // A folder that is also on the operator's search paths is named twice, and stays.
         for folder in &listed {
