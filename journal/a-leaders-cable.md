@@ -10,6 +10,7 @@ reduction, which leaves 1.1 of its 10 Gb/s.
 ## What each change gave
 
 4 MB on that lab, in seconds: the medians of three to five runs **on a busy machine** (loads of 37 to 100 on 32 cores). The cables bind, and one copy takes 0.16 s.
+The first two figures before are of 0.6.0. The others were taken with the changes above them in place.
 
 | change | call | before | after | stock |
 | --- | --- | ---: | ---: | ---: |
