@@ -6,30 +6,28 @@
 
 use std::{
     io,
-    pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU32, Ordering},
     },
 };
 
-use gridspan_blob::Blob;
-use gridspan_daemon::get::Answer;
+use futures::TryFutureExt;
 use gridspan_inputs::reading::out_of_reach;
-use gridspan_model::{Chunk, JobId, Peer, Priority, Route, counters::Counter};
+use gridspan_model::{Chunk, JobId, Peer, Priority, Route};
 use gridspan_protocol::{
-    cache::Put,
-    call::{Arrival, Call, Hold, HoldId, Location, Machine},
+    call::{Arrival, Hold, HoldId, Location, Machine, Read},
     get::{BlobName, Get},
 };
 use gridspan_site::gateway::{FetchReason, SourceFault};
-use gridspan_transport::{Stream, wire};
+use gridspan_transport::Stream;
 use tokio::sync::watch;
 
 use super::{
     Context, broadcast, buffer,
-    cache::{self, Found},
+    cache::Found,
     exports,
+    imports::{self, Import, Order},
     job::{ChunkPlace, GatewayJob, TrackedChunk},
 };
 
@@ -38,6 +36,21 @@ use super::{
 pub struct Ends {
     pub via: Peer,
     pub from: Peer,
+}
+
+/// One attempt to find a chunk a place from which the nodes can load it.
+struct Fetch {
+    context: Arc<Context>,
+    job: Arc<GatewayJob>,
+    chunk: Chunk,
+    tracked: Arc<TrackedChunk>,
+    attempt: u32,
+    via: Peer,
+    reason: FetchReason,
+    /// It is in this site's own files, and no node has failed to read it there.
+    stays_in_file: bool,
+    /// For an import, if it has been opened in advance.
+    stream: Option<io::Result<Stream>>,
 }
 
 /// The leader's side.
@@ -63,100 +76,158 @@ pub fn fetch(
     let tracked = job.chunks.lock().unwrap().entry(chunk).or_insert_with(new).clone();
     let attempt = tracked.attempts.fetch_add(1, Ordering::Relaxed);
     tracked.priority.send_replace(priority);
-    let raises = tracked.priority.subscribe();
-    let me = context.fabric.peer();
     let is_exported = job.work.survey.is_exported();
+    let is_own = job.work.survey.site_of(chunk) == Some(context.fabric.peer().site);
     // If a node has failed to read it, the gateway reads it itself, and so learns why.
-    let stays_in_file =
-        is_exported && job.work.survey.site_of(chunk) == Some(me.site) && job.note_fetch(chunk);
-    let is_here = move |from: Peer| via == me || from.site == me.site;
-    let route = job.manifest.access.route(Route::Any);
-    let open = move |context: &Context, from| match is_here(from) {
-        true => context.fabric.open(from, priority, route),
-        false => context.fabric.open(via, Priority::Interactive, Route::Any),
+    let stays_in_file = is_exported && is_own && job.note_fetch(chunk);
+    let mut fetch = Fetch {
+        context: context.clone(),
+        job: job.clone(),
+        chunk,
+        tracked: tracked.clone(),
+        attempt,
+        via,
+        reason,
+        stays_in_file,
+        stream: None,
     };
     // Opened here, so that streams are in the order in which the leader wants the chunks.
-    let stream = (is_exported && !stays_in_file && !is_cached).then(|| open(&context, from));
-    let cropped = job.clone();
-    let placing = async move {
-        super::held::check_holders(&context, &job)?;
-        let read = job.manifest.locate(&context.fabric, chunk).await?;
-        if tracked.place.get().is_some() {
-            return Ok(());
-        }
-        let held = (!is_exported).then(|| read.clone());
-        let (context, job) = (&context, &job);
-        let others = context.other_gateways();
-        let gateways = (Some(&*job.work), &others[..]);
-        let place_from = |from: Peer| async move {
-            let (whole, path) = (0..read.bytes(), read.file.path.clone());
-            // Its own site needs no gateway for a chunk that is too large for one.
-            let stays_in_file = stays_in_file
-                || is_exported
-                    && read.file.site == me.site
-                    && buffer::require_room_somewhere(context, gateways, read.bytes(), "")
-                        .await
-                        .is_err();
-            if !stays_in_file {
-                // A changed chunk is cached on the host that has its old version, and replaces that.
-                // Otherwise a later job might find the old one.
-                job.cache.listed().await;
-                job.cache.host_of(chunk).map(|host| tracked.cached_at.set(host));
+    fetch.stream = (is_exported && !stays_in_file && !is_cached).then(|| fetch.open(from));
+    async move {
+        let placing = async {
+            super::held::check_holders(&context, &job)?;
+            let read = &job.manifest.locate(&context.fabric, chunk).await?;
+            if tracked.place.get().is_some() {
+                return Ok(());
             }
-            let place = if stays_in_file {
-                let reader = exports::reader_for_node(context, &read).await?;
-                let holder = reader.unwrap_or(Machine::Gateway(via));
-                ChunkPlace { location: Location { get: read.into(), holder, path }, _pin: None }
-            } else if let Some(Found { host, digest }) =
-                job.cache.find(context, chunk, &read, from).await?
-            {
-                let get = Get::new(BlobName::Cached(digest), whole);
-                ChunkPlace { location: Location { get, holder: host, path }, _pin: None }
-            } else if from.site != read.file.site {
-                return Err(out_of_reach(&read.file, "its site is out of reach"));
-            } else {
-                buffer::require_room_somewhere(context, gateways, read.bytes(), path.display())
-                    .await?;
-                let host = tracked.cached_at.get().copied().unwrap_or(Machine::Gateway(via));
-                let room = job.cache.reserve(chunk, &read, host);
-                let placement = room.as_ref().map(|room| room.placement.clone());
-                let is_again = from.site != me.site && job.has_fetched(chunk);
-                if is_again {
-                    let number = job.work.survey.number_of(chunk);
-                    tracing::info!(job = %job.id, chunk = number, ?reason, "a chunk crosses again");
-                }
-                let hold =
-                    Hold { id: tracked.id, attempt, read, from, priority, placement, is_again };
-                let stream = stream.unwrap_or_else(|| open(context, from));
-                let (pin, holder, arrival): (Box<dyn Send + Sync>, _, _) = if is_here(from) {
-                    let (blob, arrival) = receive(context, stream, hold, raises).await?;
-                    (Box::new(context.holds.keep(tracked.id, blob)), me, arrival)
-                } else {
-                    let (stream, arrival) = delegate(stream, hold, raises).await?;
-                    (Box::new(stream), via, arrival)
-                };
-                if from.site != me.site {
-                    job.note_compression(arrival.compression_ratio);
-                    job.note_fetch(chunk);
-                }
-                room.filter(|_| arrival.is_cached)
-                    .into_iter()
-                    .for_each(|room| room.fulfil(context));
-                let get = Get::new(BlobName::Chunk(tracked.id), whole);
-                let location = Location { get, holder: Machine::Gateway(holder), path };
-                ChunkPlace { location, _pin: Some(pin) }
+            let place_from = |from| {
+                fetch.place(read, from).map_ok(|place| _ = tracked.place.get_or_init(|| place))
             };
-            tracked.place.get_or_init(|| place);
-            Ok(())
-        };
-        match held {
-            Some(read) => {
-                Box::pin(job.manifest.held.fetch(context, job, &read, from, place_from)).await
+            match is_exported {
+                true => place_from(from).await,
+                false => {
+                    Box::pin(job.manifest.held.fetch(&context, &job, read, from, place_from)).await
+                }
             }
-            None => place_from(from).await,
+        };
+        tokio::try_join!(placing, broadcast::fetch_tiles(&job, chunk)).map(drop)
+    }
+}
+
+impl Fetch {
+    fn holder(&self, from: Peer) -> Peer {
+        let me = self.context.fabric.peer();
+        if from.site == me.site { me } else { self.via }
+    }
+
+    fn open(&self, from: Peer) -> io::Result<Stream> {
+        let fabric = &self.context.fabric;
+        let route = self.job.manifest.access.route(Route::Any);
+        match self.holder(from) == fabric.peer() {
+            true => fabric.open(from, *self.tracked.priority.borrow(), route),
+            false => fabric.open(self.via, Priority::Interactive, Route::Any),
         }
-    };
-    async move { tokio::try_join!(placing, broadcast::fetch_tiles(&cropped, chunk)).map(drop) }
+    }
+
+    async fn require_room(&mut self, read: &Read) -> Result<(), SourceFault> {
+        let gateways = (Some(&*self.job.work), &self.context.other_gateways()[..]);
+        let name = read.file.path.display();
+        buffer::require_room_somewhere(&self.context, gateways, read.bytes(), name).await
+    }
+
+    async fn place(mut self, read: &Read, from: Peer) -> Result<ChunkPlace, SourceFault> {
+        let context = self.context.clone();
+        let job = self.job.clone();
+        let chunk = self.chunk;
+        let is_exported = job.work.survey.is_exported();
+        let is_own = read.file.site == context.fabric.peer().site;
+        // Its own site needs no gateway for a chunk that is too large for one.
+        if self.stays_in_file || is_exported && is_own && self.require_room(read).await.is_err() {
+            let reader = exports::reader_for_node(&context, read).await?;
+            let holder = reader.unwrap_or(Machine::Gateway(self.via));
+            return Ok(place_at(holder, read.clone().into(), read, None));
+        }
+        // A changed chunk is cached on the host that has its old version, and replaces that.
+        // Otherwise a later job might find the old one.
+        job.cache.listed().await;
+        job.cache.host_of(chunk).map(|host| self.tracked.cached_at.set(host));
+        // A job that has had the chunk before may have found the import's copy unreadable.
+        let may_share =
+            is_exported && !is_own && from.site == read.file.site && !job.has_fetched(chunk);
+        let mut raises = self.tracked.priority.subscribe();
+        let mut tried = None;
+        loop {
+            let is_usable = move |id| may_share && tried != Some(id);
+            if let Some(import) = context.imports.find(read).filter(|import| is_usable(import.id)) {
+                self.stream = None;
+                match import.share(&context, &job, (chunk, read), from, &mut raises).await? {
+                    Some(arrival) => return Ok(self.imported(read, from, import, arrival)),
+                    None => tried = Some(import.id),
+                }
+                continue;
+            }
+            if let Some(Found { host, digest }) =
+                job.cache.find(&context, chunk, read, from).await?
+            {
+                let get = Get::new(BlobName::Cached(digest), 0..read.bytes());
+                return Ok(place_at(host, get, read, None));
+            }
+            if from.site != read.file.site {
+                return Err(out_of_reach(&read.file, "its site is out of reach"));
+            }
+            self.require_room(read).await?;
+            if let Some(import) =
+                context.imports.begin(&context, read, is_usable, || self.order(read, from))
+            {
+                let arrival = import.arrival(&mut raises).await?;
+                return Ok(self.imported(read, from, import, arrival));
+            }
+        }
+    }
+
+    fn order(&mut self, read: &Read, from: Peer) -> Order {
+        let is_again = from.site != self.via.site && self.job.has_fetched(self.chunk);
+        if is_again {
+            let chunk = self.job.work.survey.number_of(self.chunk);
+            tracing::info!(job = %self.job.id, chunk, reason = ?self.reason, "a chunk crosses again");
+        }
+        let hold = Hold {
+            id: self.tracked.id,
+            attempt: self.attempt,
+            read: read.clone(),
+            from,
+            priority: *self.tracked.priority.borrow(),
+            placement: None,
+            is_again,
+        };
+        Order {
+            job: self.job.clone(),
+            chunk: self.chunk,
+            hold,
+            holder: self.holder(from),
+            stream: self.stream.take().unwrap_or_else(|| self.open(from)),
+            preferred_cache: *self.tracked.cached_at.get().unwrap_or(&Machine::Gateway(self.via)),
+        }
+    }
+
+    fn imported(
+        &self,
+        read: &Read,
+        from: Peer,
+        import: Arc<Import>,
+        arrival: Arrival,
+    ) -> ChunkPlace {
+        if from.site != self.via.site {
+            self.job.note_compression(arrival.compression_ratio);
+            self.job.note_fetch(self.chunk);
+        }
+        let get = Get::new(BlobName::Chunk(import.id), 0..read.bytes());
+        place_at(Machine::Gateway(import.holder), get, read, Some(import))
+    }
+}
+
+fn place_at(holder: Machine, get: Get, read: &Read, import: Option<Arc<Import>>) -> ChunkPlace {
+    ChunkPlace { location: Location { get, holder, path: read.file.path.clone() }, _import: import }
 }
 
 /// Raises the priority of the chunk's fetch, if one is under way.
@@ -166,78 +237,14 @@ pub fn raise(job: &GatewayJob, chunk: Chunk, priority: Priority) {
     }
 }
 
-/// Receives a chunk from its source, and passes each of the `raises` on to the stream.
-pub async fn receive(
-    context: &Arc<Context>,
-    stream: io::Result<Stream>,
-    hold: Hold,
-    mut raises: watch::Receiver<Priority>,
-) -> Result<(Arc<Blob>, Arrival), SourceFault> {
-    let priority = stream.as_ref().ok().and_then(Stream::priority);
-    let mut receiving = pin!(receive_chunk(context, stream, hold));
-    loop {
-        tokio::select! {
-            outcome = &mut receiving => return outcome,
-            Ok(()) = raises.changed() => priority.iter().for_each(|it| it.raise(*raises.borrow())),
-        }
-    }
-}
-
-async fn receive_chunk(
-    context: &Arc<Context>,
-    stream: io::Result<Stream>,
-    Hold { read, placement, is_again, .. }: Hold,
-) -> Result<(Arc<Blob>, Arrival), SourceFault> {
-    let mut answer = Answer::ask(stream, read.clone().into()).await?;
-    let terms = answer.terms().cloned();
-    let put = placement.zip(terms).and_then(|(placement, terms)| Put::of(&read, terms, placement));
-    let buffered = buffer::receive(context, &read, &mut answer).await?;
-    // Where it was counted as imported, since the leader may have stopped waiting for it.
-    if is_again {
-        context.metrics.refetched_bytes.inc_by(read.bytes());
-        gridspan_recorder::count(Counter::FetchedAgain, read.bytes());
-    }
-    let compression_ratio = 1.0 - answer.saved_bytes() as f64 / read.bytes().max(1) as f64;
-    let arrival = Arrival { is_cached: put.is_some(), compression_ratio };
-    if let Some(put) = put {
-        let copy = buffered.clone();
-        cache::keep_later(context, put, |sink| async move { sink.write_blob(&copy).await });
-    }
-    Ok((buffered, arrival))
-}
-
-/// Waits without a limit, since the leader gives up on a gateway that is out of reach.
-async fn delegate(
-    stream: io::Result<Stream>,
-    hold: Hold,
-    mut raises: watch::Receiver<Priority>,
-) -> Result<(Stream, Arrival), SourceFault> {
-    let file = hold.read.file.clone();
-    let exchange = async {
-        let mut stream = stream?;
-        wire::write(&mut stream, &Call::Hold(hold)).await?;
-        let outcome = {
-            let (mut from_gateway, mut to_gateway) = tokio::io::split(&mut stream);
-            let mut answer = pin!(wire::read::<Result<Arrival, SourceFault>>(&mut from_gateway));
-            loop {
-                tokio::select! {
-                    outcome = &mut answer => break outcome?,
-                    Ok(()) = raises.changed() => {
-                        let priority = *raises.borrow();
-                        wire::write(&mut to_gateway, &priority).await?;
-                    }
-                }
-            }
-        };
-        io::Result::Ok(outcome.map(|arrival| (stream, arrival)))
-    };
-    exchange.await.map_err(|error| out_of_reach(&file, error))?
-}
-
 /// Where a node finds a chunk that has been fetched.
 pub fn locate(context: &Context, job: JobId, chunk: Chunk) -> Option<Location> {
     let job = context.job(job)?;
     let location = job.chunks.lock().unwrap().get(&chunk)?.place.get()?.location.clone();
-    let is_cached = matches!(location.get.name, BlobName::Cached(_));
-    (!is_cached || job.cache.has_host(location.holder)).then_some(location)
+    let is_there = match (&location.get.name, location.holder) {
+        (BlobName::Cached(_), host) => job.cache.has_host(host),
+        (BlobName::Chunk(_), Machine::Gateway(holder)) => imports::is_in_service(context, holder),
+        _ => true,
+    };
+    is_there.then_some(location)
 }

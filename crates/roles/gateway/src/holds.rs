@@ -1,23 +1,29 @@
 //! The chunks that a gateway fetches and keeps for its site's leader.
 //!
 //! A chunk is kept while the leader's stream is open, and until the leader is deposed. On that
-//! stream the leader may write a higher priority for the fetch.
+//! stream the leader may write a higher priority for the fetch. If the chunk is to be cached, its
+//! arrival is followed by a `bool`: whether that has succeeded.
 
 use std::{
     collections::HashMap,
     io,
+    pin::pin,
     sync::{Arc, Mutex},
 };
 
 use gridspan_blob::Blob;
-use gridspan_model::{Peer, Route, counters::Counter};
-use gridspan_protocol::call::{Hold, HoldId};
+use gridspan_daemon::get::Answer;
+use gridspan_model::{Peer, Priority, Route, counters::Counter};
+use gridspan_protocol::{
+    cache::Put,
+    call::{Arrival, Hold, HoldId},
+};
 use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::{Context, fetch};
+use super::{Context, buffer, cache};
 
 /// All that this gateway keeps, or is fetching.
 #[derive(Default)]
@@ -90,11 +96,19 @@ pub async fn hold(
         let fetch = async {
             let route = hold.read.access.route(Route::Any);
             let source = context.fabric.open(hold.from, hold.priority, route);
-            let (buffered, arrival) = fetch::receive(context, source, hold, raises).await?;
+            let (buffered, arrival, caching) = receive(context, source, hold, raises).await?;
             holds.with(id, |held| held.chunk = Some(buffered));
-            Ok::<_, SourceFault>(arrival)
+            Ok::<_, SourceFault>((arrival, caching))
         };
-        wire::write(&mut to_leader, &fetch.await).await?;
+        match fetch.await {
+            Ok((arrival, caching)) => {
+                wire::write(&mut to_leader, &Ok::<_, SourceFault>(arrival)).await?;
+                if arrival.is_cached {
+                    wire::write(&mut to_leader, &caching.await).await?;
+                }
+            }
+            Err(fault) => wire::write(&mut to_leader, &Err::<Arrival, _>(fault)).await?,
+        }
         std::future::pending::<io::Result<()>>().await
     };
     let follow_leader = async {
@@ -114,4 +128,51 @@ pub async fn hold(
         all.remove(&id);
     }
     Ok(())
+}
+
+/// Receives a chunk from its source, and passes each of the `raises` on to the stream. The
+/// future says whether the chunk has then been cached.
+pub async fn receive(
+    context: &Arc<Context>,
+    stream: io::Result<Stream>,
+    hold: Hold,
+    mut raises: watch::Receiver<Priority>,
+) -> Result<(Arc<Blob>, Arrival, impl Future<Output = bool> + use<>), SourceFault> {
+    let priority = stream.as_ref().ok().and_then(Stream::priority);
+    let mut receiving = pin!(receive_chunk(context, stream, hold));
+    loop {
+        tokio::select! {
+            outcome = &mut receiving => return outcome,
+            Ok(()) = raises.changed() => priority.iter().for_each(|it| it.raise(*raises.borrow())),
+        }
+    }
+}
+
+async fn receive_chunk(
+    context: &Arc<Context>,
+    stream: io::Result<Stream>,
+    Hold { read, placement, is_again, .. }: Hold,
+) -> Result<(Arc<Blob>, Arrival, impl Future<Output = bool> + use<>), SourceFault> {
+    let mut answer = Answer::ask(stream, read.clone().into()).await?;
+    let terms = answer.terms().cloned();
+    let put = placement.zip(terms).and_then(|(placement, terms)| Put::of(&read, terms, placement));
+    let buffered = buffer::receive(context, &read, &mut answer).await?;
+    // Where it was counted as imported, since the leader may have stopped waiting for it.
+    if is_again {
+        context.metrics.refetched_bytes.inc_by(read.bytes());
+        gridspan_recorder::count(Counter::FetchedAgain, read.bytes());
+    }
+    let compression_ratio = 1.0 - answer.saved_bytes() as f64 / read.bytes().max(1) as f64;
+    let arrival = Arrival { is_cached: put.is_some(), compression_ratio };
+    let caching = put.and_then(|put| {
+        let copy = buffered.clone();
+        cache::keep_later(context, put, |sink| async move { sink.write_blob(&copy).await })
+    });
+    let is_cached = async {
+        match caching {
+            Some(task) => task.await.unwrap_or(false),
+            None => false,
+        }
+    };
+    Ok((buffered, arrival, is_cached))
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex, OnceLock, atomic::AtomicU32},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gridspan_model::{
@@ -24,6 +24,7 @@ use super::{
     Context,
     broadcast::{Allotments, LatestTrees, SharedFile},
     cache::SurveyCache,
+    imports::Import,
     manifest::ManifestReader,
 };
 
@@ -35,6 +36,8 @@ pub struct GatewayJob {
     pub id: JobId,
     pub work: Arc<Divisible>,
     pub owner: Peer,
+    /// When this leader first heard of it.
+    pub opened: Instant,
     /// An earlier leader of the site may have had the job, and handed out parts of its files.
     pub is_inherited: bool,
     pub manifest: ManifestReader,
@@ -85,8 +88,8 @@ pub struct TrackedChunk {
 /// Where a chunk is, as the leader knows it.
 pub struct ChunkPlace {
     pub location: Location,
-    /// What keeps it in a gateway's store: a handle here, or a stream that stays open to another.
-    pub _pin: Option<Box<dyn Send + Sync>>,
+    /// Keeps it in a gateway's store.
+    pub _import: Option<Arc<Import>>,
 }
 
 impl GatewayJob {
@@ -108,6 +111,7 @@ impl GatewayJob {
             id,
             work,
             owner,
+            opened: Instant::now(),
             is_inherited,
             manifest,
             cache,

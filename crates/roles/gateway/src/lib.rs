@@ -18,6 +18,7 @@ mod fetch;
 mod held;
 mod holds;
 mod hosts;
+mod imports;
 mod job;
 mod last_seen;
 mod manifest;
@@ -110,6 +111,7 @@ pub struct Context {
     connections: Connections,
     cache: SiteCache,
     holds: Arc<Holds>,
+    imports: Arc<imports::Imports>,
     carried: broadcast::Carried,
     read_limiter: ReadLimiter,
     readers: ReaderCache,
@@ -171,6 +173,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         jobs: watch::Sender::default(),
         cache: SiteCache::new(cache, memory),
         store,
+        imports: Arc::default(),
         holds: Arc::default(),
         carried: <_>::default(),
         read_limiter: ReadLimiter::new(memory),

@@ -445,6 +445,41 @@ fn a_job_finds_what_has_been_cached_since_it_began() {
     assert!(crossed < CHUNKS / 8, "{crossed} chunks crossed after they were staged");
 }
 
+#[test]
+fn jobs_side_by_side_on_a_cold_survey_bring_it_in_once() {
+    let consortium = Consortium::new(&ONE_FAR_SITE.replace("200", "20"), |_| {});
+    let world = &consortium.world;
+    let reference =
+        world.lab.run("north", &format!("split -b {CHUNK_BYTES} --filter cksum survey"));
+    let (crossed, again) = consortium.crossings(|| {
+        for id in ["first", "second"] {
+            world.submit(id, &format!("-i survey {SPLIT} -x NAME={id} --reduce concat"), "cksum");
+        }
+        for id in ["first", "second"] {
+            assert_eq!(world.result(id), reference.as_bytes());
+        }
+    });
+    assert!(crossed - again < CHUNKS * 5 / 4, "{crossed} chunks crossed, {again} of them again");
+}
+
+#[test]
+fn a_job_takes_no_chunk_that_another_brought_in_before_a_change_that_no_stamp_shows() {
+    let consortium = Consortium::new(ONE_FAR_SITE, |options| options.in_memory = true);
+    let world = &consortium.world;
+    let mut survey = Mapping::of(&world.exported("survey"));
+    let options = format!("-i survey {SPLIT} --reduce concat");
+    world.submit("old", &options, "until [ -e $OUTSIDE/go ]; do sleep 0.02; done; cksum");
+    // More than its slots have taken, so the others wait at the gateways.
+    consortium.wait_for_bytes(CHUNKS / 4);
+    (0..CHUNKS).for_each(|chunk| survey.change(chunk));
+    let before = consortium.digests();
+    world.submit("new", &options, "cksum");
+    wait_until("new bytes have come", || consortium.digests().difference(&before).count() > 0);
+    fs::write(world.outside("go"), "").unwrap();
+    let reference = format!("split -b {CHUNK_BYTES} --filter cksum survey");
+    assert_eq!(world.result("new"), world.lab.run("north", &reference).as_bytes());
+}
+
 /// The link is so thin that `north` computes most chunks, although `east` has most nodes.
 #[test]
 fn between_jobs_a_site_behind_thin_links_fetches_its_best_share_unless_its_cache_is_cleared() {

@@ -14,6 +14,8 @@ const GREATEST_LEAD_BYTES: u64 = 256 << 20;
 #[derive(Default)]
 pub struct Directory {
     hosts: BTreeMap<Host, Holding>,
+    /// What other jobs have cached on hosts that are not known yet. Their lists may be too old to show it.
+    unlisted: BTreeMap<Host, ChunkSet>,
 }
 
 #[derive(Default)]
@@ -40,7 +42,8 @@ impl Directory {
     }
 
     pub fn add_host(&mut self, host: Host, room: Room, versions: BTreeMap<Chunk, Version>) {
-        let chunks = versions.keys().map(|&chunk| chunk..chunk + 1).collect();
+        let mut chunks = self.unlisted.remove(&host).unwrap_or_default();
+        chunks.extend(versions.keys().map(|&chunk| chunk..chunk + 1));
         self.hosts.insert(host, Holding { room, placed_bytes: 0, chunks, versions });
     }
 
@@ -82,7 +85,11 @@ impl Directory {
     }
 
     pub fn insert(&mut self, chunk: Chunk, host: Host) {
-        self.hosts.entry(host).and_modify(|it| it.chunks.insert(chunk..chunk + 1));
+        let chunks = match self.hosts.get_mut(&host) {
+            Some(holding) => &mut holding.chunks,
+            None => self.unlisted.entry(host).or_default(),
+        };
+        chunks.insert(chunk..chunk + 1);
     }
 
     /// The host's copy is stale, damaged or gone, so its space can take the new one.
@@ -141,6 +148,15 @@ mod tests {
         }
         let placed = std::iter::from_fn(|| directory.place(host(0), 1));
         assert_eq!(Vec::from_iter(placed), [0, 0, 2, 1, 2, 1, 0].map(host));
+    }
+
+    #[test]
+    fn a_chunk_that_is_cached_while_its_host_is_being_listed_is_found() {
+        let host = Host::Node(([10, 0, 0, 1], 1).into());
+        let mut directory = Directory::default();
+        directory.insert(7, host);
+        directory.add_host(host, Room::default(), BTreeMap::new());
+        assert_eq!(directory.look_up(7), Some(Lookup { host, version: None }));
     }
 
     #[test]

@@ -146,6 +146,11 @@ impl SurveyCache {
         Some(self.directory.lock().unwrap().look_up(chunk)?.host)
     }
 
+    /// Another job has had the chunk cached there.
+    pub fn note_at(&self, chunk: Chunk, host: Host) {
+        self.directory.lock().unwrap().insert(chunk, host);
+    }
+
     /// As its host has listed it, unless it has been used since.
     pub(super) fn listed_version(&self, chunk: Chunk) -> Option<Version> {
         self.directory.lock().unwrap().look_up(chunk)?.version

@@ -7,7 +7,10 @@ use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
 use gridspan_protocol::cache::{Host, Put, Request};
 use gridspan_store::cache::Writer;
 use gridspan_transport::{Stream, wire};
-use tokio::{io::AsyncWriteExt, task::block_in_place};
+use tokio::{
+    io::AsyncWriteExt,
+    task::{JoinHandle, block_in_place},
+};
 
 use super::{Context, call};
 
@@ -55,23 +58,25 @@ impl Sink {
     }
 }
 
-/// Caches a chunk beside the job, unless too many are waiting for the disks already.
+/// Caches a chunk beside the job, unless too many are waiting for the disks already. The task
+/// says whether it has succeeded.
 pub fn keep_later<F>(
     context: &Arc<Context>,
     put: Put,
     write: impl FnOnce(Sink) -> F + Send + 'static,
-) where
+) -> Option<JoinHandle<bool>>
+where
     F: Future<Output = io::Result<()>> + Send,
 {
     let (cache, context) = (&context.cache, context.clone());
     let share = put.bytes.min(cache.backlog_bytes.into()) as u32;
     let Ok(share) = cache.backlog.clone().try_acquire_many_owned(share) else {
-        return tracing::debug!("the cache's disks are behind, and miss a chunk");
+        tracing::debug!("the cache's disks are behind, and miss a chunk");
+        return None;
     };
-    tokio::spawn(async move {
-        if let Err(error) = async { write(Sink::open(&context, put).await?).await }.await {
-            tracing::debug!(%error, "a chunk is not cached");
-        }
+    Some(tokio::spawn(async move {
+        let outcome = async { write(Sink::open(&context, put).await?).await }.await;
         drop(share);
-    });
+        outcome.inspect_err(|error| tracing::debug!(%error, "a chunk is not cached")).is_ok()
+    }))
 }
