@@ -29,3 +29,8 @@ That is one run with real daemons on a busy machine.
 ## What is left
 
 Each job still has its own plan, so two jobs may send one chunk to different sites. That was not measured. `gridspan stage` does not share jobs' imports, and the simulator does not model the sharing.
+
+## A survey's readers
+
+At full size the slots of `quick`'s own site ran kernels for 53% of the time, and one of its 28 survey hosts had 40% of its time stolen. Readers were asked in strict turns, so the slowest can come to hold the whole window of fetches.
+A gateway now asks the reader with the fewest unanswered reads. That this was the cause is a guess, and the change has not been measured.

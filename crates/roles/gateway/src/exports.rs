@@ -210,6 +210,7 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
 
 async fn ask(context: &Context, machine: Machine, get: Get) -> Result<Answer, Refusal> {
     let name = get.name.clone();
+    let _unanswered = context.readers.begin_read(machine);
     let asking = context.connections.try_get(machine, Priority::Normal, get);
     within(INTRA_SITE_STALL, async { Ok(asking.await) })
         .await

@@ -1,6 +1,11 @@
 //! Which of the site's machines can read each exported file.
 
-use std::{collections::HashMap, net::IpAddr, path::PathBuf, sync::Mutex};
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::IpAddr,
+    path::PathBuf,
+    sync::Mutex,
+};
 
 use gridspan_model::job::SiteFile;
 use gridspan_protocol::call::Machine;
@@ -14,6 +19,22 @@ pub struct ReaderCache {
     files: Mutex<HashMap<(PathBuf, u64), Readers>>,
     /// Hundreds of reads of a new file arrive at once, and one search serves them all.
     pub searching: tokio::sync::Mutex<()>,
+    /// How many reads each machine has yet to answer. None is zero.
+    unanswered: Mutex<BTreeMap<Machine, usize>>,
+}
+
+/// Counts a read as unanswered for as long as this lasts.
+pub struct Unanswered<'a>(&'a ReaderCache, Machine);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.0.unanswered.lock().unwrap();
+        let settled = counts.extract_if(self.1..=self.1, |_, count| {
+            *count -= 1;
+            *count == 0
+        });
+        settled.for_each(drop);
+    }
 }
 
 enum Readers {
@@ -33,12 +54,20 @@ pub enum Reader {
 }
 
 impl ReaderCache {
-    /// Each call names the next of the file's readers.
+    pub fn begin_read(&self, machine: Machine) -> Unanswered<'_> {
+        *self.unanswered.lock().unwrap().entry(machine).or_default() += 1;
+        Unanswered(self, machine)
+    }
+
+    /// Each call names the next of those of the file's readers that have the fewest reads to answer. In
+    /// strict turns, a site's whole window of fetches would come to wait at its slowest reader.
     pub fn next_reader(&self, file: &SiteFile) -> Option<Reader> {
         Some(match self.files.lock().unwrap().get_mut(&key(file))? {
             Readers::Here => Reader::Here,
             Readers::Others { machines, turn } => {
-                *turn = (*turn + 1) % machines.len();
+                let unanswered = self.unanswered.lock().unwrap();
+                let places = (1..=machines.len()).map(|step| (*turn + step) % machines.len());
+                *turn = places.min_by_key(|&place| unanswered.get(&machines[place]))?;
                 Reader::Other(machines[*turn])
             }
         })
@@ -95,7 +124,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_files_readers_take_turns_until_they_fail() {
+    fn a_files_readers_take_turns_unless_they_are_behind_or_fail() {
         let site = "north".parse().unwrap();
         let file = SiteFile { site, path: "/survey".into(), bytes: 9, stamp: 1 };
         let [first, second, third] =
@@ -105,6 +134,10 @@ mod tests {
         let turns_of =
             |machine| next_six().iter().filter(|&&next| next == Reader::Other(machine)).count();
         cache.remember_others(&file, vec![first, second, third]);
+        assert_eq!([first, second, third].map(turns_of), [2, 2, 2]);
+        let late = cache.begin_read(second);
+        assert_eq!([first, second, third].map(turns_of), [3, 0, 3]);
+        drop(late);
         assert_eq!([first, second, third].map(turns_of), [2, 2, 2]);
         assert_eq!(cache.replace_failed(&file, first), Some(second));
         assert_eq!([first, second, third].map(turns_of), [0, 3, 3]);
