@@ -34,3 +34,6 @@ Each job still has its own plan, so two jobs may send one chunk to different sit
 
 At full size the slots of `quick`'s own site ran kernels for 53% of the time, and one of its 28 survey hosts had 40% of its time stolen. Readers were asked in strict turns, so the slowest can come to hold the whole window of fetches.
 A gateway now asks the reader with the fewest unanswered reads. That this was the cause is a guess, and the change has not been measured.
+
+A gateway that does not see a file also made a new connection to a reader for each cached chunk that it confirmed: 43,000 handshakes for a stage of `inversion`, and as many in each step.
+It now uses its idle connections. That is the likely cause of the second `stage` that kept a leader's core busy for five minutes, but it was found by reading the code, and the stage was not run again.

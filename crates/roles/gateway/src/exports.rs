@@ -20,7 +20,7 @@ use gridspan_protocol::{
     recovery::TOUCHED,
 };
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::{Stream, heartbeat};
+use gridspan_transport::Stream;
 use tokio::time::sleep;
 
 use super::{Context, readers::Reader};
@@ -91,10 +91,8 @@ pub async fn hash(context: &Context, caller: Peer, request: Read, cached: Versio
     };
     let (request, call) = (&request, &Call::Hash(request.clone(), cached));
     let ask = |machine| async move {
-        let asking = async {
-            heartbeat::listen::<Hashed>(&mut context.call(machine, Priority::Normal, call).await?)
-                .await
-        };
+        let _unanswered = context.readers.begin_read(machine);
+        let asking = context.connections.ask_patiently::<Hashed>(machine, call);
         asking.await.map_err(|error| out_of_reach(&request.file, error))?
     };
     elsewhere(context, request, here, ask).await.map(|(_, hashed)| hashed)

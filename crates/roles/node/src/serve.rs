@@ -12,7 +12,7 @@ use gridspan_protocol::{
     health::Examination,
 };
 use gridspan_store::download::Download;
-use gridspan_transport::{Stream, wire};
+use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{Context, parts, prepare, tiles};
@@ -42,6 +42,10 @@ async fn work(
         match call {
             Call::Cache(request) => context.cache.serve(request, &mut stream).await?,
             Call::Get(get) => give(&context, get, &mut stream).await?,
+            Call::Hash(request, cached) => {
+                let hashing = OpenRange::hash(&context.home, &request, cached);
+                heartbeat::answer(&mut stream, hashing).await?
+            }
             Call::HoldTiles(list) => {
                 let supply = tiles::supply_of(&context, &list).await?;
                 let has_all = supply.hold(&context, &list.tiles).await?;
@@ -62,9 +66,6 @@ async fn work(
         }
         Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
         Call::FolderBlocks(key) => context.folder_readers.serve(key, stream).await,
-        Call::Hash(request, cached) => {
-            calls::reply_after(stream, OpenRange::hash(&context.home, &request, cached)).await
-        }
         Call::GreatestBudget => {
             let size =
                 |folder| health::disk(folder).map(|disk| disk.bytes).filter(|&bytes| bytes > 0);

@@ -15,7 +15,7 @@ use gridspan_protocol::{
     get::Get,
 };
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::{Fabric, Stream, wire};
+use gridspan_transport::{Fabric, Stream, heartbeat, wire};
 use serde::de::DeserializeOwned;
 
 use super::{Answer, Refusal, out_of_reach};
@@ -107,6 +107,21 @@ impl Connections {
             Ok(answer)
         };
         self.exchange(machine, Priority::Interactive, ask).await
+    }
+
+    /// The same for an answer that heartbeats precede.
+    pub async fn ask_patiently<T: DeserializeOwned>(
+        &self,
+        machine: Machine,
+        call: &Call,
+    ) -> io::Result<T> {
+        let ask = |stream| async {
+            let mut stream = calls::make(stream, call).await?;
+            let answer = heartbeat::listen(&mut stream).await?;
+            Keeper(self.clone(), machine).keep(stream);
+            Ok(answer)
+        };
+        self.exchange(machine, Priority::Normal, ask).await
     }
 
     async fn exchange<T, F: Future<Output = io::Result<T>>>(
