@@ -56,7 +56,7 @@ The early upload assumes that a sibling overlaps a partial by one box. On a map 
 **The higher price of a split holds only for a first job.** It took a first step from 1.50 to 1.47, and with three holders from 1.42 to 1.38. But it took a second step with three holders from 1.60 to 1.79.
 And once nodes were given long runs of chunks, it took `racetrack`'s later steps from 1.38 to 1.44 and 1.47 (6 seeds). The likely cause is that a repeated job begins from its caches, and needs more moves.
 
-On real processes, on a busy machine, the small survey put 12.3 images on the links by place alone, and 9.9 and 10.7 with the prices. A sliding window took 5.7. Each result equalled `run --local`.
+On real processes, on a busy machine, the small survey put 12.3 images on the links by place alone, and 9.9 and 10.7 with the prices. With partials' homes and nodes' long runs as well it took 10.2, 10.5 and 11.0, and was saved after 56 s, where the first run took 51. A sliding window took 5.7. Each result equalled `run --local`.
 
 ## Several holders
 
@@ -80,6 +80,6 @@ A model's boxes know nothing of the volume that a chunk writes. By place, a site
 ## What is left
 
 - The plan guesses a partial's size from one output, and takes any reordered job for a map. Sites could report their partials' sizes by level, which would also serve the survey's order.
-- Of the small survey's eight images, three are the partials. The rest are slices and tiles between replicas.
+- Of the small survey's eight simulated images, three are the partials, and the rest are slices and tiles between replicas. Real processes carry two more, which have not been traced.
 - A named stage does not keep its chunks' midpoints, so each job that wants them reads its headers again.
 - A chunk's size as its first cost is only unit-tested. No simulated workload has chunks of different sizes.
