@@ -43,8 +43,11 @@ That is as long as the retries after a first measurement take, and direct links 
 
 ## What is left
 
+- **`ring`, `lossy` and `bad-night` have not been shown to be no slower,** with this or with [the changes for long links](fast-long-links.md). Six of them and two of `crowd` at once on 32 cores all ran out of time, old and new alike.
+  One pair of `ring`, side by side at a load of 228, took 1.36 floors before and 1.62 after. The later build was only lightly optimised, and had other changes too. Run them in turn, one lab at a time.
+- `crowd`'s rate has not been set against what its slow gateway can carry.
 - Credit is no hard bound. Each source may begin with 4 MiB, and shares shift while bytes are on their way. The tests saw 1.13 times the room, with the gateway's own bytes. At twice the room a relay still drops.
 - A near source gets more than a far one while credit binds: 2,852 of 3,935 Mb/s in one of the tests.
 - A stream that starves for 4 s behind higher priorities is still resent by a timer. That may be the 0.6 to 0.8 GB that store hosts resent in `offsets`.
 - *Relayed* in a job's table includes the hop between a gateway and its own store hosts, at both ends of a link. So "half of the gateways' bytes were relayed" did not mean detours.
-- In `offsets`, gateways sent 23 GB of probes. Pings on a busy cable are slow, and a visit then sent all sixteen. It now ends after four if the cable's own traffic clears it. That has not been measured at full size.
+- In `offsets`, gateways sent 23 GB of probes, and in `quick` 64. Pings on a busy cable are slow, and a visit then sent all sixteen. It now ends after four if the traffic at either end explains them. That has not been measured at full size.

@@ -41,7 +41,7 @@ const PART_OF_USUAL: f64 = 1.0 / 3.0;
 /// pings that arrive all at once clear it too. A single one may only have been read late.
 const PINGS: usize = 16;
 const TIGHT_PINGS: usize = 3;
-/// So does its interface's traffic, once so many pings have spanned enough time to show that. Pings
+/// So does the traffic at either end, once so many pings have spanned enough time to show it. Pings
 /// are slow on a busy cable, and all sixteen would add 4 MB to its load at every visit.
 const PINGS_TO_SEE_TRAFFIC: usize = 4;
 const PING_INTERVAL: Duration = Duration::from_millis(50);
@@ -297,22 +297,18 @@ async fn is_slow(
         if pongs.iter().filter(|(_, pong)| pong.spread < limit).count() == TIGHT_PINGS {
             return Ok(false);
         }
-        if has_shown_quick_traffic(&pongs) {
-            return Ok(false);
+        let first_own_bytes = *own_bytes.get_or_insert_with(health::interface_bytes);
+        if pongs.len() >= PINGS_TO_SEE_TRAFFIC {
+            let (began, first) = pongs[0];
+            let here = carried(first_own_bytes, health::interface_bytes(), now - began);
+            let there = carried(first.interface_bytes, pong.interface_bytes, now - began);
+            if !state().blames_cable(Rate::of(PROBE_BYTES as u64, quickest), here, there) {
+                return Ok(false);
+            }
         }
-        own_bytes.get_or_insert_with(health::interface_bytes);
         sleep(PING_INTERVAL).await;
     }
-    let [(began, first), (ended, last)] = [pongs[0], pongs[PINGS - 1]];
-    let here = carried(own_bytes.unwrap_or_default(), health::interface_bytes(), ended - began);
-    let there = carried(first.interface_bytes, last.interface_bytes, ended - began);
-    Ok(state().blames_cable(Rate::of(PROBE_BYTES as u64, quickest), here, there))
-}
-
-fn has_shown_quick_traffic(pongs: &[(Instant, Pong)]) -> bool {
-    let [(began, first), .., (ended, last)] = pongs else { return false };
-    pongs.len() >= PINGS_TO_SEE_TRAFFIC
-        && carried(first.interface_bytes, last.interface_bytes, *ended - *began) >= QUICK_CABLE
+    Ok(true)
 }
 
 /// The busier direction of an interface, between two readings of its counters.
@@ -326,21 +322,6 @@ mod tests {
     use gridspan_model::SickParts;
 
     use super::*;
-
-    #[test]
-    fn pings_end_early_only_where_the_cable_carries_a_quick_ones_traffic() {
-        let began = Instant::now();
-        let pings_sent = |mbit| {
-            let pong = |number| {
-                let elapsed = PING_INTERVAL * number;
-                let interface_bytes = [0, Rate::from_mbit(mbit).bytes_in(elapsed)];
-                (began + elapsed, Pong { spread: PING_INTERVAL, interface_bytes })
-            };
-            let pongs = Vec::from_iter((0..PINGS as u32).map(pong));
-            (1..PINGS).find(|&count| has_shown_quick_traffic(&pongs[..count])).unwrap_or(PINGS)
-        };
-        assert_eq!([100.0, 900.0].map(pings_sent), [PINGS, PINGS_TO_SEE_TRAFFIC]);
-    }
 
     #[test]
     fn a_cable_is_judged_against_the_others_of_its_site() {
