@@ -48,7 +48,8 @@ A script that looks once a second then saved step 24 or 25 of the 27 that it rea
 
 ## Results
 
-The twelve shots, with a script that saves its step when it is signalled, took 37.0 s on a busy machine, and 89 s there without checkpoints. Each is one run, and the former is from before the shorter pause.
+On a quiet machine the twelve shots, with a script that saves its step when it is signalled, took 32.9, 34.1 and 33.0 s. Without checkpoints they took 59.1 s, in one run.
+The shorter pause was not timed by itself there. The chunks that were looked at went on from step 26.
 
 [`long_shot.py`](../examples/devito/long_shot.py) ran 3,000 steps of a 3D Devito shot on a lab of three sites, with a state of 37 MB. Three times, all nodes of the site that had last begun it got 5 s of notice and were killed.
 It went on at steps 875, 1,350 and 2,025, each time at another site, and its records had the same SHA-256 as under `--local`. That is one run.

@@ -31,10 +31,10 @@ The allowance now comes from finished chunks alone.
 
 ## Results
 
-One run each, on a busy machine, in a lab of three sites with four slots each.
+In a lab of three sites with four slots each. The first row is from a quiet machine, with one run before and three after. The others are one run on a busy one.
 
 | | before | after |
 | --- | --- | --- |
-| 120 shots of 6 s that fail in their last line | 54.7 s, 88 attempts | 6.7 s, or 1.1 shots' time; 24 attempts, of which 12 had only begun |
+| 120 shots of 6 s that fail in their last line | 53.8 s, 90 attempts | 6.4 to 6.5 s, or 1.1 shots' time; 24 attempts, of which 12 had only begun |
 | one of 24 short chunks sleeps for ever | not run; it had no end | condemned after 66 s, by name |
 | one of 24 short chunks computes for 90 s | | named as overdue at three sites, and done |
