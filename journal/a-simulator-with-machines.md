@@ -13,7 +13,7 @@ Each machine has a cable each way, some cores and a disk, and each of those serv
 | a cropped model | the tiles that the host lacks, in and out, and a pass over the box |
 | an output; a combine | a pass over the output; one over all parts |
 | a partial at a replica | a pass to check it |
-| tiles and results | the host's disk, and a pass to check each tile. The figures below are from when the seal made that pass |
+| tiles and results | the host's disk, and a pass at the seal to check each tile |
 | a gateway | its interface is at most what its cores carry, at 9 core-seconds a GB on the machines of the tables |
 
 The default is the brief's hardware: each node has a machine with 10 Gb/s. The tables' machines were nothing like that, so options describe them. **They were derived from the tables' counters, and not from the times that they should predict:**

@@ -59,13 +59,19 @@ Whether a job shared its tiles used to depend on its smallest partial, and those
 
 ## The seal
 
-The seal read the whole result back, after the last tile. A tile is now read back as it is written, and the seal only syncs. For 16 GB on three slow store hosts the simulator charged 4.4 s for that reading.
-**The price:** a tile that rots between its writing and the seal now counts as saved, like one that rots just after. Its checksums still keep its bytes from any user, and the scrub repairs it.
+The seal reads the whole result back, after the last tile. 250ba5bc read each tile back as it was written instead, so that the seal only synced. **That was undone.**
+
+- **What it gained.** For 16 GB on three slow store hosts the simulator charges 4.4 s for the reading. On real processes the seal of 1 GB fell by about 0.1 s, and the job was no quicker (below).
+- **Why it was undone.** A tile that has just been written is read from the page cache, which proves little about the disk. One that was damaged in the hours before the seal then counted towards the majority.
+  Its checksums kept its bytes from users, but a result was called saved with fewer sound copies than are promised. The test of that case had been replaced by a weaker one, and is back.
+- Checking at both times would read everything twice, for nothing that the seal does not find.
+
+The seal's own reading may come from the page cache too, while a tile is still there.
 I did not sync each tile by itself. Its write-back begins at once, tiles do not outlive their process, and only a sealed result counts.
 
 ## Real processes
 
-7c116ad8 against 3e990f31, in turn on 32 quiet cores. Other changes lie between them too, such as credit on relays.
+7c116ad8 against 3e990f31, in turn on 32 quiet cores. Other changes lie between them too, such as credit on relays, and the seal that was later undone.
 The night is `--shrink 20 --thin 10 --seed 1` with an aperture of 0.015, so that its outputs exceed 1 MiB. Its result has 0.1 GB, and it ran once on each.
 
 | | before | after |

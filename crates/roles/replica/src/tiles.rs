@@ -200,8 +200,7 @@ async fn fetch(
             let place = result.layout().bytes(tile);
             let received =
                 receive_into(&mut stream, writer, place.end - place.start, INTER_SITE_STALL).await;
-            let writer = received.map_err(explain)?;
-            blocking(move || writer.finish(name)).await.map_err(disk_fault)
+            received.map(|writer| writer.finish(name)).map_err(explain)
         }
     }
 }

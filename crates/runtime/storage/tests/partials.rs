@@ -591,15 +591,14 @@ fn a_partial_of_release_0_2_0_is_read() {
 }
 
 #[test]
-fn a_tile_that_the_disk_does_not_give_back_is_not_saved() {
-    let (folder, _, reducer) = tiled(1, sums(4, true));
-    let mut writer = reducer.writer(0).unwrap();
-    writer.write_all(&[1; 16]).unwrap();
+fn a_tile_that_has_changed_on_the_disk_is_not_saved() {
+    let (_folder, home) = store(1, sums(4, true));
+    leaf(&home, 0, &window(0, &[1.0])).unwrap();
+    let (folder, _, owner) = tiled(1, sums(4, true));
+    let names = make_tiles(&home, 1, &owner);
     let on_disk = std::fs::read_dir(folder.path().join("saved")).unwrap().next().unwrap().unwrap();
     std::fs::write(on_disk.path(), [7; 16]).unwrap();
-    let name = TileName::default();
-    assert_eq!(writer.finish(name).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
-    assert!(reducer.seal(&[name]).is_err());
+    assert_eq!(owner.seal(&names).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
 }
 
 proptest! {
@@ -697,7 +696,7 @@ fn assert_tiles_make(expected: &[u8], home: &Partials, chunks: u64, output: Outp
         for block in owner.blocks(tile) {
             writer.write_all(&owner.read_block(tile, name, block).unwrap()).unwrap();
         }
-        writer.finish(name).unwrap();
+        writer.finish(name);
     }
     assert_eq!(reducer.seal(&names).unwrap(), blob);
     blob_store.verify(blob).unwrap();

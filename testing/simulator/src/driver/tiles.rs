@@ -141,7 +141,6 @@ impl World {
                     Wanted::Tile(tile, name) => {
                         world.totals.tiles.add(bytes);
                         world.charge_result(replica, bytes);
-                        world.charge_pass(replica, Pass::Copy, bytes);
                         world.tiles(replica, job).tiles.insert(tile, (name, parts));
                     }
                 }
@@ -183,8 +182,7 @@ impl World {
         let tile_bytes = self.layout(replica, job).tile_bytes();
         let reading = self.charge_pass(replica, Pass::Add, read_bytes);
         let writing = self.charge_result(replica, tile_bytes);
-        let checking = self.charge_pass(replica, Pass::Copy, tile_bytes);
-        self.after_disk(replica, reading.max(writing).max(checking), tile_bytes, move |world| {
+        self.after_disk(replica, reading.max(writing), tile_bytes, move |world| {
             let outcome = parts.and_then(|parts| {
                 world.has_room(replica).map_err(TileFault::Disk)?;
                 if let Some(tiles) = world.replica(replica).tiles.get_mut(&job) {
@@ -229,8 +227,10 @@ impl World {
         let blob = simulated.blob(&result);
         self.count_note("a result was sealed from tiles");
         let hosts = self.hosts_with_tiles(replica, job);
-        let sealing =
-            hosts.into_iter().map(|host| self.charge_disk(host, 0)).max().unwrap_or_default();
+        let share_bytes = blob.bytes / hosts.len() as u64;
+        let seal =
+            |host| self.charge_pass(host, Pass::Copy, share_bytes).max(self.charge_disk(host, 0));
+        let sealing = hosts.into_iter().map(seal).max().unwrap_or_default();
         self.write_blob(replica, blob, result, sealing, move |world, outcome| {
             let outcome = outcome.map(|()| (blob, inputs)).map_err(CombineFault::Disk);
             world.tell_reducer(replica, Event::Finished { job, outcome });

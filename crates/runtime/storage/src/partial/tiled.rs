@@ -216,8 +216,12 @@ impl TiledResult {
             names.iter().all(is_so).then_some(()).ok_or_else(differ)
         };
         require_names()?;
-        // Each tile was checked before it got its name, and has been on its way to the disk since.
-        self.with_draft(BlobDraft::sync)?;
+        self.with_draft(|draft| {
+            // Some tiles may have been written hours ago.
+            let blocks = names.iter().flat_map(|&(tile, _)| self.blocks(tile));
+            verify_blocks(draft, &Vec::from_iter(blocks))?;
+            draft.sync()
+        })?;
         let mut stage = self.file.write().unwrap();
         require_names()?;
         let Stage::Draft(draft) = std::mem::replace(&mut *stage, Stage::Lost) else {
@@ -267,22 +271,18 @@ impl TileWriter {
         let parts: Vec<_> = parts.collect::<Result<_, _>>()?;
         let blocks = Vec::from_iter(result.blocks(self.tile));
         result.with_draft(|draft| make_blocks(draft, &blocks, &parts, &steps, &result.sections))?;
-        let name = ingredients.iter().map(|ingredient| ingredient.partial().digest).sum();
-        Ok(self.check_and_name(name)?)
+        self.name(ingredients.iter().map(|ingredient| ingredient.partial().digest).sum());
+        Ok(())
     }
 
     /// For a copy, once all its bytes have been written.
-    pub fn finish(self, name: TileName) -> io::Result<()> {
+    pub fn finish(self, name: TileName) {
         assert!(self.rest.is_empty(), "bytes {:?} have not been written", self.rest);
-        self.check_and_name(name)
+        self.name(name);
     }
 
-    /// Reads the tile back while it is still in memory, so that the seal need read nothing.
-    fn check_and_name(self, name: TileName) -> io::Result<()> {
-        let blocks = Vec::from_iter(self.result.blocks(self.tile));
-        self.result.with_draft(|draft| verify_blocks(draft, &blocks))?;
+    fn name(self, name: TileName) {
         self.result.tiles.lock().unwrap()[self.tile].name = Some(name);
-        Ok(())
     }
 }
 
