@@ -13,7 +13,7 @@ use gridspan_collective::{
     },
     reduce::{GroupedTree, Merges, Stage},
 };
-use gridspan_model::{ChunkSet, Network, Site};
+use gridspan_model::{ChunkSet, Network, Rate, Site};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -262,6 +262,45 @@ fn a_ring_adds_floats_on_the_way() {
     let (_, prediction) = choose(&hops, &traffic, ANY);
     // The tightest cut needs 5.33 s, and sites that each get a copy from all others 17.8.
     assert!((5.33..8.0).contains(&prediction.seconds), "{prediction:?}");
+}
+
+/// Halvard's links, of which the one from luanda to delft has this rate in place of its 100 Mb/s.
+fn halvard_with_luanda_to_delft_at(mbit: f64) -> Network {
+    let mut network = halvard();
+    let ends = [site("luanda"), site("delft")];
+    let link = network.links.iter_mut().find(|link| [link.from, link.to] == ends).unwrap();
+    link.capacity = Rate::from_mbit(mbit);
+    network
+}
+
+#[test]
+fn a_sum_fills_the_poorest_site_s_links_and_follows_a_drop() {
+    let stripes = stripes(100 * MB, Flow::ToAll);
+    for traffic in [Traffic::in_any_order(stripes.clone()), Traffic::in_order(stripes, 6, |_| 1)] {
+        for mbit in [100.0, 1.0] {
+            let network = halvard_with_luanda_to_delft_at(mbit);
+            let hops = hops(&network, "bergen oslo aberdeen delft halifax luanda");
+            let (_, prediction) = choose(&hops, &traffic, ANY);
+            // Luanda sends 800 Mb over this link and four of 50 Mb/s. A 60th of it would keep a
+            // link of 1 Mb/s busy for 13 s.
+            let least_seconds = 800.0 / (mbit + 200.0);
+            let bounds = least_seconds..1.25 * least_seconds;
+            assert!(bounds.contains(&prediction.seconds), "{mbit} Mb/s: {prediction:?}");
+        }
+    }
+}
+
+#[test]
+fn a_link_has_slowed_once_it_has_lost_a_third_in_that_direction() {
+    let at = |mbit| Measurements::of(&halvard_with_luanda_to_delft_at(mbit));
+    let [luanda, delft, oslo] = ["luanda", "delft", "oslo"].map(site);
+    let (earlier, unmeasured) = (at(100.0), Measurements::default());
+    let has_slowed = |mbit| at(mbit).has_slowed(&earlier, luanda, delft);
+    assert_eq!([200.0, 100.0, 67.0, 66.0, 1.0].map(has_slowed), [false, false, false, true, true]);
+    assert!(!at(1.0).has_slowed(&earlier, delft, luanda));
+    assert!(!at(1.0).has_slowed(&earlier, luanda, oslo));
+    assert!(unmeasured.has_slowed(&earlier, luanda, delft));
+    assert!(!earlier.has_slowed(&unmeasured, luanda, delft));
 }
 
 #[test]
