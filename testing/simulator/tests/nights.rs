@@ -303,3 +303,18 @@ fn once_costs_are_known_nodes_with_one_slot_add_up_most_large_outputs_themselves
     assert!(second.bytes_between_nodes < first.bytes_between_nodes * 2 / 3, "{first}\n{second}");
     assert!(second.ratio() < first.ratio() + 0.05, "{first}\n{second}");
 }
+
+#[test]
+fn a_new_leader_that_has_yet_to_hear_of_its_share_sends_no_fragments() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/inversion.toml");
+    let uploads = |victims: &[&str]| {
+        let mut workload = Workload { runs: 1, ..load_workload(&file).unwrap() }.thin(10);
+        let kill = |victim| format!("{{ at_s = 20, do = 'kill', {victim} }}");
+        let event = |victim| Event::parse(&kill(victim), &workload.topology).unwrap();
+        workload.events = victims.iter().map(event).collect();
+        Night::simulate(&workload, 0, Trace::Off, false).unwrap().uploads.count
+    };
+    let leader = "what = 'leader', site = 'oslo'";
+    let (told_at_once, told_late) = (uploads(&[leader]), uploads(&[leader, "what = 'scheduler'"]));
+    assert!(told_late < told_at_once * 3 / 2, "{told_late} uploads, against {told_at_once}");
+}

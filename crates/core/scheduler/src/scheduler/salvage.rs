@@ -10,6 +10,7 @@ use std::{
 
 use gridspan_catalog::{
     Command, View,
+    homes::Homes,
     tuning::{ABSENCE, SALVAGE_TIMEOUT, SLOW_ROUND},
 };
 use gridspan_model::{ChunkSet, JobId, Peer, Site, Time, job::JobSpec};
@@ -128,7 +129,11 @@ impl Salvage {
     fn new(now: Time, view: View, job: JobId) -> Self {
         let ending = view.catalog.job(job).and_then(|entry| entry.ending.as_ref());
         let sites = ending.iter().flat_map(|ending| &ending.job_record.progress.sites);
-        let awaited = sites.filter(|site| site.unsaved > 0).map(|site| site.site).collect();
+        // A partial that has a home counts as saved, and its second copy is still on its node.
+        let work = view.catalog.job(job).and_then(|entry| entry.divisible());
+        let has_homes = work.is_some_and(|work| Homes::of(work).are_used());
+        let holders = sites.filter(|site| site.unsaved > 0 || has_homes && site.chunks > 0);
+        let awaited = holders.map(|site| site.site).collect();
         let (at_sites, saved, delivered) = Default::default();
         Self {
             began: now,

@@ -63,6 +63,8 @@ pub struct Partials {
     has_all_since: Option<Time>,
     /// That lasts long, as when it is being drained.
     is_out_of_work: bool,
+    /// A node has lately failed to write, perhaps because of the partials that it keeps.
+    lacks_room_until: Time,
     /// The chunks that the scheduler has seen on a replica. However long their copies take, a
     /// second upload would only compete with them.
     pub delivered: ChunkSet,
@@ -136,6 +138,7 @@ impl Partials {
             changed,
             has_all_since: None,
             is_out_of_work: false,
+            lacks_room_until: Time::default(),
             delivered: ChunkSet::default(),
         }
     }
@@ -148,6 +151,11 @@ impl Partials {
     /// attempts at them do not wait for that to be stopped.
     pub fn at_home(&self) -> ChunkSet {
         if self.homes.are_used() { self.delivered.clone() } else { ChunkSet::default() }
+    }
+
+    /// For a while, partials that have a home go to a second replica, which frees their nodes.
+    pub fn note_lack_of_room(&mut self, now: Time) {
+        self.lacks_room_until = now + LONG_WAIT;
     }
 
     pub fn handover_time(&self) -> Duration {
@@ -389,7 +397,8 @@ impl Partials {
     fn needs_second_copy(&self, cx: &Context, held: &Held) -> bool {
         let will_leave =
             || cx.node_table.get(held.node).is_some_and(|node| node.leaves_at.is_some());
-        let is_crowded = self.bytes > u128::from(cx.node_table.count()) * KEPT_BYTES_A_NODE;
+        let is_crowded = cx.site.now < self.lacks_room_until
+            || self.bytes > u128::from(cx.node_table.count()) * KEPT_BYTES_A_NODE;
         self.homes.takes(held.bytes)
             && (held.is_only_here || is_crowded || self.is_out_of_work || will_leave())
     }
@@ -429,7 +438,7 @@ impl Partials {
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {
                 let sibling = self.tree.span(sibling);
                 self.growth.allows(parent, held.bytes)
-                    && coming.covers(&sibling)
+                    && (coming.covers(&sibling) || !policy.knows_coming && age < LONG_WAIT)
                     && !self.leaving.touches(&sibling)
                     && !self.delivered.touches(&sibling)
             });
@@ -520,10 +529,17 @@ impl Partials {
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::{JobId, Role};
+    use gridspan_catalog::examples;
+    use gridspan_model::{
+        JobId, Role,
+        job::{Cell, Operator, Output},
+    };
 
     use super::*;
-    use crate::gateway::{context::SiteContext, node_table::NodeTable};
+    use crate::gateway::{
+        context::SiteContext,
+        node_table::{NodeTable, tests::hello},
+    };
 
     #[test]
     fn a_mirror_is_sent_in_the_place_of_a_partial_that_cannot_be_read() {
@@ -543,6 +559,29 @@ mod tests {
         partials.uploaded(cx, id, Err(UploadFault::Unreadable));
         assert_eq!(partials.held[&0].node, second);
         assert!(partials.held[&0].state == State::Idle, "no upload is under way");
+    }
+
+    #[test]
+    fn a_node_that_cannot_write_has_partials_with_homes_sent_to_a_second_replica() {
+        let spec = examples::spec("job", |work| {
+            let (operator, cell) = (Operator::Sum, Cell::F32);
+            work.output = Output::Cells { operator, cell, cells: 1 << 28, windows: true };
+            work.survey.stretches[0].bytes = 1 << 40;
+        });
+        let homes = Homes::of(spec.work.divisible().unwrap());
+        let mut site = SiteContext::new(examples::peer("north", Role::Gateway, "first"), 0);
+        let mut node_table = NodeTable::default();
+        node_table.admit(hello(1, true), BTreeSet::new());
+        let cx = &mut Context { job: JobId(1), site: &mut site, node_table: &mut node_table };
+        let mut partials = Partials::new(Tree::new(2), None, Growth::UNLIMITED).with_homes(homes);
+        let extent = Extent { bytes: 8 << 20, ..Extent::default() };
+        partials.accept(cx, NodeId(1), PartialId::leaf(0), extent);
+
+        assert!(!partials.needs_second_copy(cx, &partials.held[&0]));
+        partials.note_lack_of_room(cx.site.now);
+        assert!(partials.needs_second_copy(cx, &partials.held[&0]));
+        cx.site.now = cx.site.now + LONG_WAIT;
+        assert!(!partials.needs_second_copy(cx, &partials.held[&0]));
     }
 
     #[test]

@@ -56,6 +56,8 @@ pub struct UploadPolicy<'a> {
     pub least_mirrored: u64,
     /// The leaves are ordered by place, so siblings are patches that overlap along a whole side.
     pub is_on_map: bool,
+    /// A new leader hears what its nodes hold before the scheduler tells it which chunks are coming.
+    pub knows_coming: bool,
 }
 
 impl UploadPolicy<'_> {

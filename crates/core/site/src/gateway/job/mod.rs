@@ -123,6 +123,8 @@ pub struct SiteJob {
     /// The unsaved chunks that this site holds or will compute. It shows whether a partial's
     /// sibling is coming.
     coming: ChunkSet,
+    /// It has been worked out from a share.
+    knows_coming: bool,
     /// Its nodes had the job before this leader knew them, so its pace may have been lost.
     is_inherited: bool,
     /// It has had a share. Until then the job's files are not brought to this site.
@@ -190,6 +192,7 @@ impl SiteJob {
             loading_time: Duration::ZERO,
             lagging: Vec::new(),
             coming: ChunkSet::default(),
+            knows_coming: false,
             is_inherited: false,
             needs_files: false,
             condemned: 0,
@@ -277,6 +280,7 @@ impl SiteJob {
         let to_repeat = self.unverified.to_repeat().without(self.attempts.live_chunks());
         self.unplaced = std::mem::take(&mut self.unplaced).with(&to_repeat).without(&exhausted);
         self.coming = share.without(&exhausted).with(&self.started).without(&self.saved);
+        self.knows_coming = self.knows_share || self.is_stopped;
         self.counts.waiting = self.unplaced.count() + self.runs.count();
 
         let expected = |chunk| self.attempts.live_chunks().contains(chunk);
@@ -321,6 +325,7 @@ impl SiteJob {
             // A new leader would take a single output's mirror for an output that has no digest.
             least_mirrored: if self.work.acceptance.verify.is_some() { 2 } else { 1 },
             is_on_map: !self.work.survey.order.is_plain(),
+            knows_coming: self.knows_coming,
         };
         self.partials.advance(cx, &self.coming, &policy);
         let demand = SlotDemand {
@@ -583,6 +588,7 @@ impl SiteJob {
             }
             Err(CombineFault::Disk(why)) => {
                 self.health.back_off(cx.site.now, node);
+                self.partials.note_lack_of_room(cx.site.now);
                 self.partials.abort(cx, node, target, None);
                 self.status.note(NoteKind::Fault, format!("a node cannot write a partial: {why}"));
             }

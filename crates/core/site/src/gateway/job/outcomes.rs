@@ -137,6 +137,7 @@ impl SiteJob {
             (Err(ChunkFault::Unprepared), _) => self.hosts.invalidate(hello.host),
             (Err(ChunkFault::Node(why)), _) => {
                 self.health.back_off(cx.site.now, node);
+                self.partials.note_lack_of_room(cx.site.now);
                 self.status.note(NoteKind::Fault, format!("node {}: {why}", hello.address));
             }
         }
