@@ -10,6 +10,8 @@ use crate::{
     jobs::Client,
 };
 
+type FloatsByWord = BTreeMap<String, Vec<u8>>;
+
 /// Without a client, its files are this machine's.
 #[pyclass(frozen)]
 pub struct Survey {
@@ -49,7 +51,7 @@ impl Survey {
         py: Python,
         words: Vec<String>,
         client: Option<&Client>,
-    ) -> PyResult<(Vec<u64>, BTreeMap<String, Vec<u8>>)> {
+    ) -> PyResult<(Vec<u64>, FloatsByWord)> {
         let client = client.map(|handle| &handle.client);
         let headers = block_on(py, async || self.indexed.headers(&words, client).await)?;
         let bytes = |(word, values): (String, Vec<[f64; 3]>)| {
