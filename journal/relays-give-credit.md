@@ -33,6 +33,21 @@ With a cable of 4 Gb/s the first second carried 2,491 Mb/s before, with 500 drop
 At full size, one run of `offsets` with credit dropped nothing, and took 1.32 floors where the run before it took 1.26. It began a minute after a restart, and two links ran below their rates for 45 s.
 That is as long as the retries after a first measurement take, and direct links need no credit. But **the cause was not traced.**
 
+## Thin links
+
+These are release builds in turn on 32 cores, with the three labs side by side, at `--shrink 20 --thin 25 --scale 4` and two seeds. Every cell was right.
+The later build also has [the changes for long links](fast-long-links.md), and unrelated changes to placement and saving.
+
+| floors | 7c116ad8 | f7051516 |
+| --- | --- | --- |
+| `ring` | 1.085, 1.083 | 1.094, 1.092 |
+| `lossy --mtu 1500 --tcp cubic` | 1.118, 1.109 | 1.116, 1.118 |
+| `bad-night` | 1.156, 1.180 | 1.215, 1.186 |
+
+**`ring` is 0.6 s slower in both runs, and `bad-night` 4.8 and 0.6 s.** The slots waited no longer for the busiest links, and luanda computed 362 to 384 chunks against 371 to 379.
+The worse `bad-night` lost its time in its last chunks. Which change costs the time was not traced.
+An earlier pair of `ring` at a load of 228, of which the later build was only lightly optimised, took 1.36 and 1.62 floors. Eight labs at once all ran out of time, old and new alike.
+
 ## Wrong guesses
 
 - **That all the free room could be given at once.** Sources then queued 158 to 200 MB before the cable had been measured, and streams that stand still for 4 s are resent.
@@ -43,8 +58,6 @@ That is as long as the retries after a first measurement take, and direct links 
 
 ## What is left
 
-- **`ring`, `lossy` and `bad-night` have not been shown to be no slower,** with this or with [the changes for long links](fast-long-links.md). Six of them and two of `crowd` at once on 32 cores all ran out of time, old and new alike.
-  One pair of `ring`, side by side at a load of 228, took 1.36 floors before and 1.62 after. The later build was only lightly optimised, and had other changes too. Run them in turn, one lab at a time.
 - `crowd`'s rate has not been set against what its slow gateway can carry.
 - Credit is no hard bound. Each source may begin with 4 MiB, and shares shift while bytes are on their way. The tests saw 1.13 times the room, with the gateway's own bytes. At twice the room a relay still drops.
 - A near source gets more than a far one while credit binds: 2,852 of 3,935 Mb/s in one of the tests.
