@@ -24,7 +24,8 @@ before its neighbours have the job's files would speak for the site. So such job
 [An earlier page](bugs/failures-before-any-chunk-has-succeeded.partly.md) showed that no deadline can tell the two apart, and that still holds. What was missing is other evidence: a kernel that is deadlocked uses no processor.
 The node already looked at that time every 2 s. It now tells its leader of a kernel that has used under 0.2% of a core for 30 s, and the scheduler condemns a chunk that has been so for its whole allowance at two sites.
 A chunk that computes is only named. So an endless loop still needs `--chunk-timeout`, and so does a kernel with a GPU, which may rightly leave its core idle.
-A sound kernel that only sleeps or waits, at two sites, for over a minute and 64 times the slowest finished chunk, would be condemned.
+At first a minute of idleness was enough. An independent test then had a sound chunk that slept for 140 s condemned, even under `--chunk-timeout 10m`. So a chunk that has failed nowhere now gets 15 minutes, and a timeout replaces the rule.
+The price is that a real deadlock holds its job for those 15 minutes, although it is named after one. A sound kernel that waits for longer still needs the option.
 
 My first allowance was the table's own, 64 times the fastest site's pace. It was never reached: a site's pace rises with the age of its running chunks, and stood at 198 s after 200 s, for chunks of 0.5 s.
 The allowance now comes from finished chunks alone.

@@ -53,36 +53,47 @@ fn a_first_round_of_bad_chunks_that_may_be_skipped_does_not_stop_the_job() {
     assert!(matches!(world.outcome_within("job", 3000.0), Outcome::Incomplete { .. }));
 }
 
-/// Chunk 7 takes a thousand times as long as the others, at every site.
-fn with_a_long_chunk(alter: fn(&mut Machine)) -> World {
+fn sleeps(machine: &mut Machine) {
+    machine.kernels_idle_after = Some(seconds(2.0));
+}
+
+/// Chunk 7 takes about `long_s` at every site, and the others half a second.
+fn with_a_long_chunk(long_s: f64, timeout_s: Option<f64>, alter: fn(&mut Machine)) -> World {
     let mut world = consortium(&[2; 3], 1);
     (0..3).for_each(|site| drop(world.alter(site, alter)));
-    let hot = vec![Hot { from: 7.0 / 60.0, to: 8.0 / 60.0, factor: 1000.0 }];
-    Submission { hot, ..job("job", 60, 0.5) }.follow(&mut world);
+    let hot = vec![Hot { from: 7.0 / 60.0, to: 8.0 / 60.0, factor: long_s / 0.5 }];
+    Submission { hot, chunk_timeout: timeout_s.map(seconds), ..job("job", 60, 0.5) }
+        .follow(&mut world);
     world
 }
 
 #[test]
 fn a_chunk_that_does_nothing_at_several_sites_is_named_and_condemned() {
-    let mut world = with_a_long_chunk(|machine| machine.kernels_idle_after = Some(seconds(2.0)));
-    let why = failure_within(&mut world, 200.0);
+    let mut world = with_a_long_chunk(3000.0, None, sleeps);
+    let why = failure_within(&mut world, 15.0 * 60.0 + 140.0);
     assert!(why.starts_with("chunk 7 hangs"), "{why}");
 }
 
 #[test]
+fn a_chunk_may_sleep_for_some_minutes_or_for_as_long_as_its_timeout_allows() {
+    with_a_long_chunk(500.0, None, sleeps).saves_within("job", 800.0);
+    with_a_long_chunk(3000.0, Some(5000.0), sleeps).saves_within("job", 4000.0);
+}
+
+#[test]
 fn a_chunk_that_is_as_overdue_but_at_work_is_only_named() {
-    let mut world = with_a_long_chunk(|_| {});
+    let mut world = with_a_long_chunk(3000.0, None, |_| {});
     world.run_for(seconds(200.0));
     let why = world.job_record_of("job").progress.waiting_for.unwrap_or_default();
     assert!(why.starts_with("chunk 7 is far overdue at"), "{why}");
-    world.saves_within("job", 800.0);
+    world.saves_within("job", 3800.0);
 }
 
 #[test]
 fn a_chunk_that_does_nothing_at_two_sites_is_not_condemned_while_a_third_works_on_it() {
-    let mut world = with_a_long_chunk(|machine| machine.kernels_idle_after = Some(seconds(2.0)));
+    let mut world = with_a_long_chunk(3000.0, None, sleeps);
     world.alter(2, |machine| machine.kernels_idle_after = None);
-    world.saves_within("job", 1000.0);
+    world.saves_within("job", 4000.0);
 }
 
 #[test]

@@ -92,6 +92,7 @@ struct Submission {
     image: Option<Image>,
     /// Its outputs, if their values matter.
     exact: Option<CheckedJob>,
+    chunk_timeout: Option<Duration>,
 }
 
 fn job(name: &str, chunks: u64, chunk_s: f64) -> Submission {
@@ -109,6 +110,7 @@ fn job(name: &str, chunks: u64, chunk_s: f64) -> Submission {
         costs,
         image: None,
         exact: None,
+        chunk_timeout: None,
     }
 }
 
@@ -140,11 +142,13 @@ impl Submission {
             costs,
             image,
             exact,
+            chunk_timeout,
         } = self;
         let survey = [(world.topology.sites[0].name, chunks)];
         let mut work = describe(world.jobs.len(), survey, CHUNK_BYTES, None, None);
         Arc::make_mut(&mut work).needs = needs;
         Arc::make_mut(&mut work).costs = costs;
+        Arc::make_mut(&mut work).kernel.timeout = chunk_timeout;
         Arc::make_mut(&mut work).skip_failed = skip_failed;
         Arc::make_mut(&mut work).acceptance.verify = verify;
         if let Some(first) =

@@ -11,6 +11,10 @@ use gridspan_protocol::message::{FailureCause, GivenUp, Straggler};
 
 use super::job::ScheduledJob;
 
+/// A sound kernel may wait for minutes, as for a licence or a tape. One that has failed somewhere gets
+/// less patience.
+const LONGEST_SOUND_WAIT: Duration = Duration::from_secs(15 * 60);
+
 /// One chunk's attempts, by site.
 type Attempts<'a> = BTreeMap<Site, &'a Straggler>;
 
@@ -70,10 +74,17 @@ impl ScheduledJob {
     }
 
     /// It takes two sites, at each of which the chunk has long been idle or has failed, and none may be
-    /// at work on it. While no chunk has been timed, it must have failed at two.
+    /// at work on it. While no chunk has been timed, it must have failed at two. The user's own timeout
+    /// replaces this rule.
     fn why_hung(&self, chunk: Chunk, attempts: &Attempts) -> Option<String> {
+        if self.work.kernel.timeout.is_some() {
+            return None;
+        }
+        let has_failed =
+            self.present().any(|(_, share)| share.report.given_up.contains_key(&chunk));
+        let least = if has_failed { LEAST_OVERDUE } else { LONGEST_SOUND_WAIT };
         let longest = self.due_within(chunk);
-        let limit = longest.unwrap_or_default().max(LEAST_OVERDUE);
+        let limit = longest.unwrap_or_default().max(least);
         let is_idle =
             |site: &Site| attempts.get(site).is_some_and(|attempt| attempt.idle_for > limit);
         let idle = Vec::from_iter(attempts.keys().copied().filter(is_idle));
