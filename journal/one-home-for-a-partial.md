@@ -69,6 +69,12 @@ The seal reads the whole result back, after the last tile. 250ba5bc read each ti
 The seal's own reading may come from the page cache too, while a tile is still there.
 I did not sync each tile by itself. Its write-back begins at once, tiles do not outlive their process, and only a sealed result counts.
 
+## Previews
+
+A preview came from the one replica with most chunks, which used to have them all. Homes broke that, and no test noticed: `fetch --partial` named chunks as missing that `status` called saved.
+The replica that makes a preview now borrows the narrow partials that only others have, into a folder that goes with the preview (`replica/borrowing.rs`). Each preview fetches them anew.
+The dashboard's image borrows nothing, since it is made again and again while the job needs the links. So it still shows one replica's share. Adding up the replicas' thumbnails would mend that, if they were told which chunks to leave to each other.
+
 ## Real processes
 
 7c116ad8 against 3e990f31, in turn on 32 quiet cores. Other changes lie between them too, such as credit on relays, and the seal that was later undone.

@@ -578,19 +578,24 @@ fn a_sparse_result_is_drafted_before_its_last_chunk_and_outlives_a_reducer() {
     consortium.expect_sum(&job);
 }
 
+/// Writes shots at `a`, each of which is a window of so many cells and then a hole.
+fn write_padded_windows(lab: &TestLab, shots: u64, cells: u64, shot_bytes: u64) {
+    for chunk in 0..shots {
+        let header = [chunk * 1000, cells].into_iter().flat_map(u64::to_le_bytes);
+        let output = Vec::from_iter(header.chain(rough_cells(cells)));
+        let shot = fs::File::create(lab.dir(site("a")).join(format!("shot{chunk}"))).unwrap();
+        shot.write_all_at(&output, 0).unwrap();
+        shot.set_len(shot_bytes).unwrap();
+    }
+}
+
 /// The outputs are under a 32nd of the result, which is under a 16th of the survey.
 #[test]
 fn narrow_partials_outlive_their_only_home() {
     const WINDOW_CELLS: u64 = 270_000;
     let consortium = Consortium::placed([1; 5]);
     let lab = &consortium.lab;
-    for chunk in 0..7u64 {
-        let header = [chunk * 1000, WINDOW_CELLS].into_iter().flat_map(u64::to_le_bytes);
-        let output = Vec::from_iter(header.chain(rough_cells(WINDOW_CELLS)));
-        let shot = fs::File::create(lab.dir(site("a")).join(format!("shot{chunk}"))).unwrap();
-        shot.write_all_at(&output, 0).unwrap();
-        shot.set_len(90_000_000).unwrap();
-    }
+    write_padded_windows(lab, 7, WINDOW_CELLS, 90_000_000);
     let gate = lab.shared().join("gate").display().to_string();
     let job = format!(
         "-i 'shot*' --split file --reduce sum:f32 --cells 9500000 --windows -- sh -c \
@@ -600,6 +605,32 @@ fn narrow_partials_outlive_their_only_home() {
     lab.run("a", &format!("gridspan submit --id sum --sites a {job}"));
     consortium.kill_replica_with(&format!("partials/{}", lab.job_number("a", "sum")));
     consortium.expect_sum(&job);
+}
+
+/// No site is the home of its own partials, so no replica has them all.
+#[test]
+fn a_preview_has_the_saved_chunks_of_every_home() {
+    const WINDOW_CELLS: u64 = 270_000;
+    let topology = "site = [{ name = 'a', nodes = 1, slots = 1, replicas = 1 }, \
+                            { name = 'b', nodes = 1, slots = 1, replicas = 1 }, \
+                            { name = 'c', nodes = 1, slots = 1, replicas = 1 }]\n\
+                    link = [{ between = ['a', 'b'], mbit = 400, rtt_ms = 6 }, \
+                            { between = ['a', 'c'], mbit = 400, rtt_ms = 6 }, \
+                            { between = ['b', 'c'], mbit = 400, rtt_ms = 6 }]";
+    let lab = TestLab::up(BINARY, topology);
+    write_padded_windows(&lab, 9, WINDOW_CELLS, 70_000_000);
+    let job = format!(
+        "--split file --reduce sum:f32 --cells 9500000 --windows -- sh -c \
+         'sleep 1; while [ $GRIDSPAN_CHUNK = 8 ]; do sleep 1; done; head -c {}'",
+        16 + 4 * WINDOW_CELLS
+    );
+    lab.run("a", &format!("gridspan submit --id sum -i 'shot*' {job}"));
+    lab.run("a", &format!("gridspan run --local -o local -i 'shot[0-7]' {job}"));
+    wait_until("all chunks but the last are saved", || {
+        let status = lab.attempt("a", "gridspan status sum --json").stdout;
+        serde_json::from_slice::<Value>(&status).is_ok_and(|status| status["saved"] == 8)
+    });
+    lab.run("a", "gridspan fetch sum --partial -o preview; test $? = 5 && cmp preview local");
 }
 
 #[test]

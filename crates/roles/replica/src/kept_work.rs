@@ -38,7 +38,7 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(60);
 const WAIT_WHEN_WHOLE: Duration = Duration::from_secs(1);
 
 /// Enough to hide round trips when there are many small partials.
-const COPIES_AT_ONCE: usize = 8;
+pub const COPIES_AT_ONCE: usize = 8;
 
 /// Kept work can be computed again, so it leaves this much room for results, or half of a small disk.
 pub const SPARE_BYTES: u64 = 1 << 30;
@@ -266,7 +266,7 @@ impl Room {
     }
 }
 
-async fn list(
+pub async fn list(
     context: Arc<Context>,
     source: Peer,
     job: UnfinishedJob,

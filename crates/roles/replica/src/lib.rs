@@ -1,6 +1,7 @@
 //! The replica: a copy of the log, a reducer of partials and results, and perhaps the scheduler.
 
 mod blobs;
+mod borrowing;
 mod chains;
 mod consortium;
 mod copies;

@@ -26,7 +26,7 @@ use super::{
     stores::spread,
 };
 
-/// The folder of all jobs' slices, within the replica's.
+/// The folder of all jobs' slices, and of the partials that previews borrow, within the replica's.
 pub const SLICES: &str = "slices";
 
 /// The fetches under way, each of which stops when it is removed.

@@ -23,7 +23,9 @@ use tokio::{
     sync::oneshot,
 };
 
-use super::{Context, Input, blobs, partials::folder_of, stores::roster::Roster};
+use super::{
+    Context, Input, blobs, borrowing::with_borrowed, partials::folder_of, stores::roster::Roster,
+};
 
 pub async fn inventory(
     context: &Arc<Context>,
@@ -51,14 +53,21 @@ pub async fn preview(
     job: UnfinishedJob,
     stream: &mut Stream,
 ) -> io::Result<()> {
+    let gathering = async {
+        let (shared, unfinished) = (context.clone(), job.clone());
+        let (own, stand_in) = blocking(move || open(&shared, unfinished)).await?;
+        io::Result::Ok((with_borrowed(context, &job, own).await?, stand_in))
+    };
+    let gathered = heartbeat::during(stream, gathering).await?;
     let shared = context.clone();
     let (sender, made) = oneshot::channel();
     tokio::task::spawn_blocking(move || {
         let mut sender = Some(sender);
         let mut tell = |made| sender.take().map(|sender| sender.send(made));
-        if let Err(error) =
-            make_preview(&shared, job, |preview, bytes| drop(tell(Ok((preview, bytes)))))
-        {
+        let making = gathered.map_err(partial::Error::from).and_then(|(partials, _stand_in)| {
+            make_preview(&shared, job, &partials, |preview, bytes| drop(tell(Ok((preview, bytes)))))
+        });
+        if let Err(error) = making {
             tell(Err(error));
         }
     });
@@ -93,9 +102,9 @@ enum PreviewBytes {
 fn make_preview(
     context: &Context,
     job: UnfinishedJob,
+    partials: &Partials,
     tell: impl FnOnce(Preview, PreviewBytes),
 ) -> Result<(), partial::Error> {
-    let (partials, _stand_in) = open(context, job.clone())?;
     let listed = partials.inventory()?;
     let tell = |preview: Preview, bytes| {
         if listed.iter().any(|&(id, _)| preview.missing.covers(&Tree::new(job.chunks).span(id))) {
