@@ -103,3 +103,8 @@ Three planted bugs are caught in them. The commit is as it was: all tiles have t
 - **Nodes do not cut partials.** One lands whole on its home, and is read back. Cutting at the node, and passing blocks on as they arrive, is what a dense result needs: its last partial now crosses two cables one after the other.
 - **Three other ways to save remain:** whole, for results under 4 MiB and for concatenations; alone, for series and partials of up to 1 MiB; and the fallback of a save that is stuck.
 - Results are still spread over store hosts from a fixed size, and a small result's tiles lie on the log host while its partials may not. Concatenations, trace sums and previews still pass through the log host.
+
+## Two gaps that a second reader found
+
+- **Full nodes could hang a job.** Nodes kept delivered partials until the whole site averaged 1 GiB each, so four busy nodes among 200 could fill their disks first. Now a node that cannot write has the site send such partials to a second replica for 30 s, which frees them.
+- **A cancel did not wait for a site whose chunks all had homes,** although their second copies were on its nodes. It now waits for every site that has computed a chunk of such a job. This has no test of its own.
