@@ -45,7 +45,7 @@ impl Outcome {
 pub struct Progress {
     pub chunks: u64,
     pub computed: u64,
-    /// Chunks whose partials are on replicas at two sites.
+    /// Chunks whose partials are on replicas at two sites, or on their node and at their home.
     pub saved: u64,
     /// Condemned chunks that are left out of the result.
     pub skipped: ChunkSet,
