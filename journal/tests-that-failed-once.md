@@ -81,3 +81,8 @@ These are still weaker:
 | `a_gateway_hands_over_a_stage_that_is_still_being_made` | that the stage is unfinished | not tried |
 
 The simulator's time for tidying and the repeated submission in `only_the_outputs_of_a_lost_site…` are weaker too, but were judged right.
+
+## The report blamed repeated work for a straggler
+
+`a_browser_shows_a_running_job_and_then_its_report` holds one chunk at a gate, and expects the report to name the last chunks. In one whole run every spare slot had taken a second attempt at the two slow chunks, so none was idle.
+The report then called "work that was done again" the bottleneck, which would have sent a user looking for faults. Attempts in vain now count as the last chunks once every chunk has started. The test is unchanged.

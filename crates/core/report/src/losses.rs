@@ -105,7 +105,11 @@ pub fn until(
             charge(if is_away { Cause::NodesAway(site) } else { Cause::Start }, most_slots - slots);
             charge(Cause::OnTheNodes, busy - running);
             let used_here = running - repeated;
-            charge(Cause::Repeated, repeated + made_twice * used_here);
+            // Once every chunk has started, a second attempt takes a slot that would have idled.
+            let in_vain =
+                if moment.has_unstarted_chunks { Cause::Repeated } else { Cause::LastChunks };
+            charge(in_vain, repeated);
+            charge(Cause::Repeated, made_twice * used_here);
             charge(Cause::SlowNodes(site), (1.0 - made_twice) * used_here * capacity.slow_share);
             if let Some(own) = own {
                 let idle = (slots - busy).min(own.idle_slots as f64);

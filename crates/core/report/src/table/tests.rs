@@ -30,6 +30,10 @@ fn sound() -> SiteAttempts {
 }
 
 fn table(attempts: [SiteAttempts; 2]) -> Table {
+    table_with(attempts, |_| {})
+}
+
+fn table_with(attempts: [SiteAttempts; 2], alter: impl Fn(&mut SiteSample)) -> Table {
     let mut activity = Activity::default();
     let mut progress = Progress { elapsed_s: 100.0, ..Progress::default() };
     let mut samples = Vec::new();
@@ -63,6 +67,7 @@ fn table(attempts: [SiteAttempts; 2]) -> Table {
             has_files: true,
         });
     }
+    samples.iter_mut().for_each(alter);
     let sample = |at_s: u32| Sample {
         at_s: at_s.into(),
         sites: samples.clone(),
@@ -102,6 +107,15 @@ fn so_does_a_slow_host_and_it_is_named_if_it_ends_last() {
     let last = &table.last_hosts[0];
     assert_eq!(last.host, "h3");
     assert!(last.why.starts_with("its chunks took 5.0 times"), "{}", last.why);
+}
+
+#[test]
+fn second_attempts_with_nothing_left_to_start_are_put_down_to_the_last_chunks() {
+    let mut racing = sound();
+    racing.ended.retain(|attempt| attempt.ended <= period(60.0).end);
+    racing.interrupted = (0..4).map(|chunk| success(chunk, "spare", 60.0..100.0)).collect();
+    let table = table_with([sound(), racing], |site| site.chunks = site.planned);
+    assert_eq!(uses(&table), [(COMPUTING, 80.0), ("the last chunks", 20.0)]);
 }
 
 #[test]
