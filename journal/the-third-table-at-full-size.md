@@ -4,7 +4,7 @@
 One machine shows no difference between the two commits, so the first needs both of them in turn on one set of separate machines.
 
 The cluster is shaped as the second table's: 94 machines with 278 cores, up to 85 nodes a machine, tunnels on the machines' own cores, and a paced kernel. **All runs below were on one set of machines,** with one seed, and each figure is one run.
-Every result was right in every cell, except that 089e1c8a's was not checked. The limit is [the new one](an-honest-limit.md), which is within 1% of the floor here.
+Every result was right in every cell, except that 089e1c8a's was not checked, and three short trials of `quick` were given up. The limit is [the new one](an-honest-limit.md), which is within 1% of the floor here.
 
 | commit | what it adds |
 | --- | --- |
@@ -79,12 +79,39 @@ A new leader now waits up to 30 s for its share before it concludes that a sibli
 0.6 sends its result late. 0.7 sends 60 GB of it during the job, and the links from aberdeen over delft to oslo were full for minutes. The likeliest cause is that results do not yield to chunks on those links.
 79843cf4 began a minute after a restart, and bergen's fast links carried 450 to 900 of their 1,000 Mb/s for 45 s.
 
-## `quick`
+## `quick`: 1.5 floors, bound by the search for each file's host
 
-QUICK
+| | 79843cf4 | 5bfd18a0 |
+| --- | --- | --- |
+| **saved after; over the limit of 490 s** | 722; **1.47** | 730; **1.49** |
+| the first chunk starts | 30 / 61 / 130 | 20 / 56 / 57 |
+| the last chunk ends | 715 / 717 / 718 | 721 / 724 / 726 |
+| then the save takes | 3.5 | 4.0 |
+| bergen's chunks; the share of the time in which its kernels ran | 49,664; 53% | 49,728; 52% |
+| hosts busy, and stolen: gateways; nodes | 35%, 10%; 27%, 9% | 34%, 11%; 28%, 11% |
+| **GB that replicas and store hosts wrote, for a result of 2** | 64 | **21** |
+| GB of partials sent by nodes | 2,010 | 2,010 |
+
+The other sites wait for bergen's links, which are nearly full, as they must. There is no tail. **The excess is bergen's own slots, which idle half of the time beside their input,** on hosts that are half idle and never wait for a disk.
+
+| chunks a second at bergen, where its slots could do 131 | |
+| --- | --- |
+| both commits above, on 4,480 files over 28 hosts | 69 |
+| 5bfd18a0, on six times as many files, for 100 s | 43 |
+| 089e1c8a, on the 4,480 files, for 135 s | 88 |
+
+- **Two wrong guesses.** The first was that one slow host held up the window of fetches, but choosing readers by their queues changed nothing. The second was that neighbouring chunks lie on one host, whose cable binds. Finer stripes would have cured that, and they made it worse.
+- **The rate falls with the number of files.** With the finer stripes, the main thread of each of bergen's gateways took 72 to 79% of a core, and the arithmetic of TLS handshakes was among its largest named costs.
+- **The code fits that.** A gateway that does not see a file asks all of the site's machines for it (`search` in the gateway's `exports.rs`), for one file at a time, under one lock. Since b37b57f3 it also keeps that lock for up to 100 ms, to hear of further readers.
+  Questions that are then abandoned probably lose their connections. No fix has been tried, so this is not proven.
+- **What to try:** the listing already knows which host has each file, so remember that, and search only after a failure. It may also be what slows a first step, `offsets` and a second `stage`, whose surveys have as many files.
+
+The brief's `night` and the league were not run.
 
 ## Other findings
 
 - **Gateways send probes all through a job:** 23 to 26 GB in `offsets`, 64 GB in `quick`, and 7 to 10 GB in a step, three quarters of them to nodes. Ending a cable's pings early did not lower that.
 - **A second `stage` of a cached survey is still slow.** It was stopped after two minutes on 5bfd18a0, with one thread of bergen's leader at 90% of a core. So a connection for each chunk was not its cause, or not the only one.
 - **My own mistake cost 14 minutes of the cluster.** `scripts/deploy/host` made each workload's folder on every host. A new folder in a gateway's empty export looks like files that came and went, so the job was refused, and `bench job` kept trying. Only the survey's hosts make it now.
+
+The cluster was held for 134 minutes, or 619 core-hours. About 25 of those minutes it stood idle, waiting for builds.
