@@ -114,4 +114,4 @@ The brief's `night` and the league were not run.
 - **A second `stage` of a cached survey is still slow.** It was stopped after two minutes on 5bfd18a0, with one thread of bergen's leader at 90% of a core. So a connection for each chunk was not its cause, or not the only one.
 - **My own mistake cost 14 minutes of the cluster.** `scripts/deploy/host` made each workload's folder on every host. A new folder in a gateway's empty export looks like files that came and went, so the job was refused, and `bench job` kept trying. Only the survey's hosts make it now.
 
-The cluster was held for 134 minutes, or 619 core-hours. About 25 of those minutes it stood idle, waiting for builds.
+The cluster was held for 134 minutes, or 621 core-hours. About 25 of those minutes it stood idle, waiting for builds.
