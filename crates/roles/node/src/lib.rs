@@ -36,6 +36,7 @@ mod serve;
 mod session;
 mod site_files;
 pub(crate) mod software;
+mod spare_sandboxes;
 mod states;
 mod terms;
 mod tiles;
@@ -138,6 +139,7 @@ pub struct Context {
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
+    spare_sandboxes: spare_sandboxes::SpareSandboxes,
     searches: search::Searches,
     exposures: covers::Exposures,
     open_software: Arc<software::OpenSoftware>,
@@ -235,6 +237,7 @@ async fn run(
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
+        spare_sandboxes: <_>::default(),
         searches: search::Searches::default(),
         exposures: covers::Exposures::default(),
         open_software: Arc::default(),

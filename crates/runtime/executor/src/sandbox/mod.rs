@@ -286,6 +286,7 @@ pub struct Sandbox {
     furniture: BTreeSet<PathBuf>,
     /// Given back only once its last process has ended.
     pub(crate) gpu_memory: Vec<tokio::sync::OwnedSemaphorePermit>,
+    pub(crate) sharing: Option<crate::clean::Sharing>,
     cgroup: Option<Cgroup>,
 }
 
@@ -440,6 +441,7 @@ impl Sandbox {
             processes: ProcessWatch::default(),
             furniture: BTreeSet::new(),
             gpu_memory: Vec::new(),
+            sharing: None,
             cgroup,
         })
     }
