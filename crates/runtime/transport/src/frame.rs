@@ -83,8 +83,12 @@ pub struct Adjacency {
 /// The load on a member's outgoing links.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
-    /// One inside the site is left out while nothing waits for it.
+    /// Those to other sites.
     pub links: Vec<LinkReport>,
+    /// Those inside the site. One is left out while nothing waits for it and it has not been slow.
+    pub hops: Vec<HopReport>,
+    /// For each source whose segments the member has lately relayed.
+    pub credits: Vec<Credit>,
     /// Only from the gateway on its site's first rail.
     pub uplink: Option<Uplink>,
 }
@@ -105,6 +109,23 @@ pub struct LinkReport {
     pub probed: bool,
     /// How long control frames have lately waited, either way, if that is unusually long.
     pub control_delay: Duration,
+}
+
+/// The rate and the queues of one hop inside a site, in a [`Report`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HopReport {
+    pub to: Incarnation,
+    pub rate: Rate,
+    /// For each priority, the bytes that a new segment would wait behind.
+    pub ahead_bytes: [u64; PRIORITIES.len()],
+}
+
+/// How much one source may send through a relay, beyond the last segment that the relay has seen.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Credit {
+    pub source: Incarnation,
+    pub seen_serial: u64,
+    pub bytes: u64,
 }
 
 /// Names a stream between two members, from the point of view of the member that sends the id.
@@ -136,6 +157,8 @@ pub struct Segment {
     pub options: StreamOptions,
     pub index: u64,
     pub last: bool,
+    /// Its place among all the segments that its source has sent, to which a [`Credit`] refers.
+    pub serial: u64,
 }
 
 /// A receiver's acknowledgements, resets and window, for all its streams with one peer.

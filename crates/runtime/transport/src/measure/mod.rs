@@ -6,6 +6,7 @@ pub mod control_delay;
 mod controller;
 mod headroom;
 mod history;
+pub mod hop;
 mod meter;
 mod one_way;
 mod probe;

@@ -41,7 +41,7 @@ fn queue_limit_seconds(priority: Priority) -> f64 {
 }
 
 /// This member's own links also close at this much, since it refills them within milliseconds. A
-/// fast link's queue would otherwise outgrow the memory for it, and segments would be dropped.
+/// fast link's queue would otherwise take the memory that its window needs.
 const MOST_OWN_QUEUE_BYTES: u64 = 16 << 20;
 
 /// An edge, as one priority sees it.
@@ -51,6 +51,8 @@ pub struct Load {
     pub ahead_bytes: u64,
     /// It may be part of a straightest path, and of no detour.
     pub bars_detours: bool,
+    /// The relay from which it leads has no room for more of this member's segments.
+    pub lacks_credit: bool,
 }
 
 impl Load {
@@ -58,6 +60,7 @@ impl Load {
         capacity: Rate { bytes_per_second: 1.0 },
         ahead_bytes: u64::MAX,
         bars_detours: true,
+        lacks_credit: true,
     };
 
     fn wait_seconds(&self) -> f64 {
@@ -136,7 +139,8 @@ impl Chooser<'_> {
 
     fn is_open(&self, edge: usize) -> bool {
         let load = &self.loads[edge];
-        (load.ahead_bytes < MOST_OWN_QUEUE_BYTES || self.topology.edges[edge].from != ME)
+        !load.lacks_credit
+            && (load.ahead_bytes < MOST_OWN_QUEUE_BYTES || self.topology.edges[edge].from != ME)
             && load.wait_seconds()
                 < queue_limit_seconds(self.priority) + self.lateness.as_secs_f64()
     }

@@ -58,7 +58,7 @@ fn deliver(wires: &[Wire], offered: &[(&str, f64)]) -> (Vec<f64>, f64) {
             [(from, to), (to, from)].contains(&(incarnation(wire.0), incarnation(wire.1)))
         };
         let capacity = Rate::from_mbit(wires.iter().find(joins).unwrap().2);
-        Load { capacity, ahead_bytes: 0, bars_detours: false }
+        Load { capacity, ahead_bytes: 0, bars_detours: false, lacks_credit: false }
     };
     let mut loads: Vec<Load> = topology.edges.iter().map(|edge| load(edge.incarnations)).collect();
     let demand = |&(name, _): &(&str, f64)| Demand {
@@ -127,7 +127,12 @@ fn reading_ahead_goes_round_a_link_that_higher_priorities_fill() {
     let load = |edge: &Edge| {
         let is_direct = edge.incarnations == (incarnation("a0"), incarnation("d0"));
         let ahead_bytes = if is_direct { 750_000 } else { 0 };
-        Load { capacity: Rate::from_mbit(200.0), ahead_bytes, bars_detours: false }
+        Load {
+            capacity: Rate::from_mbit(200.0),
+            ahead_bytes,
+            bars_detours: false,
+            lacks_credit: false,
+        }
     };
     let loads: Vec<Load> = topology.edges.iter().map(load).collect();
     let (priority, lateness) = (Priority::Background, Duration::ZERO);

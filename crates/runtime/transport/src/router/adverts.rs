@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     frame::{Adjacency, Advert, Frame, Header, Incarnation},
-    measure::{History, Meter},
+    measure::{History, Meter, hop::HopMeter},
     route::Topology,
     socket::TcpMonitor,
 };
@@ -99,6 +99,7 @@ impl Router {
             dialled_here,
             send_queue,
             meter: Meter::new(now, round_trip),
+            hop_meter: HopMeter::new(now),
             round_trip,
             policy: LinkPolicy::default(),
             overdraft: Default::default(),
@@ -305,7 +306,9 @@ impl Router {
         }
         let broken = topology.broken_since(&earlier);
         if !broken.is_empty() {
-            self.streams.resend_over(&broken);
+            for relay in self.streams.resend_over(&broken) {
+                self.credits.write_off(relay);
+            }
         }
         let grew = topology.reachable().count() > earlier.reachable().count();
         if grew || !broken.is_empty() {

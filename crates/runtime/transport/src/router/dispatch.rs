@@ -6,7 +6,7 @@ use gridspan_model::{Priority, Rate, Route, Time};
 
 use super::{Channel, Router};
 use crate::{
-    frame::{Body, PRIORITIES},
+    frame::{Body, Incarnation, PRIORITIES},
     route::{Choice, Chooser, Demand, Edge, Load},
     streams::{FlowKey, Handle},
 };
@@ -57,6 +57,9 @@ impl Router {
             }
             if loads.is_empty() {
                 loads.extend(topology.edges.iter().map(|edge| self.load(now, edge, priority)));
+                for relay in self.credits.spent(priority) {
+                    self.close_relay(relay, &mut loads);
+                }
             }
             let chooser =
                 Chooser { topology: &topology, priority, loads: &loads, lateness: self.lateness };
@@ -100,7 +103,11 @@ impl Router {
             let Some(neighbour) = self.neighbours.get(&edge.incarnations.1) else {
                 return Load::UNUSABLE;
             };
-            neighbour.send_queue.ahead_bytes(priority)
+            // Far sources see a hop's queue late and keep it long, which must not shut this one out.
+            match edge.is_wide() {
+                true => neighbour.send_queue.ahead_bytes(priority),
+                false => neighbour.send_queue.own_ahead_bytes(priority),
+            }
         } else {
             self.view.ahead_bytes(now, edge, priority, capacity)
         };
@@ -110,7 +117,13 @@ impl Router {
             capacity,
             ahead_bytes,
             bars_detours: relayed && self.view.has_full_uplink(edge.sites.0),
+            lacks_credit: false,
         }
+    }
+
+    fn close_relay(&self, relay: Incarnation, loads: &mut [Load]) {
+        let edges = self.topology.living(relay).map(|member| member.edges.clone());
+        loads[edges.unwrap_or_default()].iter_mut().for_each(|load| load.lacks_credit = true);
     }
 
     fn send_bulk(&mut self, now: Time, handle: Handle, choice: &Choice, loads: &mut [Load]) {
@@ -125,6 +138,11 @@ impl Router {
             }
             load.ahead_bytes += bytes;
             travel += load.capacity.time_for(load.ahead_bytes) + edge.delay();
+        }
+        for &relay in path.iter().skip(1).take(choice.edges.len().saturating_sub(1)) {
+            if !self.credits.spend(now, relay, &segment, bytes) {
+                self.close_relay(relay, loads);
+            }
         }
         self.originate(now, path, Channel::Bulk, Body::Segment(segment), payload);
     }

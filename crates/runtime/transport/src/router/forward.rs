@@ -12,9 +12,9 @@ use gridspan_model::{
 };
 use gridspan_recorder::count;
 
-use super::{Arrival, Batch, Router, Session};
+use super::{Arrival, Batch, Router, Session, adverts::MAX_MEMBERS};
 use crate::{
-    frame::{Body, Frame, Header, Incarnation, Path},
+    frame::{Body, Credit, Frame, Header, Incarnation, Path},
     measure::{Allowance, Sample},
 };
 
@@ -24,6 +24,10 @@ const PACKET_BYTES: u64 = 1200;
 
 /// However little memory is configured, relays must hold the queues that sources aim for.
 const MIN_RELAY_BYTES: u64 = 64 << 20;
+
+/// Sources that begin at once can overdraw a relay's room with their first credit. Only one that
+/// ignores its credit can fill this many times the room, and then segments are dropped.
+const MOST_OVERDRAFT: u64 = 2;
 
 /// Which of a session's connections a frame takes. It keeps to the same kind all the way.
 #[derive(Clone, Copy, PartialEq)]
@@ -85,8 +89,12 @@ impl Router {
                     Some(&next) => {
                         count(Counter::Received(Purpose::Relayed), frame.payload.len() as u64);
                         count(Counter::Sent(Purpose::Relayed), frame.payload.len() as u64);
-                        if channel == Channel::Bulk {
-                            self.reports.note_source(now, path[0]);
+                        // Made-up paths cannot add sources without bound.
+                        if let (Channel::Bulk, Body::Segment(segment)) = (channel, &body)
+                            && (self.sources.count() < MAX_MEMBERS
+                                || self.sources.contains(path[0]))
+                        {
+                            self.sources.note(now, path[0], segment, frame.bytes());
                         }
                         self.enqueue(now, &path, next, channel, &body, frame);
                     }
@@ -132,6 +140,18 @@ impl Router {
         self.enqueue(now, &path, next, channel, &body, frame);
     }
 
+    fn relayed_bytes(&self) -> u64 {
+        self.neighbours.values().map(|neighbour| neighbour.send_queue.relayed_bytes()).sum()
+    }
+
+    fn relay_room_bytes(&self) -> u64 {
+        MIN_RELAY_BYTES.max(self.config.memory().relaying_bytes())
+    }
+
+    pub(super) fn grant_credits(&mut self, now: Time) -> Vec<Credit> {
+        self.sources.grant(now, self.relay_room_bytes(), self.relayed_bytes())
+    }
+
     /// Whenever a segment is dropped, its edge gets a new generation or leaves the advert. Either
     /// makes the segment's source resend it.
     fn enqueue(
@@ -143,8 +163,9 @@ impl Router {
         body: &Body,
         frame: Frame,
     ) {
-        let queued_bytes: u64 = self.neighbours.values().map(|n| n.send_queue.bulk_bytes()).sum();
-        let has_room = queued_bytes < MIN_RELAY_BYTES.max(self.config.memory().relaying_bytes());
+        let is_relayed = path[0] != self.incarnation;
+        let has_room =
+            !is_relayed || self.relayed_bytes() < MOST_OVERDRAFT * self.relay_room_bytes();
         let Some(neighbour) = self.neighbours.get_mut(&next).filter(|n| !n.suspected) else {
             return;
         };
@@ -154,7 +175,7 @@ impl Router {
             }
             (Channel::Bulk, Body::Segment(segment)) if has_room => {
                 neighbour.carried_bytes += frame.bytes();
-                neighbour.send_queue.push_bulk(segment.options.priority, frame);
+                neighbour.send_queue.push_bulk(segment.options.priority, frame, is_relayed);
             }
             (_, Body::Segment(_)) => {
                 count(Counter::Dropped, frame.payload.len() as u64);

@@ -11,11 +11,12 @@ use super::{
     view::Way,
 };
 use crate::{
-    frame::{LinkReport, PRIORITIES, Report},
+    frame::{HopReport, LinkReport, PRIORITIES, Report},
     measure::{
         LinkContext, MOST_WINDOW_BYTES, ProbeTarget, Prober, UplinkFinder,
         carrier::{FAST_LINK, WORTH_LANES_BYTES},
         faster,
+        hop::INSIDE_SITE,
     },
     route::Edge,
     window_limits,
@@ -41,7 +42,8 @@ impl Router {
         let first: Vec<Edge> = links.iter().copied().filter(|edge| edge.is_first).collect();
         self.find_uplink(elapsed, &first);
         self.probe(now, &first);
-        self.send_report(now, &self.write_report(&links), !links.is_empty());
+        let report = self.write_report(now, &links);
+        self.send_report(now, &report, !links.is_empty());
         self.view.check_measured(now, &self.topology, &self.config);
     }
 
@@ -57,10 +59,12 @@ impl Router {
         let mut leaving_lanes = Vec::new();
         for neighbour in self.neighbours.values_mut() {
             let sites = (self.me.site, neighbour.peer.site);
-            neighbour.lanes.tune(self.view.capacity(sites), self.lateness);
             if sites.0 == sites.1 {
+                neighbour.hop_meter.record(now, neighbour.send_queue.drained());
+                neighbour.lanes.tune(neighbour.hop_meter.rate(), self.lateness);
                 continue;
             }
+            neighbour.lanes.tune(self.view.capacity(sites), self.lateness);
             if !leads_to(links, neighbour) {
                 neighbour.meter.forget();
             } else if let (None, Some(inherited)) =
@@ -155,10 +159,21 @@ impl Router {
         }
     }
 
-    fn write_report(&self, links: &[Edge]) -> Report {
-        let carries_bulk = |neighbour: &&Neighbour| {
-            (neighbour.peer.site == self.me.site && neighbour.send_queue.bulk_bytes() > 0)
-                || leads_to(links, neighbour)
+    fn write_report(&mut self, now: Time, links: &[Edge]) -> Report {
+        let credits = self.grant_credits(now);
+        let carries_bulk = |neighbour: &&Neighbour| leads_to(links, neighbour);
+        let ahead_bytes = |neighbour: &Neighbour| {
+            PRIORITIES.map(|priority| neighbour.send_queue.ahead_bytes(priority))
+        };
+        let is_notable_hop = |neighbour: &&Neighbour| {
+            neighbour.peer.site == self.me.site
+                && (neighbour.send_queue.bulk_bytes() > 0
+                    || neighbour.hop_meter.rate() != INSIDE_SITE)
+        };
+        let describe_hop = |neighbour: &Neighbour| HopReport {
+            to: neighbour.session.incarnation,
+            rate: neighbour.hop_meter.rate(),
+            ahead_bytes: ahead_bytes(neighbour),
         };
         let describe = |neighbour: &Neighbour| LinkReport {
             to: neighbour.session.incarnation,
@@ -167,12 +182,14 @@ impl Router {
             usage: neighbour.meter.usage(),
             sent: neighbour.meter.sent(),
             used: neighbour.meter.link_rate_over(USE_WINDOW),
-            ahead_bytes: PRIORITIES.map(|priority| neighbour.send_queue.ahead_bytes(priority)),
+            ahead_bytes: ahead_bytes(neighbour),
             control_delay: neighbour.control_delay.get(),
             probed: self.link_measurement.prober.has_probed(neighbour.session.incarnation),
         };
         Report {
             links: self.neighbours.values().filter(carries_bulk).map(describe).collect(),
+            hops: self.neighbours.values().filter(is_notable_hop).map(describe_hop).collect(),
+            credits,
             uplink: self.link_measurement.uplink.as_ref().map(UplinkFinder::uplink),
         }
     }

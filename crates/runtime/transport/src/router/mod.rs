@@ -7,6 +7,8 @@ mod forward;
 mod lanes;
 mod link_measurement;
 mod neighbour;
+#[cfg(test)]
+mod overload_tests;
 mod reports;
 mod send_queue;
 #[cfg(test)]
@@ -30,7 +32,7 @@ use self::{
 };
 use crate::{
     frame::{Advert, Incarnation, StreamOptions},
-    route::Topology,
+    route::{Credits, RelaySources, Topology},
     streams::{Handle, Streams},
 };
 
@@ -92,6 +94,9 @@ pub struct Router {
     link_measurement: LinkMeasurement,
     reports: ReportSchedule,
     view: View,
+    /// Those who send through this member, and those through whom it sends.
+    sources: RelaySources,
+    credits: Credits,
     pub streams: Streams,
     /// By peer: when its small segments will have used up their share of the control connections.
     express_free_at: HashMap<Peer, Time>,
@@ -134,6 +139,8 @@ impl Router {
             link_measurement: LinkMeasurement::default(),
             reports: ReportSchedule::default(),
             view: View::default(),
+            sources: RelaySources::default(),
+            credits: Credits::default(),
             streams: Streams::new(config.memory()),
             express_free_at: HashMap::default(),
             vital_numbers: VitalNumbers::default(),
@@ -167,6 +174,7 @@ impl Router {
                 self.streams.repeat_acks();
             }
             self.streams.resend_starved(now);
+            self.credits.expire(now);
             self.catch_up_with_adverts(now);
             self.measure(now, since_tick);
             self.send_feedback(now);

@@ -18,7 +18,9 @@ use crate::{
         Allowance, History, LinkContext, Meter, Sample,
         carrier::{Carrier, LaneObservation},
         control_delay::{BUSY_HEARTBEAT, ControlDelay},
-        faster, scaled, share, slower,
+        faster,
+        hop::HopMeter,
+        scaled, share, slower,
         throttle::{ThrottleFinder, Verdict},
         total,
     },
@@ -59,6 +61,8 @@ pub struct Neighbour {
     pub dialled_here: bool,
     pub send_queue: SendQueue,
     pub meter: Meter,
+    /// In place of that, inside the site.
+    pub hop_meter: HopMeter,
     /// As it was last advertised.
     pub round_trip: Duration,
     /// The cap is this pair's part of the link's.

@@ -3,7 +3,7 @@
 //! A report carries the tree of those who are still to get it, so it crosses each edge once. While
 //! nothing changes it is repeated ever more rarely.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use gridspan_model::{Role, Time};
@@ -15,10 +15,8 @@ use crate::{
     wire,
 };
 
-/// A member whose segments this one has relayed gets a report every tick, for this long.
-const SUBSCRIPTION: Duration = Duration::from_millis(500);
-
-/// How often everybody else gets one. At rest the pause doubles, from the second up to the third.
+/// A member whose segments this one relays gets a report every tick. This is how often everybody
+/// else gets one. At rest the pause doubles, from the second up to the third.
 pub const BUSY_REPORTS: Duration = Duration::from_millis(250);
 const IDLE_REPORTS: Duration = Duration::from_secs(2);
 const RAREST_REPORTS: Duration = Duration::from_secs(64);
@@ -29,7 +27,6 @@ const URGENT_GROWTH: f64 = 1.5;
 /// Who is owed a report, and when.
 #[derive(Default)]
 pub struct ReportSchedule {
-    subscribers: BTreeMap<Incarnation, Time>,
     timer: Timer,
     period: Duration,
     /// The last that went to all.
@@ -37,13 +34,6 @@ pub struct ReportSchedule {
 }
 
 impl ReportSchedule {
-    /// Made-up paths cannot add subscribers without bound.
-    pub fn note_source(&mut self, now: Time, source: Incarnation) {
-        if self.subscribers.len() < MAX_MEMBERS {
-            self.subscribers.insert(source, now);
-        }
-    }
-
     pub fn report_soon(&mut self) {
         self.period = self.period.min(BUSY_REPORTS);
     }
@@ -91,7 +81,6 @@ impl Router {
     /// Called every tick. A member without links to other sites has nothing to tell everybody.
     pub(super) fn send_report(&mut self, now: Time, report: &Report, has_links: bool) {
         self.view.receive_report(now, &self.topology, self.incarnation, report);
-        self.reports.subscribers.retain(|_, last| now - *last < SUBSCRIPTION);
         let has_bulk = self
             .neighbours
             .values()
@@ -102,9 +91,7 @@ impl Router {
             // The site's other gateways share the links, and must know at once how much of them is
             // taken.
             let shares = (member.peer.site, member.peer.role) == (self.me.site, Role::Gateway);
-            to_all
-                || (is_busy && shares)
-                || self.reports.subscribers.contains_key(&member.incarnation)
+            to_all || (is_busy && shares) || self.sources.contains(member.incarnation)
         });
         let mut paths = Vec::from_iter(receivers.filter_map(|member| member.quickest.as_deref()));
         paths.sort_unstable();
@@ -123,9 +110,13 @@ impl Router {
         encoded: Bytes,
     ) {
         if tree.len() <= MAX_MEMBERS
-            && let Ok(report) = wire::decode(&encoded)
+            && let Ok(report) = wire::decode::<Report>(&encoded)
         {
             self.view.receive_report(now, &self.topology, source, &report);
+            let own = report.credits.iter().find(|credit| credit.source == self.incarnation);
+            if let Some(credit) = own.filter(|_| self.topology.living(source).is_some()) {
+                self.credits.receive(now, source, credit);
+            }
             self.pass_report_on(now, source, tree, encoded);
         }
     }
@@ -185,7 +176,7 @@ mod tests {
                 probed: true,
                 control_delay: Duration::ZERO,
             };
-            let report = Report { links: vec![link], uplink: None };
+            let report = Report { links: vec![link], ..Report::default() };
             schedule.is_due_to_all(Time(Duration::from_millis(now_ms)), &report, has_bulk(now_ms))
         };
         (0..180_000).step_by(25).filter(is_due).collect()

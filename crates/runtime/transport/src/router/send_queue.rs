@@ -10,7 +10,10 @@ use bytes::Bytes;
 use gridspan_model::{Priority, Rate, Time};
 
 use super::{Channel, control_queue::ControlQueue};
-use crate::frame::{Body, Frame, Header, Incarnation, PRIORITIES};
+use crate::{
+    frame::{Body, Frame, Header, Incarnation, PRIORITIES},
+    measure::hop::Drained,
+};
 
 /// A control connection this far behind takes no more messages, reports or segments.
 const MAX_CONTROL_BYTES: u64 = 16 << 20;
@@ -32,19 +35,23 @@ fn padding() -> Frame {
 
 #[derive(Default)]
 struct Queue {
-    frames: VecDeque<Frame>,
+    /// Each with whether it is another member's.
+    frames: VecDeque<(Frame, bool)>,
     bytes: u64,
+    relayed_bytes: u64,
 }
 
 impl Queue {
-    fn push(&mut self, frame: Frame) {
+    fn push(&mut self, frame: Frame, is_relayed: bool) {
         self.bytes += frame.bytes();
-        self.frames.push_back(frame);
+        self.relayed_bytes += if is_relayed { frame.bytes() } else { 0 };
+        self.frames.push_back((frame, is_relayed));
     }
 
     fn pop(&mut self) -> Option<Frame> {
-        let frame = self.frames.pop_front()?;
+        let (frame, is_relayed) = self.frames.pop_front()?;
         self.bytes -= frame.bytes();
+        self.relayed_bytes -= if is_relayed { frame.bytes() } else { 0 };
         Some(frame)
     }
 }
@@ -65,6 +72,7 @@ pub struct SendQueue {
     /// Likewise, a frame of bulk has been taken.
     sent_bulk: bool,
     bulk: [Queue; PRIORITIES.len()],
+    drained: Drained,
     /// The writers that wait for bulk. They take turns, which keeps every connection's congestion
     /// window warm.
     idle_lanes: VecDeque<Waker>,
@@ -129,8 +137,8 @@ impl SendQueue {
         std::mem::take(&mut self.sent_bulk)
     }
 
-    pub fn push_bulk(&mut self, priority: Priority, frame: Frame) {
-        self.bulk[priority as usize].push(frame);
+    pub fn push_bulk(&mut self, priority: Priority, frame: Frame, is_relayed: bool) {
+        self.bulk[priority as usize].push(frame, is_relayed);
         self.idle_lanes.pop_front().into_iter().for_each(Waker::wake);
     }
 
@@ -150,6 +158,7 @@ impl SendQueue {
 
     pub fn clear_bulk(&mut self) {
         self.bulk = Default::default();
+        self.drained.emptyings += 1;
     }
 
     pub fn control_bytes(&self) -> u64 {
@@ -159,6 +168,19 @@ impl SendQueue {
     /// What a new segment of this priority would wait behind.
     pub fn ahead_bytes(&self, priority: Priority) -> u64 {
         self.bulk[..=priority as usize].iter().map(|queue| queue.bytes).sum()
+    }
+
+    /// The same, without what other members have sent.
+    pub fn own_ahead_bytes(&self, priority: Priority) -> u64 {
+        self.bulk[..=priority as usize].iter().map(|queue| queue.bytes - queue.relayed_bytes).sum()
+    }
+
+    pub fn relayed_bytes(&self) -> u64 {
+        self.bulk.iter().map(|queue| queue.relayed_bytes).sum()
+    }
+
+    pub fn drained(&self) -> Drained {
+        Drained { waiting_bytes: self.bulk_bytes(), ..self.drained }
     }
 
     pub fn bulk_bytes(&self) -> u64 {
@@ -186,6 +208,10 @@ impl SendQueue {
         let mut queues = PRIORITIES.into_iter().zip(&mut self.bulk);
         let next = queues.find_map(|(priority, queue)| Some((priority, queue.pop()?)));
         self.taken = next.as_ref().map(|(priority, _)| *priority);
+        if let Some((_, frame)) = &next {
+            self.drained.bytes += frame.bytes();
+            self.drained.emptyings += u64::from(self.bulk_bytes() == 0);
+        }
         let frame = next.map(|(_, frame)| frame).or_else(|| self.filling.then(padding));
         self.sent_bulk |= frame.is_some();
         frame

@@ -15,7 +15,7 @@ use crate::{
     socket::TcpMonitor,
 };
 
-const NOW: Time = Time(Duration::from_millis(30));
+pub const NOW: Time = Time(Duration::from_millis(30));
 
 impl Router {
     /// Makes its only link seem fast and much used. Returns the session, once that is on lanes.
@@ -30,14 +30,16 @@ impl Router {
     }
 }
 
-fn session(member: usize) -> Session {
+pub fn session(member: usize) -> Session {
     Session { incarnation: Incarnation(member as u64), number: 0 }
 }
 
 /// Members that have found each other. Each one's incarnation is its index.
-async fn connected(peers: &[Peer]) -> Vec<Router> {
+pub async fn connected(peers: &[Peer]) -> Vec<Router> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let _dialled = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    // This end has had nothing acknowledged, so a router never takes it to be stuck.
+    let (socket, _) = listener.accept().await.unwrap();
     let mut routers = Vec::new();
     for (index, &me) in peers.iter().enumerate() {
         let mut router = Router::new(me, session(index).incarnation, 1, <_>::default());
@@ -139,7 +141,7 @@ async fn a_report_to_all_takes_one_frame_for_each_member() {
     };
     let mut routers = connected(&Vec::from_iter((0..12).map(member))).await;
     let uplink = Uplink { inbound: Some(Rate::from_mbit(30.0)), ..Uplink::default() };
-    routers[0].send_report(NOW, &Report { links: Vec::new(), uplink: Some(uplink) }, true);
+    routers[0].send_report(NOW, &Report { uplink: Some(uplink), ..Report::default() }, true);
     assert_eq!(exchange(&mut routers, None), routers.len() - 1);
     assert!(routers.iter().all(|router| router.view.uplink(member(0).site) == uplink));
 }

@@ -13,16 +13,16 @@ use gridspan_model::{
 
 use super::{Router, reports::BUSY_REPORTS};
 use crate::{
-    frame::{Incarnation, PRIORITIES, Report},
-    measure::{self, CROWDED, LinkUsage, Siblings, SiteUsage, control_delay, scaled, share},
+    frame::{HopReport, Incarnation, PRIORITIES, Report},
+    measure::{
+        self, CROWDED, LinkUsage, Siblings, SiteUsage, control_delay, hop::INSIDE_SITE, scaled,
+        share,
+    },
     route::{Edge, Forecast, Topology},
 };
 
 /// Assumed of a link between sites until its first probe ends.
 const UNMEASURED: Rate = Rate { bytes_per_second: 12.5e6 };
-
-/// Assumed inside a site. Where it is less, the reported queues hold senders back.
-const INSIDE_SITE: Rate = Rate { bytes_per_second: 1.25e9 };
 
 /// Reported rates are kept within these, so that arithmetic on them is safe.
 const SLOWEST_BYTES_PER_SECOND: f64 = 1e3;
@@ -93,6 +93,8 @@ pub struct View {
     links: HashMap<(Site, Site), LinkEstimate>,
     /// Each pair of gateways that carries bulk between sites.
     pairs: HashMap<(Incarnation, Incarnation), Pair>,
+    /// The hops inside sites that their members last reported on.
+    hops: HashMap<(Incarnation, Incarnation), Rate>,
     uplinks: BTreeMap<Site, Uplink>,
     fullness: BTreeMap<Site, Fullness>,
     forecasts: HashMap<(Incarnation, Incarnation), Forecast>,
@@ -114,22 +116,20 @@ impl View {
     ) {
         let Some(member) = topology.living(from) else { return };
         for edge in topology.edges[member.edges.clone()].iter().filter(|edge| edge.carries_bulk) {
+            if !edge.is_wide() {
+                let hop = report.hops.iter().find(|hop| hop.to == edge.incarnations.1);
+                self.receive_hop(now, member.delay, edge, hop);
+                continue;
+            }
             let Some(link) = report.links.iter().find(|link| link.to == edge.incarnations.1) else {
-                if let Some(forecast) = self.forecasts.get_mut(&edge.incarnations)
-                    && !edge.is_wide()
-                {
-                    forecast.reported(now, member.delay, <_>::default(), INSIDE_SITE);
-                }
                 continue;
             };
-            if edge.is_wide() {
-                let pair = self.pairs.entry(edge.incarnations).or_default();
-                pair.sent = sane_or_zero(link.sent);
-                pair.control_delay = link.control_delay.min(control_delay::LONGEST);
-                pair.ahead_bytes = [link.ahead_bytes, pair.ahead_bytes[0]];
-                self.probed.extend(link.probed.then_some(edge.incarnations));
-            }
-            if edge.is_wide() && self.has_best_estimate(topology, edge) {
+            let pair = self.pairs.entry(edge.incarnations).or_default();
+            pair.sent = sane_or_zero(link.sent);
+            pair.control_delay = link.control_delay.min(control_delay::LONGEST);
+            pair.ahead_bytes = [link.ahead_bytes, pair.ahead_bytes[0]];
+            self.probed.extend(link.probed.then_some(edge.incarnations));
+            if self.has_best_estimate(topology, edge) {
                 let known = self.links.entry(edge.sites).or_default();
                 *known = LinkEstimate {
                     capacity: link.capacity.map(sane).or(known.capacity),
@@ -149,6 +149,17 @@ impl View {
             self.uplinks.retain(|_, uplink| *uplink != Uplink::default());
         }
         self.network = None;
+    }
+
+    /// `age` is how long the report took to come.
+    fn receive_hop(&mut self, now: Time, age: Duration, edge: &Edge, hop: Option<&HopReport>) {
+        if let Some(hop) = hop {
+            self.hops.insert(edge.incarnations, sane(hop.rate));
+            self.forecast(edge).reported(now, age, hop.ahead_bytes, sane(hop.rate));
+        } else if let Some(forecast) = self.forecasts.get_mut(&edge.incarnations) {
+            self.hops.remove(&edge.incarnations);
+            forecast.reported(now, age, <_>::default(), INSIDE_SITE);
+        }
     }
 
     /// Every pair of gateways estimates the whole link. The first does the probing, but one that
@@ -187,7 +198,7 @@ impl View {
     /// The rate at which an edge's queue drains: its part of what its link has available.
     pub fn available_on(&self, edge: &Edge) -> Rate {
         if !edge.is_wide() {
-            return INSIDE_SITE;
+            return self.hops.get(&edge.incarnations).copied().unwrap_or(INSIDE_SITE);
         }
         scaled(self.available(edge.sites), self.pair(edge.incarnations).part.unwrap_or(1.0))
     }
@@ -224,6 +235,7 @@ impl View {
             topology.living(*from).and(topology.living(*to)).is_some()
         };
         self.forecasts.retain(|incarnations, _| alive(incarnations));
+        self.hops.retain(|incarnations, _| alive(incarnations));
         self.probed.retain(alive);
         let in_use: HashSet<_> = topology.links().map(|edge| edge.incarnations).collect();
         self.pairs.retain(|incarnations, _| in_use.contains(incarnations));
@@ -249,11 +261,7 @@ impl View {
     }
 
     pub fn capacity(&self, sites: (Site, Site)) -> Rate {
-        if sites.0 == sites.1 {
-            INSIDE_SITE
-        } else {
-            self.measured_capacity(sites).unwrap_or(UNMEASURED)
-        }
+        self.measured_capacity(sites).unwrap_or(UNMEASURED)
     }
 
     pub fn available(&self, sites: (Site, Site)) -> Rate {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use gridspan_model::{Peer, Priority, Route, Time};
 
-use super::{Entry, FIRST_RESEND, Handle, Streams};
+use super::{Entry, FIRST_RESEND, Handle, Streams, sending::Piece};
 use crate::frame::{Path, Segment};
 
 /// A flow that was idle or held back may catch up by this much, and no more.
@@ -144,7 +144,9 @@ impl Streams {
             entry.sending.take(most_bytes, window_bytes, path)
         });
         self.note_served(now, key, piece.payload.len() as u64);
-        (Segment { stream: id, options, index: piece.index, last: piece.last }, piece.payload)
+        self.last_serial += 1;
+        let Piece { index, last, payload } = piece;
+        (Segment { stream: id, options, index, last, serial: self.last_serial }, payload)
     }
 
     fn note_served(&mut self, now: Time, key: FlowKey, bytes: u64) {

@@ -126,6 +126,7 @@ impl Default for PeerStreams {
 pub struct Streams {
     entries: HashMap<Handle, Entry>,
     next_handle: u64,
+    last_serial: u64,
     peers: HashMap<Peer, PeerStreams>,
     /// Streams with something to send that have not joined their flow, and may be small enough
     /// to skip it.

@@ -1,6 +1,6 @@
 //! What the other ends say about streams, what we owe them, and what time and broken edges do.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use gridspan_model::{Peer, Time};
@@ -148,12 +148,17 @@ impl Streams {
         }
     }
 
-    pub fn resend_over(&mut self, broken: &[(Incarnation, Incarnation)]) {
-        let crosses =
-            |path: &[Incarnation]| path.windows(2).any(|hop| broken.contains(&(hop[0], hop[1])));
+    /// Returns the members that the lost segments may never reach.
+    pub fn resend_over(&mut self, broken: &[(Incarnation, Incarnation)]) -> BTreeSet<Incarnation> {
+        let mut beyond = BTreeSet::new();
+        let mut crosses = |path: &[Incarnation]| {
+            let place = path.windows(2).position(|hop| broken.contains(&(hop[0], hop[1])));
+            place.inspect(|place| beyond.extend(&path[place + 1..])).is_some()
+        };
         for handle in self.handles() {
-            self.update(handle, |entry| entry.sending.lose(crosses));
+            self.update(handle, |entry| entry.sending.lose(&mut crosses));
         }
+        beyond
     }
 
     pub fn check_progress(&mut self, now: Time) {

@@ -166,7 +166,7 @@ impl Sending {
     }
 
     /// Marks for resending the segments whose path is suspect.
-    pub fn lose(&mut self, suspect: impl Fn(&[Incarnation]) -> bool) {
+    pub fn lose(&mut self, mut suspect: impl FnMut(&[Incarnation]) -> bool) {
         let segments = self.in_flight.iter().zip(self.acknowledged..);
         self.lost.extend(segments.filter(|(s, _)| suspect(&s.path)).map(|(_, index)| index));
     }
