@@ -23,7 +23,7 @@ pub fn share_one_heap() {
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a parameter, and no other thread runs yet.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_ARENA_MAX, if std::env::var("X_ARENA").is_ok() { 16 } else { 1 });
     }
 }
 
@@ -41,7 +41,7 @@ pub fn keep_freed_memory(bytes: u64) {
 pub fn many_threads(most: usize) -> Builder {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(cores.clamp(2, most));
+    builder.worker_threads(std::env::var("X_THREADS").map_or(cores.clamp(2, most), |n| n.parse().unwrap()));
     builder
 }
 

@@ -166,7 +166,7 @@ impl Dialled {
         };
         let record = ready!(self.tls().poll_fill_buf(context)).map_err(explain)?;
         let count = record.len().min(buffer.remaining());
-        record[..count].chunks(COPY_BYTES).for_each(|part| buffer.put_slice(part));
+        record[..count].chunks(if crate::x!("X_NOPIECES") { 1 << 20 } else { COPY_BYTES }).for_each(|part| buffer.put_slice(part));
         self.tls().consume(count);
         Poll::Ready(Ok(count))
     }

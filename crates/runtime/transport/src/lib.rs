@@ -56,3 +56,6 @@ pub mod fuzzing {
         socket::TcpMonitor,
     };
 }
+
+macro_rules! x { ($n:literal) => {{ static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var($n).is_ok()); *V }} }
+pub(crate) use x;

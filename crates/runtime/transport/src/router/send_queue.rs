@@ -141,7 +141,7 @@ impl SendQueue {
 
     pub fn push_bulk(&mut self, priority: Priority, frame: Frame, is_relayed: bool) {
         // Otherwise a lane is on its way, and wakes the next if it leaves anything.
-        if self.bulk_bytes() == 0 {
+        if self.bulk_bytes() == 0 || crate::x!("X_NOTURN") {
             self.wake_a_lane();
         }
         self.bulk[priority as usize].push(frame, is_relayed);
@@ -275,7 +275,7 @@ impl SendQueue {
         self.idle_lanes.retain(|idle| !idle.will_wake(waker));
         let mut frames = Vec::new();
         let mut bytes = 0;
-        while (frames.is_empty() || bytes < self.turn_bytes)
+        while (frames.is_empty() || bytes < self.turn_bytes && !crate::x!("X_NOTURN"))
             && let Some(frame) = self.take_bulk()
         {
             bytes += frame.bytes();
@@ -285,7 +285,7 @@ impl SendQueue {
             self.idle_lanes.push_back(waker.clone());
             return Poll::Pending;
         }
-        if self.bulk_bytes() > 0 {
+        if self.bulk_bytes() > 0 && !crate::x!("X_NOTURN") {
             self.wake_a_lane();
         }
         Poll::Ready(Batch { delay: self.pace(now, bytes), frames })
