@@ -8,10 +8,19 @@ use std::time::Duration;
 
 use gridspan_model::{Rate, Time};
 
-use super::{History, scaled};
+use super::{History, MOST_WINDOW_BYTES, scaled};
 
 /// 2 Gb/s, at which QUIC takes about half a core at each end.
-pub const FAST_LINK: Rate = Rate { bytes_per_second: 250e6 };
+const FAST_LINK: Rate = Rate { bytes_per_second: 250e6 };
+
+/// A link that is measured with this much in flight may be held back by QUIC's largest window. Beyond
+/// 268 ms that window keeps any link below [`FAST_LINK`].
+const LONG_LINK_BYTES: u64 = MOST_WINDOW_BYTES * 5 / 8;
+
+/// Whether QUIC, and not the link, may be what limits this rate.
+pub fn outgrows_quic(rate: Rate, round_trip: Duration) -> bool {
+    rate >= FAST_LINK || rate.bytes_in(round_trip) >= LONG_LINK_BYTES
+}
 
 /// A session gets no lanes before it has carried a second's worth of that in streams, since
 /// opening and probing them is costly.
@@ -71,7 +80,7 @@ impl Carrier {
     pub fn observe(&mut self, history: &History, seen: LaneObservation) -> bool {
         let now = history.latest().at;
         let Some(trial) = &mut self.trial else {
-            if seen.has_lanes && seen.capacity >= FAST_LINK {
+            if seen.has_lanes && outgrows_quic(seen.capacity, seen.round_trip) {
                 self.trial = Some(Trial {
                     began: now,
                     quic_capacity: seen.capacity,
@@ -143,6 +152,22 @@ mod tests {
     fn only_a_fast_link_moves_to_lanes_and_it_stays_while_they_are_as_fast() {
         assert_eq!(spells(|_, _| 1900.0), []);
         assert_eq!(spells(|_, on_lanes| if on_lanes { 2300.0 } else { 2500.0 }), [(25, None)]);
+    }
+
+    #[test]
+    fn a_link_so_long_that_quics_window_binds_moves_to_lanes_below_that_rate() {
+        let moves = |mbit| {
+            let mut carrier = Carrier::default();
+            let seen = LaneObservation {
+                capacity: Rate::from_mbit(mbit),
+                round_trip: Duration::from_millis(270),
+                has_lanes: true,
+                has_unsent: false,
+            };
+            carrier.observe(&History::new(Time::default()), seen);
+            carrier.uses_lanes()
+        };
+        assert_eq!([1000.0, 1500.0].map(moves), [false, true]);
     }
 
     #[test]

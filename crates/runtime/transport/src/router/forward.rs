@@ -140,7 +140,7 @@ impl Router {
         self.enqueue(now, &path, next, channel, &body, frame);
     }
 
-    fn relayed_bytes(&self) -> u64 {
+    pub(super) fn relayed_bytes(&self) -> u64 {
         self.neighbours.values().map(|neighbour| neighbour.send_queue.relayed_bytes()).sum()
     }
 

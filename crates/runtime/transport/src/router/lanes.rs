@@ -15,7 +15,8 @@ const MAX_UNSENT_BYTES: u64 = 2 << 20;
 
 /// There are several, so that one can stall on a lost packet while the others carry on.
 pub const MIN_LANES: usize = 3;
-pub const MAX_LANES: usize = 64;
+/// With Linux's usual buffers these carry 12 Gb/s at 270 ms.
+pub const MAX_LANES: usize = 128;
 
 /// A connection's default send buffer keeps about 3 MB in flight, and BBR wants twice the path's.
 const PATH_BYTES_PER_LANE: u64 = 1_500_000;

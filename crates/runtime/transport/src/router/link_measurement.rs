@@ -14,9 +14,10 @@ use crate::{
     frame::{HopReport, LinkReport, PRIORITIES, Report},
     measure::{
         LinkContext, MOST_WINDOW_BYTES, ProbeTarget, Prober, UplinkFinder,
-        carrier::{FAST_LINK, WORTH_LANES_BYTES},
+        carrier::{WORTH_LANES_BYTES, outgrows_quic},
         faster,
         hop::INSIDE_SITE,
+        slower,
     },
     route::Edge,
     window_limits,
@@ -107,9 +108,27 @@ impl Router {
 
     /// A source keeps what is in flight, so the links that are sending share its memory for that.
     fn extra_window_bytes(&self) -> u64 {
-        let is_sending = |neighbour: &&Neighbour| neighbour.meter.sent() >= FAST_LINK;
+        let is_sending =
+            |neighbour: &&Neighbour| outgrows_quic(neighbour.meter.sent(), neighbour.round_trip);
         let links = self.neighbours.values().filter(is_sending).count().max(1) as u64;
         (window_limits::by_memory(self.config.memory()) / links).saturating_sub(MOST_WINDOW_BYTES)
+    }
+
+    pub(super) fn flying_bytes(&self) -> u64 {
+        let flying = |neighbour: &Neighbour| neighbour.meter.sent().bytes_in(neighbour.round_trip);
+        self.neighbours.values().map(flying).sum()
+    }
+
+    /// Tells the streams what the straightest path from each member holds, at its slowest link.
+    pub(super) fn note_paths(&mut self) {
+        for member in self.topology.reachable() {
+            let edges = member.straightest.iter().flatten().map(|&edge| &self.topology.edges[edge]);
+            let links = edges.filter(|edge| edge.is_wide());
+            let round_trip: Duration = links.clone().map(|edge| edge.round_trip).sum();
+            let rates = links.map(|edge| self.view.capacity((edge.sites.1, edge.sites.0)));
+            let rate = rates.reduce(slower).unwrap_or_default();
+            self.streams.note_path(member.peer, rate.bytes_in(round_trip));
+        }
     }
 
     pub fn traffic(&self) -> BTreeMap<Site, LinkTraffic> {
@@ -205,7 +224,7 @@ impl Router {
         let (here, there) = (self.me.site, neighbour.peer.site);
         let capacity = |sites| self.view.measured_capacity(sites).unwrap_or_default();
         let capacity = faster(capacity((here, there)), capacity((there, here)));
-        let gains = capacity >= FAST_LINK
+        let gains = outgrows_quic(capacity, neighbour.round_trip)
             && neighbour.carried_bytes >= WORTH_LANES_BYTES
             && !neighbour.carrier.is_resting(now)
             && self.topology.own_links().any(|edge| edge.incarnations.1 == session.incarnation);

@@ -168,6 +168,7 @@ impl Router {
             self.neighbours.values_mut().for_each(|neighbour| neighbour.keep_alive(now));
             if self.round_trips.fires(now, HEARTBEAT) {
                 self.note_round_trips();
+                self.note_paths();
             }
             if self.sweep.fires(now, SWEEP) {
                 self.streams.check_progress(now);
@@ -177,6 +178,7 @@ impl Router {
             self.credits.expire(now);
             self.catch_up_with_adverts(now);
             self.measure(now, since_tick);
+            self.streams.note_links(self.relayed_bytes(), self.flying_bytes());
             self.send_feedback(now);
         } else if self.streams.is_feedback_urgent() {
             self.send_feedback(now);

@@ -13,6 +13,7 @@ mod remote;
 mod sending;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -26,14 +27,8 @@ use foldhash::HashMap;
 use gridspan_model::{Peer, Time, memory::Memory};
 use rangemap::RangeSet;
 
-use self::{flows::Flow, receiving::Receiving, sending::Sending};
+use self::{flows::Flow, receiving::Receiving, sending::Sending, window::FIRST_WINDOW_BYTES};
 use crate::frame::{Incarnation, StreamId, StreamOptions};
-
-/// How far a stream may run ahead of its reader: 1 Gb/s for a round trip of 150 ms, with queues.
-const MAX_WINDOW_BYTES: u64 = 32 << 20;
-
-/// Each stream keeps this much when memory is short, so that none can block another.
-const MIN_WINDOW_BYTES: u64 = 256 << 10;
 
 /// How far a writer may run ahead of the links. Routing sees only this much of its demand.
 const MAX_UNSENT_BYTES: u64 = 8 << 20;
@@ -101,6 +96,8 @@ struct PeerStreams {
     seen_before: VecDeque<(Incarnation, RangeSet<u64>)>,
     /// What the peer last allowed.
     window_bytes: u64,
+    /// What the path from the peer holds: its rate times its round trip.
+    path_bytes: u64,
     acks_due: BTreeSet<Handle>,
     resets_due: Vec<StreamId>,
 }
@@ -114,7 +111,8 @@ impl Default for PeerStreams {
             next_number: 0,
             seen: RangeSet::new(),
             seen_before: VecDeque::new(),
-            window_bytes: MAX_WINDOW_BYTES,
+            window_bytes: FIRST_WINDOW_BYTES,
+            path_bytes: 0,
             acks_due: BTreeSet::new(),
             resets_due: Vec::new(),
         }
@@ -136,6 +134,10 @@ pub struct Streams {
     raised: BTreeMap<Handle, u64>,
     sending_budget_bytes: u64,
     receiving_budget_bytes: u64,
+    /// All that streams and relayed segments may hold together.
+    pool_bytes: u64,
+    relayed_bytes: u64,
+    flying_bytes: u64,
     sending_bytes: u64,
     receiving_bytes: u64,
     /// Read since the last feedback.
@@ -149,6 +151,7 @@ impl Streams {
         Self {
             sending_budget_bytes: memory.sending_bytes(),
             receiving_budget_bytes: memory.receiving_bytes(),
+            pool_bytes: memory.sending_bytes() + memory.receiving_bytes() + memory.relaying_bytes(),
             ..Self::default()
         }
     }
@@ -181,13 +184,8 @@ impl Streams {
     }
 
     fn unsent_limit_bytes(&self) -> u64 {
-        let free_bytes = self.sending_budget_bytes.saturating_sub(self.sending_bytes);
+        let free_bytes = self.sending_room_bytes().saturating_sub(self.sending_bytes);
         (free_bytes / FREE_MEMORY_PARTS).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES)
-    }
-
-    fn window_bytes(&self) -> u64 {
-        let free_bytes = self.receiving_budget_bytes.saturating_sub(self.receiving_bytes);
-        (free_bytes / FREE_MEMORY_PARTS).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Every change to a stream goes through here, which keeps the totals, the flows and the

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 
-use super::{MAX_WINDOW_BYTES, sending::Piece};
+use super::sending::Piece;
 
 /// Bounds what a peer can make us hold with segments that are tiny or empty.
 const MAX_SEGMENTS: usize = 1 << 20;
@@ -25,12 +25,12 @@ pub struct Receiving {
 }
 
 impl Receiving {
-    pub fn receive(&mut self, piece: Piece) -> Result<(), Overrun> {
+    pub fn receive(&mut self, piece: Piece, most_bytes: u64) -> Result<(), Overrun> {
         if self.complete || piece.index < self.next_index || self.early.contains_key(&piece.index) {
             return Ok(());
         }
         let held_bytes = self.held_bytes + piece.payload.len() as u64;
-        if held_bytes > MAX_WINDOW_BYTES || self.early.len() + self.in_order.len() >= MAX_SEGMENTS {
+        if held_bytes > most_bytes || self.early.len() + self.in_order.len() >= MAX_SEGMENTS {
             return Err(Overrun);
         }
         self.held_bytes = held_bytes;

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use gridspan_model::{Peer, Time};
 
 use super::{
-    FIRST_RESEND, Failure, Handle, MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, PeerStreams, Streams,
-    sending::Piece,
+    FIRST_RESEND, FIRST_WINDOW_BYTES, Failure, Handle, PeerStreams, Streams, sending::Piece,
 };
 use crate::frame::{Ack, Feedback, Incarnation, Segment, StreamId};
 
@@ -38,9 +37,10 @@ impl Streams {
         let handle = self.find_or_reset(peer, id)?;
         self.adopt_priority(handle, segment.options.priority);
         self.owe_ack(handle);
+        let most_bytes = self.largest_window_bytes();
         self.update(handle, |entry| {
             let piece = Piece { index: segment.index, last: segment.last, payload };
-            if entry.receiving.receive(piece).is_err() {
+            if entry.receiving.receive(piece, most_bytes).is_err() {
                 entry.failure = Some(Failure::Overrun(peer));
             }
         });
@@ -68,7 +68,7 @@ impl Streams {
     }
 
     pub fn receive_feedback(&mut self, now: Time, peer: Peer, feedback: Feedback) {
-        let window_bytes = feedback.window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let window_bytes = self.usable_window_bytes(feedback.window_bytes);
         if window_bytes < std::mem::replace(&mut self.peer_streams(peer).window_bytes, window_bytes)
         {
             self.update_waiting(peer);
@@ -110,19 +110,20 @@ impl Streams {
 
     /// Whether a sender may stall, or work in vain, if feedback waits for its usual turn.
     pub fn is_feedback_urgent(&self) -> bool {
-        self.has_cancellation || self.unreported_bytes > self.window_bytes() / 4
+        self.has_cancellation || self.unreported_bytes > self.short_window_bytes() / 4
     }
 
     /// All that is owed to the peers that can be reached.
     pub fn take_feedback(&mut self, reachable: impl Fn(Peer) -> bool) -> Vec<(Peer, Feedback)> {
         (self.unreported_bytes, self.has_cancellation) = (0, false);
-        let (window_bytes, mut batches) = (self.window_bytes(), Vec::new());
+        let mut batches = Vec::new();
+        let windows = Vec::from_iter(self.peers.keys().map(|&peer| self.window_bytes_for(peer)));
         let ack = |handle| {
             let entry = &self.entries[&handle];
             let (next_index, read_bytes) = (entry.receiving.next_index, entry.receiving.read_bytes);
             Ack { stream: entry.id, next_index, read_bytes }
         };
-        for (&peer, owed) in &mut self.peers {
+        for ((&peer, owed), window_bytes) in self.peers.iter_mut().zip(windows) {
             if !reachable(peer) {
                 // The peer's repeated acknowledgements will ask for the rest again.
                 owed.resets_due.truncate(BATCH);
@@ -190,7 +191,7 @@ impl PeerStreams {
         self.seen_before.push_front((former, seen_of_former));
         self.seen_before.truncate(INCARNATIONS_REMEMBERED);
         self.resets_due.clear();
-        self.window_bytes = MAX_WINDOW_BYTES;
+        self.window_bytes = FIRST_WINDOW_BYTES;
         true
     }
 }

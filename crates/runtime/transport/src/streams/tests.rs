@@ -128,3 +128,35 @@ fn a_raised_stream_goes_on_where_it_was_and_resends_only_what_has_starved() {
         assert_eq!(read(&mut reader, reading), "first second");
     }
 }
+
+#[test]
+fn a_window_covers_a_long_path_until_unread_bytes_fill_the_pool() {
+    const MIB: u64 = 1 << 20;
+    let with_memory = || {
+        let mut streams = Streams::new(Memory { bytes: 256 * MIB });
+        streams.note_incarnation(other(), Incarnation(2), false);
+        streams
+    };
+    // How much a source gets to a reader that reads nothing, in each of a few round trips.
+    let sent_mib = |path_bytes| {
+        let (mut source, mut reader) = (with_memory(), with_memory());
+        reader.note_path(other(), path_bytes);
+        let handle = open(&mut source);
+        hear(&mut reader, say(&mut source, handle, ""));
+        source.write(handle, BytesMut::zeroed(100 << 20));
+        [(); 2].map(|()| {
+            for (_, feedback) in reader.take_feedback(|_| true) {
+                source.receive_feedback(NOW, other(), feedback);
+            }
+            let bytes = waiting(&mut source).first().map_or(0, |(_, bytes)| *bytes);
+            if bytes > 0 {
+                hear(&mut reader, source.take(NOW, handle, u64::MAX, [].into()));
+            }
+            assert!(source.entries[&handle].failure.is_none());
+            bytes / MIB
+        })
+    };
+    assert_eq!(sent_mib(0), [2, 0]);
+    assert_eq!(sent_mib(20 * MIB), [40, 0]);
+    assert_eq!(sent_mib(1000 * MIB), [53, 0]);
+}
