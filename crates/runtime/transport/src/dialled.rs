@@ -9,7 +9,7 @@ use std::{
 
 use gridspan_model::{Peer, Role};
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
+    io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     runtime::Handle,
     time::timeout,
 };
@@ -20,6 +20,11 @@ use crate::{
     tls::{self, HANDSHAKE_TIMEOUT, Protocol, Tls},
     wire,
 };
+
+/// The C library makes longer copies with `rep movsb`. On AMD's Zen 4 that is thirty times slower if
+/// the target lies a few bytes further into its page than the source, as a step does that the heap has
+/// put behind a TLS record. See `journal/fast-long-links.md`.
+const COPY_BYTES: usize = 2048;
 
 /// How long, and through how many unwanted bytes, a finished connection waits for the other side.
 const LINGER: Duration = Duration::from_secs(60);
@@ -124,20 +129,46 @@ fn is_hang_up(error: &io::Error) -> bool {
     matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
 }
 
-/// A TLS connection inside a site, as a [`Stream`].
+/// A TLS connection that is read many records at a time. Inside a site it is a [`Stream`].
 pub struct Dialled {
     /// Taken only on drop.
     tls: Option<Box<Tls>>,
     shut_down: bool,
+    /// Met by a read that had bytes to return first.
+    read_error: Option<io::Error>,
 }
 
 impl Dialled {
     pub fn stream(tls: Tls) -> Stream {
-        Stream::new(Self { tls: Some(Box::new(tls)), shut_down: false })
+        Stream::new(Self::new(tls))
+    }
+
+    pub fn new(tls: Tls) -> Self {
+        Self { tls: Some(Box::new(tls)), shut_down: false, read_error: None }
     }
 
     fn tls(&mut self) -> Pin<&mut Tls> {
         Pin::new(self.tls.as_mut().expect("present until dropped"))
+    }
+
+    /// Reads from one TLS record, and says how many bytes.
+    fn poll_record(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<usize>> {
+        // Callers take `UnexpectedEof` for an orderly end between two values, which this is not.
+        let explain = |error: io::Error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => {
+                io::Error::new(io::ErrorKind::ConnectionReset, "the other end dropped the stream")
+            }
+            _ => error,
+        };
+        let record = ready!(self.tls().poll_fill_buf(context)).map_err(explain)?;
+        let count = record.len().min(buffer.remaining());
+        record[..count].chunks(COPY_BYTES).for_each(|part| buffer.put_slice(part));
+        self.tls().consume(count);
+        Poll::Ready(Ok(count))
     }
 }
 
@@ -167,13 +198,20 @@ impl AsyncRead for Dialled {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        // Callers take `UnexpectedEof` for an orderly end between two values, which this is not.
-        self.tls().poll_read(context, buffer).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => {
-                io::Error::new(io::ErrorKind::ConnectionReset, "the other end dropped the stream")
+        if let Some(error) = self.read_error.take() {
+            return Poll::Ready(Err(error));
+        }
+        let room = buffer.remaining();
+        loop {
+            let has_read = buffer.remaining() < room;
+            match self.poll_record(context, buffer) {
+                Poll::Ready(Ok(count)) if count > 0 && buffer.remaining() > 0 => continue,
+                outcome if !has_read => return outcome.map_ok(drop),
+                Poll::Ready(Err(error)) => self.read_error = Some(error),
+                Poll::Ready(Ok(_)) | Poll::Pending => {}
             }
-            _ => error,
-        })
+            return Poll::Ready(Ok(()));
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Overlay;
 use crate::{
+    dialled::Dialled,
     frame::Frame,
     router::{Channel, Session},
     tls::Tls,
@@ -24,7 +25,7 @@ impl Overlay {
     ) {
         let overlay = self.clone();
         self.spawn(async move {
-            let (reader, writer) = tokio::io::split(tls);
+            let (reader, writer) = tokio::io::split(Dialled::new(tls));
             let reading = overlay.read_frames(session, channel, reader);
             let writing = overlay.write_frames(session, channel, writer);
             let both = async { tokio::try_join!(reading, writing) };
@@ -66,8 +67,10 @@ impl Overlay {
             if !batch.delay.is_zero() {
                 tokio::time::sleep(batch.delay).await;
             }
-            if let [frame] = &batch.frames[..] {
-                writer.write_all_buf(&mut frame.head.chunk().chain(frame.payload.chunk())).await?;
+            if channel == Channel::Bulk || batch.frames.len() == 1 {
+                for Frame { head, payload } in batch.frames {
+                    writer.write_all_buf(&mut head.chain(payload)).await?;
+                }
             } else {
                 let parts = batch.frames.iter().flat_map(|frame| [&frame.head[..], &frame.payload]);
                 writer.write_all(&parts.collect::<Vec<_>>().concat()).await?;

@@ -13,6 +13,11 @@ const UNSENT_TIME: Duration = Duration::from_millis(4);
 const MIN_UNSENT_BYTES: u64 = 16 << 10;
 const MAX_UNSENT_BYTES: u64 = 2 << 20;
 
+/// Waking a lane, and the one at its other end, costs more than sending a frame. So the lanes take
+/// this much of the link's time in one turn each, all together. Nothing can overtake those bytes.
+const TURNS_TIME: Duration = Duration::from_millis(3);
+const MOST_TURN_BYTES: u64 = 1 << 20;
+
 /// There are several, so that one can stall on a lost packet while the others carry on.
 pub const MIN_LANES: usize = 3;
 /// With Linux's usual buffers these carry 12 Gb/s at 270 ms.
@@ -69,6 +74,10 @@ impl Lanes {
         self.stop.iter().for_each(CancellationToken::cancel);
         let closed = Sample { delivered_bytes, lost_bytes, ..Sample::default() };
         *self = Self { closed, ..Self::default() };
+    }
+
+    pub fn turn_bytes(&self, capacity: Rate) -> u64 {
+        (capacity.bytes_in(TURNS_TIME) / self.lanes.len().max(1) as u64).min(MOST_TURN_BYTES)
     }
 
     pub fn tune(&mut self, capacity: Rate, lateness: Duration) {

@@ -62,10 +62,10 @@ impl Router {
             let sites = (self.me.site, neighbour.peer.site);
             if sites.0 == sites.1 {
                 neighbour.hop_meter.record(now, neighbour.send_queue.drained());
-                neighbour.lanes.tune(neighbour.hop_meter.rate(), self.lateness);
+                neighbour.tune_lanes(neighbour.hop_meter.rate(), self.lateness);
                 continue;
             }
-            neighbour.lanes.tune(self.view.capacity(sites), self.lateness);
+            neighbour.tune_lanes(self.view.capacity(sites), self.lateness);
             if !leads_to(links, neighbour) {
                 neighbour.meter.forget();
             } else if let (None, Some(inherited)) =

@@ -102,6 +102,11 @@ impl Neighbour {
         if channel == Channel::Bulk { &mut self.quic } else { &mut self.quic_control }
     }
 
+    pub fn tune_lanes(&mut self, capacity: Rate, lateness: Duration) {
+        self.lanes.tune(capacity, lateness);
+        self.send_queue.turn_bytes = self.lanes.turn_bytes(capacity);
+    }
+
     pub fn sends_bulk_by_tcp(&self) -> bool {
         self.quic.is_none() || self.carrier.uses_lanes()
     }

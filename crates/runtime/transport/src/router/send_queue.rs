@@ -76,6 +76,8 @@ pub struct SendQueue {
     /// The writers that wait for bulk. They take turns, which keeps every connection's congestion
     /// window warm.
     idle_lanes: VecDeque<Waker>,
+    /// About how much a lane takes in one turn. It always takes one frame.
+    pub turn_bytes: u64,
     /// The writers of the transport that is not carrying the bulk.
     standing_by: Vec<Waker>,
     /// A probe is running, so lanes send padding when nothing else waits.
@@ -138,7 +140,14 @@ impl SendQueue {
     }
 
     pub fn push_bulk(&mut self, priority: Priority, frame: Frame, is_relayed: bool) {
+        // Otherwise a lane is on its way, and wakes the next if it leaves anything.
+        if self.bulk_bytes() == 0 {
+            self.wake_a_lane();
+        }
         self.bulk[priority as usize].push(frame, is_relayed);
+    }
+
+    fn wake_a_lane(&mut self) {
         self.idle_lanes.pop_front().into_iter().for_each(Waker::wake);
     }
 
@@ -264,11 +273,22 @@ impl SendQueue {
 
     pub fn poll_bulk(&mut self, now: Time, waker: &Waker) -> Poll<Batch> {
         self.idle_lanes.retain(|idle| !idle.will_wake(waker));
-        let Some(frame) = self.take_bulk() else {
+        let mut frames = Vec::new();
+        let mut bytes = 0;
+        while (frames.is_empty() || bytes < self.turn_bytes)
+            && let Some(frame) = self.take_bulk()
+        {
+            bytes += frame.bytes();
+            frames.push(frame);
+        }
+        if frames.is_empty() {
             self.idle_lanes.push_back(waker.clone());
             return Poll::Pending;
-        };
-        Poll::Ready(Batch { delay: self.pace(now, frame.bytes()), frames: vec![frame] })
+        }
+        if self.bulk_bytes() > 0 {
+            self.wake_a_lane();
+        }
+        Poll::Ready(Batch { delay: self.pace(now, bytes), frames })
     }
 
     fn pace(&mut self, now: Time, bytes: u64) -> Duration {
