@@ -43,7 +43,7 @@ enum Call {
 
 const BLOCK_BYTES: usize = 256 << 10;
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 8)]
 async fn main() -> Result<()> {
     tracing_subscriber::fmt().with_env_filter(EnvFilter::from_env("GRIDSPAN_LOG")).init();
     match Command::parse() {
