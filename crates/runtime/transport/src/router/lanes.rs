@@ -7,7 +7,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{measure::Sample, socket::TcpMonitor};
 
-/// A lane leaves this much of the link's time with the kernel, and as much more as the process
+/// Each of the least number of lanes leaves this much of the link's time with the kernel, and as much more as the process
 /// has lately been woken late. Otherwise a busy machine sends one frame a lane for each wake-up.
 const UNSENT_TIME: Duration = Duration::from_millis(4);
 const MIN_UNSENT_BYTES: u64 = 16 << 10;
@@ -81,8 +81,10 @@ impl Lanes {
     }
 
     pub fn tune(&mut self, capacity: Rate, lateness: Duration) {
-        let bytes =
-            capacity.bytes_in(UNSENT_TIME + lateness).clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
+        // Each of many lanes is slow, and would hold up a stream for long with a whole link's part.
+        let parts = (self.lanes.len() / MIN_LANES).max(1) as u64;
+        let bytes = capacity.bytes_in(UNSENT_TIME + lateness) / parts;
+        let bytes = bytes.clamp(MIN_UNSENT_BYTES, MAX_UNSENT_BYTES);
         if bytes.abs_diff(self.unsent_limit_bytes) > bytes / 4 {
             self.unsent_limit_bytes = bytes;
             self.lanes.iter().for_each(|(lane, _)| lane.limit_unsent(bytes as u32));
