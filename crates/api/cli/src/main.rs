@@ -25,6 +25,9 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 
+#[global_allocator]
+static HEAP: gridspan_daemon::heap::Heap = gridspan_daemon::heap::Heap;
+
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {

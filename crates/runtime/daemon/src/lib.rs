@@ -6,6 +6,7 @@ pub mod calls;
 pub mod claims;
 pub mod get;
 pub mod health;
+pub mod heap;
 pub mod metrics;
 pub mod packing;
 pub mod private;
