@@ -63,6 +63,8 @@ struct Trial {
 pub struct LaneObservation {
     pub capacity: Rate,
     pub round_trip: Duration,
+    /// The streams' bulk that this end has sent in the session.
+    pub sent_bytes: u64,
     pub has_lanes: bool,
     pub has_unsent: bool,
 }
@@ -80,7 +82,9 @@ impl Carrier {
     pub fn observe(&mut self, history: &History, seen: LaneObservation) -> bool {
         let now = history.latest().at;
         let Some(trial) = &mut self.trial else {
-            if seen.has_lanes && outgrows_quic(seen.capacity, seen.round_trip) {
+            // An idle direction would judge the lanes by a probe while they are cold, and close them for both.
+            let is_used = seen.sent_bytes >= WORTH_LANES_BYTES / 2;
+            if seen.has_lanes && is_used && outgrows_quic(seen.capacity, seen.round_trip) {
                 self.trial = Some(Trial {
                     began: now,
                     quic_capacity: seen.capacity,
@@ -134,6 +138,7 @@ mod tests {
             let seen = LaneObservation {
                 capacity,
                 round_trip: Duration::from_millis(20),
+                sent_bytes: WORTH_LANES_BYTES,
                 has_lanes: !carrier.is_resting(sample.at),
                 has_unsent: true,
             };
@@ -155,19 +160,21 @@ mod tests {
     }
 
     #[test]
-    fn a_link_so_long_that_quics_window_binds_moves_to_lanes_below_that_rate() {
-        let moves = |mbit| {
+    fn a_link_so_long_that_quics_window_binds_moves_to_lanes_in_the_direction_that_is_used() {
+        let moves = |(mbit, sent_bytes)| {
             let mut carrier = Carrier::default();
             let seen = LaneObservation {
                 capacity: Rate::from_mbit(mbit),
                 round_trip: Duration::from_millis(270),
+                sent_bytes,
                 has_lanes: true,
                 has_unsent: false,
             };
             carrier.observe(&History::new(Time::default()), seen);
             carrier.uses_lanes()
         };
-        assert_eq!([1000.0, 1500.0].map(moves), [false, true]);
+        let cases = [(1000.0, WORTH_LANES_BYTES), (1500.0, WORTH_LANES_BYTES), (1500.0, 0)];
+        assert_eq!(cases.map(moves), [false, true, false]);
     }
 
     #[test]

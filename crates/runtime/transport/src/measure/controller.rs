@@ -153,6 +153,8 @@ pub struct Controller {
     window_bytes: f64,
     most_window_bytes: u64,
     growth: f64,
+    /// The link's known rate was another carrier's limit, so no queue need be expected near it.
+    is_exploring: bool,
     /// For how long the window has been too far ahead to grow, though the link was not full.
     unanswered_rounds: f64,
     hold_until: Time,
@@ -178,6 +180,7 @@ impl Controller {
             window_bytes: INITIAL_WINDOW_BYTES.max(INITIAL_RATE.bytes_in(round_trip)) as f64,
             most_window_bytes: MOST_WINDOW_BYTES,
             growth: 1.0,
+            is_exploring: false,
             hold_until: now,
             loss_seen: false,
             usual_loss: 0.0,
@@ -193,6 +196,13 @@ impl Controller {
 
     pub fn queue(&self) -> Duration {
         self.queue
+    }
+
+    /// For when lanes take over from QUIC, whose rate and losses say nothing of theirs. The window
+    /// gathers speed until the link itself shows a queue or loss.
+    pub fn explore(&mut self) {
+        self.is_exploring = true;
+        self.hold_until = Time::default();
     }
 
     /// Whether the link has shown that it takes no more.
@@ -254,6 +264,7 @@ impl Controller {
         self.note_round_trip(sample.at, least, noise);
         let long_queue = self.queue > noise + MOST_OWN_QUEUE;
         let congested = self.note_loss(history, long_queue);
+        self.is_exploring &= !(long_queue || congested);
         let held_back = history.mostly(self.round(), |sample| sample.held_back);
         let used_bytes = rate.bytes_in(self.delay()) as f64;
         let part = context.siblings.equal_part();
@@ -279,7 +290,7 @@ impl Controller {
             let offered = total([self.allowance(true).pace, context.siblings.rate].into_iter());
             let of_known =
                 offered.bytes_per_second / available.unwrap_or_default().bytes_per_second;
-            if NEAR_KNOWN.contains(&of_known) {
+            if NEAR_KNOWN.contains(&of_known) && !self.is_exploring {
                 self.growth = FIRST_GROWTH;
             }
             let packet_part_bytes = (sample.packet_bytes as f64 * part) as u64;

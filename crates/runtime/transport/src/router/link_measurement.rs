@@ -163,7 +163,8 @@ impl Router {
         let targets = chosen.into_iter().map(|neighbour| ProbeTarget {
             to: neighbour.session.incarnation,
             lanes: match (neighbour.quic, neighbour.lanes.count()) {
-                (Some(_), count) => count + 1,
+                (Some(_), count) if neighbour.carrier.uses_lanes() => count + 1,
+                (Some(_), _) => 1,
                 (None, ..MIN_LANES) => 0,
                 (None, count) => count,
             },

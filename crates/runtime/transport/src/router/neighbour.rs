@@ -117,12 +117,14 @@ impl Neighbour {
         let seen = LaneObservation {
             capacity: self.meter.capacity().unwrap_or_default(),
             round_trip: self.round_trip,
+            sent_bytes: self.send_queue.drained().bytes,
             has_lanes: self.quic.is_some() && self.lanes.count() >= MIN_LANES,
             has_unsent: self.lanes.has_unsent(),
         };
         let closes = self.carrier.observe(self.meter.history(), seen);
         if self.carrier.uses_lanes() && !used_lanes {
             tracing::info!(peer = %self.peer, mbit = seen.capacity.mbit(), "bulk moves to TCP on a fast link");
+            self.meter.controller.explore();
             self.send_queue.change_carrier();
         }
         closes

@@ -298,3 +298,10 @@ impl SendQueue {
         start - now
     }
 }
+
+#[cfg(test)]
+impl SendQueue {
+    pub fn feign_use(&mut self) {
+        self.drained.bytes += 1 << 30;
+    }
+}

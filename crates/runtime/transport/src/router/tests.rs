@@ -23,6 +23,7 @@ impl Router {
         let neighbour = self.neighbours.values_mut().next()?;
         neighbour.meter.raise(Rate::from_mbit(3000.0));
         neighbour.carried_bytes = 1 << 40;
+        neighbour.send_queue.feign_use();
         if !neighbour.carrier.uses_lanes() {
             neighbour.carrier = <_>::default();
         }
