@@ -41,6 +41,9 @@ const PART_OF_USUAL: f64 = 1.0 / 3.0;
 /// pings that arrive all at once clear it too. A single one may only have been read late.
 const PINGS: usize = 16;
 const TIGHT_PINGS: usize = 3;
+/// So does its interface's traffic, once so many pings have spanned enough time to show that. Pings
+/// are slow on a busy cable, and all sixteen would add 4 MB to its load at every visit.
+const PINGS_TO_SEE_TRAFFIC: usize = 4;
 const PING_INTERVAL: Duration = Duration::from_millis(50);
 /// If every ping is slow, this gateway's own cable is. Pings then take one part in so many of it.
 const REST_PER_PING: u32 = 50;
@@ -294,17 +297,28 @@ async fn is_slow(
         if pongs.iter().filter(|(_, pong)| pong.spread < limit).count() == TIGHT_PINGS {
             return Ok(false);
         }
+        if has_shown_quick_traffic(&pongs) {
+            return Ok(false);
+        }
         own_bytes.get_or_insert_with(health::interface_bytes);
         sleep(PING_INTERVAL).await;
     }
     let [(began, first), (ended, last)] = [pongs[0], pongs[PINGS - 1]];
-    let carried = |first: [u64; 2], last: [u64; 2]| {
-        let bytes = |way: usize| last[way].saturating_sub(first[way]);
-        Rate::of(bytes(0).max(bytes(1)), ended - began)
-    };
-    let here = carried(own_bytes.unwrap_or_default(), health::interface_bytes());
-    let there = carried(first.interface_bytes, last.interface_bytes);
+    let here = carried(own_bytes.unwrap_or_default(), health::interface_bytes(), ended - began);
+    let there = carried(first.interface_bytes, last.interface_bytes, ended - began);
     Ok(state().blames_cable(Rate::of(PROBE_BYTES as u64, quickest), here, there))
+}
+
+fn has_shown_quick_traffic(pongs: &[(Instant, Pong)]) -> bool {
+    let [(began, first), .., (ended, last)] = pongs else { return false };
+    pongs.len() >= PINGS_TO_SEE_TRAFFIC
+        && carried(first.interface_bytes, last.interface_bytes, *ended - *began) >= QUICK_CABLE
+}
+
+/// The busier direction of an interface, between two readings of its counters.
+fn carried(first: [u64; 2], last: [u64; 2], elapsed: Duration) -> Rate {
+    let bytes = |way: usize| last[way].saturating_sub(first[way]);
+    Rate::of(bytes(0).max(bytes(1)), elapsed)
 }
 
 #[cfg(test)]
@@ -312,6 +326,21 @@ mod tests {
     use gridspan_model::SickParts;
 
     use super::*;
+
+    #[test]
+    fn pings_end_early_only_where_the_cable_carries_a_quick_ones_traffic() {
+        let began = Instant::now();
+        let pings_sent = |mbit| {
+            let pong = |number| {
+                let elapsed = PING_INTERVAL * number;
+                let interface_bytes = [0, Rate::from_mbit(mbit).bytes_in(elapsed)];
+                (began + elapsed, Pong { spread: PING_INTERVAL, interface_bytes })
+            };
+            let pongs = Vec::from_iter((0..PINGS as u32).map(pong));
+            (1..PINGS).find(|&count| has_shown_quick_traffic(&pongs[..count])).unwrap_or(PINGS)
+        };
+        assert_eq!([100.0, 900.0].map(pings_sent), [PINGS, PINGS_TO_SEE_TRAFFIC]);
+    }
 
     #[test]
     fn a_cable_is_judged_against_the_others_of_its_site() {
