@@ -74,6 +74,11 @@ impl Carrier {
         self.trial.is_some()
     }
 
+    /// New connections are blocked by their own small windows, which says nothing of the link.
+    pub fn is_starting(&self, now: Time, round_trip: Duration) -> bool {
+        self.trial.as_ref().is_some_and(|trial| now - trial.began < round_trip * START_ROUND_TRIPS)
+    }
+
     pub fn is_resting(&self, now: Time) -> bool {
         now < self.rests_until
     }
@@ -81,6 +86,7 @@ impl Carrier {
     /// Called every tick. Returns whether the lanes are to be closed.
     pub fn observe(&mut self, history: &History, seen: LaneObservation) -> bool {
         let now = history.latest().at;
+        let is_starting = self.is_starting(now, seen.round_trip);
         let Some(trial) = &mut self.trial else {
             // An idle direction would judge the lanes by a probe while they are cold, and close them for both.
             let is_used = seen.sent_bytes >= WORTH_LANES_BYTES / 2;
@@ -94,7 +100,6 @@ impl Carrier {
             }
             return false;
         };
-        let is_starting = now - trial.began < seen.round_trip * START_ROUND_TRIPS;
         if is_starting || seen.capacity >= scaled(trial.quic_capacity, SLOWER) {
             trial.was_as_fast_at = now;
         }

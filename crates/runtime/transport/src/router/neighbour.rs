@@ -245,6 +245,7 @@ impl Neighbour {
     pub fn measure(&mut self, now: Time, context: LinkContext, unreported: Rate) {
         let (own, siblings) = (self.meter.sent(), context.siblings);
         let mut sample = self.sample();
+        sample.blocked &= !self.carrier.is_starting(now, self.round_trip);
         let cap = context.cap.map(|cap| {
             let sent_bytes = sample.datagram_bytes.max(sample.delivered_bytes + sample.lost_bytes);
             let others = [siblings.rate, scaled(unreported, 1.0 / siblings.equal_part())];
