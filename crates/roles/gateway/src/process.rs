@@ -20,7 +20,7 @@ const KEEPS_RECORDS_FROM_BYTES: u64 = 512 << 20;
 pub fn main(home: Home, data: PathBuf) -> anyhow::Result<()> {
     let memory_bytes = home.config.memory().bytes;
     share_one_heap();
-    if memory_bytes >= KEEPS_RECORDS_FROM_BYTES {
+    if memory_bytes >= KEEPS_RECORDS_FROM_BYTES && std::env::var("X_NOCACHE").is_err() {
         gridspan_daemon::heap::keep_records();
     }
     keep_freed_memory(memory_bytes / KEEPS_PARTS);
