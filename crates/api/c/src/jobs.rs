@@ -275,7 +275,7 @@ async unsafe fn collect(
     let sink = unsafe { buffer(result, capacity, saved.bytes) }?;
     client.collect(&status.spec.name, saved, &mut &mut *sink).await?;
     let output = gridspan_client::output_kind(status);
-    let warning = gridspan_client::overflow_warning(output, &status.job_record.progress, &*sink);
+    let warning = gridspan_client::overflow_warning(output, &status.job_record.progress, sink);
     warn(&status.spec.name, warning);
     Client::result_of(status).map(drop)
 }

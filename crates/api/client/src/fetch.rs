@@ -80,7 +80,7 @@ impl Client {
     }
 
     /// Writes these bytes of a result to files. If they are many, a call that fails or is killed
-    /// leaves what it has fetched for the next.
+    /// leaves what it has fetched for the next, and a pipe gets them as they come.
     pub async fn fetch_files(
         &self,
         id: &str,
@@ -88,10 +88,7 @@ impl Client {
         bytes: Range<u64>,
         files: &mut ResultFiles,
     ) -> Result<(), Error> {
-        match bytes.end - bytes.start >= LEAST_STRIPED_BYTES {
-            true => self.download_stripes(id, result, bytes, files, RETRY_TIMEOUT).await,
-            false => self.download(id, result, bytes, files, RETRY_TIMEOUT).await,
-        }
+        self.download_files(id, result, bytes, files, RETRY_TIMEOUT).await
     }
 
     /// The same for a whole result, outlasting any partition.
@@ -102,9 +99,26 @@ impl Client {
         files: &mut ResultFiles,
     ) -> Result<(), Error> {
         match result.bytes >= LEAST_STRIPED_BYTES {
-            true => self.download_stripes(id, result, 0..result.bytes, files, Duration::MAX).await,
+            true => self.download_files(id, result, 0..result.bytes, files, Duration::MAX).await,
             false => self.collect(id, result, files).await,
         }
+    }
+
+    async fn download_files(
+        &self,
+        id: &str,
+        result: Blob,
+        bytes: Range<u64>,
+        files: &mut ResultFiles,
+        patience: Duration,
+    ) -> Result<(), Error> {
+        if bytes.end - bytes.start >= LEAST_STRIPED_BYTES {
+            if !files.is_special() {
+                return self.download_stripes(id, result, bytes, files, patience).await;
+            }
+            files.write_through()?;
+        }
+        self.download(id, result, bytes, files, patience).await
     }
 
     /// As [`fetch`](Self::fetch), but for a job that has no result it writes what has been saved so

@@ -39,6 +39,8 @@ enum Kind {
     /// A descriptor of this process, as `/dev/stdout` names one. Writing through it keeps the place
     /// in the file that the shell shares with other commands.
     Descriptor(File),
+    /// Either of those, once it is written to without a draft.
+    Open(File),
 }
 
 impl OutputFile {
@@ -208,16 +210,31 @@ impl OutputFile {
         let _ = fchown(draft, Some(old.uid()), None);
     }
 
-    fn publish(mut self) -> io::Result<()> {
-        let mut target = match self.kind {
-            Kind::Ordinary => return Ok(self.draft.persist(&self.path).map(drop)?),
+    /// Gives a stream what has been written so far, and from now on each byte as it comes. That
+    /// cannot be taken back. It does nothing to an ordinary file.
+    pub(crate) fn write_through(&mut self) -> Result<(), Error> {
+        self.open_stream().map_err(|error| Error::in_file(&self.path, error))
+    }
+
+    fn open_stream(&mut self) -> io::Result<()> {
+        let mut target = match &self.kind {
+            Kind::Ordinary | Kind::Open(_) => return Ok(()),
             Kind::Stream => {
                 File::options().write(true).append(self.path.is_file()).open(&self.path)?
             }
-            Kind::Descriptor(file) => file,
+            Kind::Descriptor(file) => file.try_clone()?,
         };
         self.draft.rewind()?;
-        io::copy(&mut self.draft, &mut target).map(drop)
+        io::copy(&mut self.draft, &mut target)?;
+        self.kind = Kind::Open(target);
+        Ok(())
+    }
+
+    fn publish(mut self) -> io::Result<()> {
+        match self.kind {
+            Kind::Ordinary => Ok(self.draft.persist(&self.path).map(drop)?),
+            _ => self.open_stream(),
+        }
     }
 }
 
@@ -285,7 +302,10 @@ fn duplicate(number: RawFd) -> io::Result<File> {
 
 impl Write for OutputFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.draft.as_file_mut().write(bytes);
+        let written = match &mut self.kind {
+            Kind::Open(stream) => stream.write(bytes),
+            _ => self.draft.as_file_mut().write(bytes),
+        };
         written.map_err(|error| {
             io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
         })

@@ -2,22 +2,27 @@
 
 use std::{
     fs,
-    io::{self, Read, Write},
+    io::{self, Write},
     ops::Range,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use gridspan_model::job::{Output, Work};
 use gridspan_storage::create_synced_folder;
 
-use crate::{Error, JobStatus, OutputFile, Progress, overflow_warning};
+use crate::{
+    Error, JobStatus, OutputFile, Progress,
+    overflow::{Carry, Overflow},
+};
 
 /// Writes each stretch of a job's saved bytes to a sink of its own, and drops the rest.
 pub struct Splitter<W> {
     /// Ascending.
     parts: Vec<(Range<u64>, W)>,
     offset: u64,
+    overflow: Arc<Overflow>,
+    carry: Carry,
 }
 
 /// What `--output PATH` writes: that file, or for named results a folder with a file for each.
@@ -27,13 +32,6 @@ pub struct ResultFiles {
     folder: Option<PathBuf>,
     /// Dropped after the files' drafts.
     _made: Option<NewFolder>,
-}
-
-/// Reads files end to end, and leaves their positions as they are.
-struct Joined<'a> {
-    /// The last is read first.
-    files: Vec<&'a fs::File>,
-    offset: u64,
 }
 
 type Drafts = Vec<(Range<u64>, fs::File)>;
@@ -49,44 +47,31 @@ impl<W> Splitter<W> {
     ) -> Result<Self, Error> {
         let named = output.named();
         if named.is_empty() {
-            return Ok(Self::of(0..u64::MAX, sink(None)?));
+            return Ok(Self::of(0..u64::MAX, sink(None)?).searching(output));
         }
         let parts = named.into_iter().map(|(it, bytes)| Ok((bytes, sink(Some(&it.name))?)));
-        Ok(Self { parts: parts.collect::<Result<_, Error>>()?, offset: 0 })
+        Ok(Self::with_parts(parts.collect::<Result<_, Error>>()?).searching(output))
     }
 
     pub fn of(bytes: Range<u64>, sink: W) -> Self {
-        Self { parts: vec![(bytes, sink)], offset: 0 }
+        Self::with_parts(vec![(bytes, sink)])
+    }
+
+    fn with_parts(parts: Vec<(Range<u64>, W)>) -> Self {
+        Self { parts, offset: 0, overflow: Arc::default(), carry: Carry::default() }
+    }
+
+    fn searching(self, output: &Output) -> Self {
+        Self { overflow: Arc::new(Overflow::new(output)), ..self }
     }
 
     pub fn into_sinks(self) -> impl Iterator<Item = W> {
         self.parts.into_iter().map(|(_, sink)| sink)
     }
 
-    /// As [`overflow_warning`], once the `file` of each sink has been written.
-    pub fn overflow_warning(
-        &self,
-        output: &Output,
-        progress: &Progress,
-        file: impl Fn(&W) -> &fs::File,
-    ) -> Option<String> {
-        let files = self.parts.iter().rev().map(|(_, sink)| file(sink)).collect();
-        overflow_warning(output, progress, Joined { files, offset: 0 })
-    }
-}
-
-impl Read for Joined<'_> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        while let Some(file) = self.files.last() {
-            let count = file.read_at(bytes, self.offset)?;
-            if count > 0 || bytes.is_empty() {
-                self.offset += count as u64;
-                return Ok(count);
-            }
-            self.files.pop();
-            self.offset = 0;
-        }
-        Ok(0)
+    /// As [`overflow_warning`](crate::overflow_warning), once the whole result has been written.
+    pub fn overflow_warning(&self, progress: &Progress) -> Option<String> {
+        self.overflow.warning(progress)
     }
 }
 
@@ -99,6 +84,7 @@ impl<W: Write> Write for Splitter<W> {
             Some((part, _)) => until(part.start).len(),
             None => bytes.len(),
         };
+        self.carry.search(&self.overflow, offset, &bytes[..taken]);
         self.offset += taken as u64;
         Ok(taken)
     }
@@ -113,7 +99,7 @@ impl ResultFiles {
     pub fn create(path: &Path, output: &Output) -> Result<Self, Error> {
         OutputFile::require_here(path)?;
         if output.named().is_empty() || OutputFile::is_stream(path) {
-            let files = Splitter::of(0..u64::MAX, OutputFile::create(path)?);
+            let files = Splitter::of(0..u64::MAX, OutputFile::create(path)?).searching(output);
             return Ok(Self { files, folder: None, _made: None });
         }
         let make = || fs::create_dir(path).map(|()| NewFolder(path.into()));
@@ -129,9 +115,19 @@ impl ResultFiles {
         self.files.parts.iter().any(|(_, file)| file.is_special())
     }
 
-    /// As [`overflow_warning`], once the whole result has been written.
-    pub fn overflow_warning(&self, output: &Output, progress: &Progress) -> Option<String> {
-        self.files.overflow_warning(output, progress, |file| file.draft().as_file())
+    /// As [`overflow_warning`](crate::overflow_warning), once the whole result has been written.
+    pub fn overflow_warning(&self, progress: &Progress) -> Option<String> {
+        self.files.overflow_warning(progress)
+    }
+
+    /// For bytes that are written straight to the drafts.
+    pub(crate) fn overflow(&self) -> Arc<Overflow> {
+        self.files.overflow.clone()
+    }
+
+    /// From now on a pipe gets each byte as it is written, and no draft is kept.
+    pub(crate) fn write_through(&mut self) -> Result<(), Error> {
+        self.files.parts.iter_mut().try_for_each(|(_, output)| output.write_through())
     }
 
     /// The drafts, each with its part of the `wanted` bytes, and the first one's path.

@@ -9,7 +9,7 @@ use std::{
     io,
     ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -20,8 +20,9 @@ use gridspan_model::{
     stores::{Piece, digest_of, hash_block, piece_bytes},
     tiles::BLOCK_BYTES,
 };
+use gridspan_storage::start_write_back;
 
-use crate::{Client, Error, ResultFiles};
+use crate::{Client, Error, ResultFiles, overflow::Overflow};
 
 /// A smaller result comes as quickly in one stream, and costs little to fetch again.
 pub const LEAST_STRIPED_BYTES: u64 = 64 << 20;
@@ -29,9 +30,10 @@ pub const LEAST_STRIPED_BYTES: u64 = 64 << 20;
 /// A stripe is held in memory, and costs a few round trips.
 const STRIPE_BYTES: Range<u64> = 8 << 20..32 << 20;
 
-/// Two stripes for each gateway hide its round trips.
-const LANES_PER_GATEWAY: usize = 2;
-const LANES: Range<usize> = 4..16;
+/// A lane in turn waits for the scheduler's leave, which may be a continent away, receives, and
+/// writes. So several keep one gateway's cable full.
+const LANES_PER_GATEWAY: usize = 4;
+const LANES: Range<usize> = 8..16;
 
 const MARK_BYTES: usize = blake3::OUT_LEN;
 
@@ -41,6 +43,7 @@ struct Target {
     wanted: Range<u64>,
     /// Each with its bytes of the result. They ascend, and leave no gap.
     files: Vec<(Range<u64>, File)>,
+    overflow: Arc<Overflow>,
 }
 
 impl Target {
@@ -83,7 +86,7 @@ impl Target {
         if needed > room {
             let why = format!(
                 "{needed} bytes are needed, and this disk has room for {room}. Name a file on another \
-                 disk, or fetch a --range. A pipe's bytes are first kept in $TMPDIR"
+                 disk, or fetch a --range"
             );
             return Err(io::Error::new(io::ErrorKind::StorageFull, why));
         }
@@ -105,13 +108,15 @@ impl Target {
             file.read_exact_at(&mut content[within], offset).ok()?;
         }
         let (piece, mark) = self.describe(stripe, &content);
-        (mark == found).then_some(piece)
+        (mark == found).then_some(piece).inspect(|_| self.overflow.search(stripe.start, &content))
     }
 
     fn write(&self, number: usize, stripe: &Range<u64>, content: &[u8]) -> io::Result<Piece> {
         for (file, offset, within) in self.places(stripe) {
-            file.write_all_at(&content[within], offset)?;
+            file.write_all_at(&content[within.clone()], offset)?;
+            start_write_back(file, offset..offset + within.len() as u64);
         }
+        self.overflow.search(stripe.start, content);
         let (piece, mark) = self.describe(stripe, content);
         let (file, offset) = self.place_of_mark(number);
         file.write_all_at(&mark, offset).map(|()| piece)
@@ -145,22 +150,28 @@ impl Client {
             let why = format!("{}: {error}", draft.display());
             Error::unwritable(io::Error::new(error.kind(), why))
         };
-        let target = &Arc::new(Target { result, wanted, files });
+        let target = &Arc::new(Target { result, wanted, files, overflow: output.overflow() });
         target.require_room().map_err(unwritable)?;
         let lanes = (LANES_PER_GATEWAY * self.gateways.count()).clamp(LANES.start, LANES.end);
         let mut stripes = Vec::from_iter(target.stripes().into_iter().enumerate());
         let per_lane = stripes.len().div_ceil(lanes);
         stripes.sort_by_key(|(number, _)| number % per_lane);
+        // Fresh memory costs the one thread that receives more than the bytes that go into it do.
+        let used_buffers = &Mutex::new(Vec::<Vec<u8>>::new());
         let fetch = |(number, stripe): (usize, Range<u64>)| async move {
             let sought = stripe.clone();
             if let Some(piece) = on_disk(target, move |files| files.find(number, &sought)).await {
                 return Ok(piece);
             }
-            let mut content = Vec::with_capacity((stripe.end - stripe.start) as usize);
+            let mut content = used_buffers.lock().unwrap().pop().unwrap_or_default();
+            content.clear();
+            content.reserve_exact((stripe.end - stripe.start) as usize);
             self.gateways.rotate();
             self.download_range(id, result, stripe.clone(), &mut content, patience).await?;
-            let write = move |files: &Target| files.write(number, &stripe, &content);
-            on_disk(target, write).await.map_err(unwritable)
+            let write = move |files: &Target| (files.write(number, &stripe, &content), content);
+            let (piece, content) = on_disk(target, write).await;
+            used_buffers.lock().unwrap().push(content);
+            piece.map_err(unwritable)
         };
         let pieces: Vec<Piece> =
             stream::iter(stripes).map(fetch).buffer_unordered(lanes).try_collect().await?;
@@ -186,6 +197,7 @@ mod tests {
             result: Blob { digest: Digest([0; 32]), bytes },
             wanted: 0..bytes,
             files: vec![(0..bytes, tempfile::tempfile().unwrap())],
+            overflow: Arc::default(),
         };
         target(1).require_room().unwrap();
         let why = target(1 << 60).require_room().unwrap_err().to_string();
@@ -198,7 +210,8 @@ mod tests {
         let result = Blob { digest: Digest(blake3::hash(&content).into()), bytes: 3 * BLOCK_BYTES };
         let whole = 0..result.bytes;
         let files = [0..5, 5..whole.end].map(|part| (part, tempfile::tempfile().unwrap()));
-        let mut target = Target { result, wanted: whole.clone(), files: files.into() };
+        let mut target =
+            Target { result, wanted: whole.clone(), files: files.into(), overflow: Arc::default() };
         assert_eq!(target.find(0, &whole), None);
         let piece = target.write(0, &whole, &content).unwrap();
         assert_eq!(digest_of(result.bytes, [&piece]), Some(result.digest));

@@ -87,8 +87,8 @@ impl Sink {
     /// For a sink that has been given a whole result.
     pub fn overflow_warning(&self, progress: &Progress) -> Option<String> {
         match &self.files {
-            Files::Named(files) => files.overflow_warning(&self.output, progress),
-            Files::Temporary(files) => files.overflow_warning(&self.output, progress, |file| file),
+            Files::Named(files) => files.overflow_warning(progress),
+            Files::Temporary(files) => files.overflow_warning(progress),
             Files::Collected(_) => None,
         }
     }

@@ -39,3 +39,12 @@ pub fn seismic_format(format: TraceFormat) -> Format {
         TraceFormat::Su => Format::Su,
     }
 }
+
+/// Starts these bytes' way to the disk, so that the next sync has little left to do.
+pub fn start_write_back(file: &std::fs::File, bytes: std::ops::Range<u64>) {
+    use std::os::fd::AsRawFd;
+    let [offset, length] = [bytes.start, bytes.end - bytes.start].map(|number| number as i64);
+    // SAFETY: the descriptor is open, and the call takes no pointer. It is a hint, and the next
+    // sync reports any error.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE) };
+}

@@ -337,7 +337,7 @@ async fn fetch(job: &JobArguments, path: Option<PathBuf>) -> Result<(), Error> {
     } else {
         let mut output = ResultFiles::create(&path, output_kind(&status))?;
         client.fetch_files(&job.id, result, 0..result.bytes, &mut output).await?;
-        run::keep_whole(output, output_kind(&status), &status.job_record.progress)?;
+        run::keep_whole(output, &status.job_record.progress)?;
         run::warn_of_segy_headers(&path, output_kind(&status), status.job_record.progress.chunks);
     }
     eprint!("{}", text::warning(&status.job_record.progress));

@@ -128,12 +128,12 @@ async fn write_output(client: &Client, job: &ValidJob, status: &JobStatus) -> Re
     let result = Client::output_of(status)?;
     eprintln!("Fetching {}.", DecimalBytes(result.bytes));
     client.collect_files(&job.id, result, &mut output).await?;
-    keep_whole(output, &job.output, &status.job_record.progress)
+    keep_whole(output, &status.job_record.progress)
 }
 
 /// For files that hold all of a job's result.
-pub fn keep_whole(files: ResultFiles, output: &Output, progress: &Progress) -> Result<(), Error> {
-    let warning = files.overflow_warning(output, progress);
+pub fn keep_whole(files: ResultFiles, progress: &Progress) -> Result<(), Error> {
+    let warning = files.overflow_warning(progress);
     files.keep()?;
     warning.into_iter().for_each(|warning| eprintln!("warning: {warning}"));
     Ok(())
@@ -205,7 +205,7 @@ pub async fn locally(
      result = work => result?,
      never = show_forever(progress) => match never {},
     };
-    output.map(|files| keep_whole(files, &job.output, &progress())).transpose()?;
+    output.map(|files| keep_whole(files, &progress())).transpose()?;
     local.dropped_file_warning().inspect(|warning| eprintln!("warning: {warning}"));
     let delivery = match collected {
         Some(files) => collected::deliver(files, &job.id, common)?,

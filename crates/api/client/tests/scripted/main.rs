@@ -1,5 +1,6 @@
 //! A real gateway cannot be made to die at an exact byte, so here one follows a script, over real TLS.
 
+mod fetches;
 mod folders;
 mod identities;
 mod inspections;

@@ -23,8 +23,8 @@ use gridspan_model::{
 use gridspan_recorder::{Purpose, count_written};
 use tempfile::NamedTempFile;
 
-use super::{BLOCK_BYTES, BlobStore, start_write_back};
-use crate::room::Claim;
+use super::{BLOCK_BYTES, BlobStore};
+use crate::{room::Claim, start_write_back};
 
 /// No block of zeros has this checksum, so a hole cannot be read.
 const HOLE_CHECKSUM: u32 = 0;
@@ -79,7 +79,7 @@ impl BlobDraft {
         }
         self.file.as_file().write_all_at(block, offset)?;
         count_written(Purpose::Results, block.len() as u64);
-        start_write_back(self.file.as_file(), offset);
+        start_write_back(self.file.as_file(), offset..offset + BLOCK_BYTES);
         let hash = match self.bytes <= BLOCK_BYTES && !self.blob_store.has_shares {
             true => Digest(blake3::hash(block).into()),
             false => hash_block(self.origin + offset, block),

@@ -15,7 +15,6 @@ use std::{
     fs::{self, File},
     io,
     ops::Range,
-    os::fd::AsRawFd,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
@@ -174,14 +173,6 @@ impl BlobStore {
 
 fn file_name(blob: Blob) -> String {
     format!("{}-{}", blob.digest, blob.bytes)
-}
-
-/// Starts a block's way to the disk, so that the next sync has little left to do.
-fn start_write_back(file: &File, offset: u64) {
-    let [offset, bytes] = [offset, BLOCK_BYTES].map(|it| it as i64);
-    // SAFETY: the descriptor is open, and the call takes no pointer. It is a hint, and the next
-    // sync reports any error.
-    unsafe { libc::sync_file_range(file.as_raw_fd(), offset, bytes, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
 fn name_of(entry: &fs::DirEntry) -> Option<Blob> {

@@ -17,8 +17,8 @@ use gridspan_model::{Digest, job::Blob};
 use gridspan_recorder::{Purpose, count_written};
 use tempfile::NamedTempFile;
 
-use super::{BLOCK_BYTES, BlobStore, start_write_back};
-use crate::room::Claim;
+use super::{BLOCK_BYTES, BlobStore};
+use crate::{room::Claim, start_write_back};
 
 /// Lets each thread ride out another's pause, in a few megabytes.
 const QUEUED_BLOCKS: usize = 8;
@@ -125,7 +125,7 @@ fn write(mut file: File, blocks: Receiver<Block>) -> io::Result<()> {
     for (block, offset) in blocks.iter().zip((0..).step_by(BLOCK_BYTES as usize)) {
         file.write_all(&block)?;
         count_written(Purpose::Results, block.len() as u64);
-        start_write_back(&file, offset);
+        start_write_back(&file, offset..offset + BLOCK_BYTES);
     }
     Ok(())
 }
