@@ -96,6 +96,10 @@ pub const WORTH_SLICING_AGAIN: f64 = 0.1;
 /// job's end, when a copy would guard nothing.
 pub const BACKUP_DELAY: Duration = Duration::from_secs(5);
 
+/// A tile that has stayed as it is for so long is synced and read back from the disk, and the seal
+/// does not read it again. Sooner, that would take the disk from a short save.
+pub const TILE_SETTLING: Duration = Duration::from_secs(3);
+
 /// A tiled job is reviewed, and the others are told of it, less often by this much for each partial.
 /// So the lists take about a megabit a second of a link, however long they are.
 pub const TILING_PAUSE_EACH: Duration = Duration::from_micros(250);

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, io, sync::Arc, time::Instant};
 
+use gridspan_catalog::tuning::TILE_SETTLING;
 use gridspan_daemon::{calls, claims::ClaimedFolder};
 use gridspan_io::{
     tasks::{BackgroundDrop, blocking},
@@ -72,6 +73,7 @@ impl TileIo {
                     result.and_then(|result| result.writer(tile).ok_or(TileFault::Passing));
                 tokio::spawn(async move {
                     let outcome = make(&context, job, writer, ingredients).await;
+                    check_once_settled(&context, job);
                     context.tell_reducer(Event::Made { job, tile, outcome }).await;
                 });
             }
@@ -105,6 +107,19 @@ async fn open(context: &Context, job: JobId) -> io::Result<Arc<TiledResult>> {
     let result = Arc::new(blocking(begin).await?);
     context.tiled.lock().unwrap().insert(job, result.clone());
     Ok(result)
+}
+
+/// For when a tile has just been written. A check that is passed over because another runs is made up
+/// for by the next tile's, or by the seal.
+fn check_once_settled(context: &Context, job: JobId) {
+    let Some(result) = context.tiled.lock().unwrap().get(&job).map(Arc::downgrade) else { return };
+    let written_at = Instant::now();
+    tokio::spawn(async move {
+        tokio::time::sleep(TILE_SETTLING).await;
+        spawn_blocking(move || {
+            result.upgrade().map(|result| result.check_tiles_written_before(written_at))
+        });
+    });
 }
 
 fn disk_fault(error: impl ToString) -> TileFault {
@@ -200,7 +215,9 @@ async fn fetch(
             let place = result.layout().bytes(tile);
             let received =
                 receive_into(&mut stream, writer, place.end - place.start, INTER_SITE_STALL).await;
-            received.map(|writer| writer.finish(name)).map_err(explain)
+            received.map_err(explain)?.finish(name);
+            check_once_settled(context, job);
+            Ok(())
         }
     }
 }

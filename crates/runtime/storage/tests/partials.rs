@@ -601,6 +601,38 @@ fn a_tile_that_has_changed_on_the_disk_is_not_saved() {
     assert_eq!(owner.seal(&names).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
 }
 
+/// A check speaks for one writing of a tile, and only until a reader finds otherwise.
+#[test]
+fn the_seal_reads_a_tile_unless_it_has_been_found_sound_as_it_is() {
+    let is_sealed_after = |steps: &[&str]| {
+        let (_folder, home) = store(1, sums(4, true));
+        leaf(&home, 0, &window(0, &[1.0])).unwrap();
+        let (folder, _, owner) = tiled(1, sums(4, true));
+        let began = std::time::Instant::now();
+        let names = make_tiles(&home, 1, &owner);
+        let draft = std::fs::read_dir(folder.path().join("saved")).unwrap().next().unwrap();
+        let draft = draft.unwrap().path();
+        for &step in steps {
+            match step {
+                "check" => owner.check_tiles_written_before(std::time::Instant::now()),
+                "check older tiles" => owner.check_tiles_written_before(began),
+                "damage" => std::fs::write(&draft, [7; 16]).unwrap(),
+                "write again" => drop(make_tiles(&home, 1, &owner)),
+                "read" => drop(owner.read_block(0, names[0], 0)),
+                other => panic!("{other}"),
+            }
+        }
+        owner.seal(&names).is_ok()
+    };
+    assert!(is_sealed_after(&["check", "write again", "read"]));
+    assert!(!is_sealed_after(&["damage", "check"]));
+    assert!(!is_sealed_after(&["check older tiles", "damage"]));
+    assert!(!is_sealed_after(&["check", "write again", "damage"]));
+    assert!(!is_sealed_after(&["check", "damage", "read"]));
+    // As with damage just after the seal, it is for readers and the scrub to find this.
+    assert!(is_sealed_after(&["check", "damage"]));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 

@@ -21,6 +21,7 @@ use gridspan_model::{
     stores::{Piece, Share, digest_of, hash_block},
 };
 use gridspan_recorder::{Purpose, count_written};
+use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
 use tempfile::NamedTempFile;
 
 use super::{BLOCK_BYTES, BlobStore};
@@ -92,6 +93,12 @@ impl BlobDraft {
     /// After an error the draft must be dropped: Linux reports a lost write only once.
     pub fn sync(&self) -> io::Result<()> {
         self.file.as_file().sync_data()
+    }
+
+    /// Drops a synced block from the page cache, so that the next read is of the disk.
+    pub fn forget_block(&self, number: u64) {
+        let [offset, length] = [number * BLOCK_BYTES, BLOCK_BYTES].map(|bytes| bytes as i64);
+        let _ = posix_fadvise(self.file.as_file(), offset, length, POSIX_FADV_DONTNEED);
     }
 
     /// Reads a block back, against the checksum that it had when it was written.

@@ -6,6 +6,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, RwLock},
+    time::Instant,
 };
 
 use gridspan_model::{
@@ -38,6 +39,15 @@ pub struct TiledResult {
     blob_store: BlobStore,
     file: RwLock<Stage>,
     tiles: Mutex<Vec<TileState>>,
+    checks: Mutex<Checks>,
+}
+
+/// What has been synced and read back. It is in memory only, so it lapses when the process ends.
+struct Checks {
+    /// For each tile, the one of its [`writes`](TileState::writes) that was found sound.
+    sound: Vec<Option<u64>>,
+    /// Linux reports a lost write only once.
+    has_sync_failed: bool,
 }
 
 /// Where the tiles lie.
@@ -54,6 +64,7 @@ struct TileState {
     is_being_written: bool,
     /// How often it has been begun, so that a reader can tell that it has stayed the same.
     writes: u64,
+    named_at: Option<Instant>,
 }
 
 /// The sole right to write one tile, which has no name until this has finished.
@@ -118,6 +129,10 @@ impl TiledResult {
             blob_store: blob_store.clone(),
             file: RwLock::new(Stage::Draft(blob_store.draft(sections.bytes())?)),
             tiles: Mutex::new(vec![TileState::default(); layout.count()]),
+            checks: Mutex::new(Checks {
+                sound: vec![None; layout.count()],
+                has_sync_failed: false,
+            }),
             sections,
             layout,
         })
@@ -154,7 +169,8 @@ impl TiledResult {
     pub fn writer(self: &Arc<Self>, tile: Tile) -> Option<TileWriter> {
         let state = &mut self.tiles.lock().unwrap()[tile];
         (!state.is_being_written).then_some(())?;
-        *state = TileState { name: None, is_being_written: true, writes: state.writes + 1 };
+        *state =
+            TileState { is_being_written: true, writes: state.writes + 1, ..TileState::default() };
         Some(TileWriter {
             result: self.clone(),
             tile,
@@ -179,11 +195,47 @@ impl TiledResult {
             Stage::Sealed(reader) => reader.read(number * BLOCK_BYTES..self.sections.bytes()),
             Stage::Lost => Err(io::ErrorKind::NotFound.into()),
         };
-        if before.name == Some(name) && state() == before {
-            block
-        } else {
-            Err(io::ErrorKind::NotFound.into())
+        if before.name != Some(name) || state() != before {
+            return Err(io::ErrorKind::NotFound.into());
         }
+        // No earlier check then speaks for the tile.
+        block.inspect_err(|_| self.tiles.lock().unwrap()[tile].writes += 1)
+    }
+
+    /// Syncs the tiles that were written before this time, and reads them back from the disk itself.
+    /// The seal does not read them again, unless they are written again or fail a reader. It does
+    /// nothing while another check runs, and leaves it to the seal to report what is wrong.
+    pub fn check_tiles_written_before(&self, time: Instant) {
+        let Ok(mut checks) = self.checks.try_lock() else { return };
+        let is_old = |_, state: &TileState| state.named_at.is_some_and(|named_at| named_at <= time);
+        let _ = self.check(&mut checks, is_old, BlobDraft::forget_block);
+    }
+
+    /// Syncs the draft, and reads those of the wanted tiles that have not been found sound as they are.
+    fn check(
+        &self,
+        checks: &mut Checks,
+        is_wanted: impl Fn(Tile, &TileState) -> bool,
+        before_reading: impl Fn(&BlobDraft, u64),
+    ) -> io::Result<()> {
+        if checks.has_sync_failed {
+            return Err(io::Error::other("the disk has failed to sync the tiles"));
+        }
+        let mut due = Vec::from_iter(self.tiles.lock().unwrap().iter().copied().enumerate());
+        due.retain(|(tile, state)| {
+            is_wanted(*tile, state) && checks.sound[*tile] != Some(state.writes)
+        });
+        if due.is_empty() {
+            return Ok(());
+        }
+        self.with_draft(|draft| {
+            draft.sync().inspect_err(|_| checks.has_sync_failed = true)?;
+            let blocks = Vec::from_iter(due.iter().flat_map(|&(tile, _)| self.blocks(tile)));
+            blocks.iter().for_each(|&number| before_reading(draft, number));
+            verify_blocks(draft, &blocks)
+        })?;
+        due.into_iter().for_each(|(tile, state)| checks.sound[tile] = Some(state.writes));
+        Ok(())
     }
 
     /// Puts the tiles in the blob store, synced, provided that they have these names.
@@ -216,12 +268,10 @@ impl TiledResult {
             names.iter().all(is_so).then_some(()).ok_or_else(differ)
         };
         require_names()?;
-        self.with_draft(|draft| {
-            // Some tiles may have been written hours ago.
-            let blocks = names.iter().flat_map(|&(tile, _)| self.blocks(tile));
-            verify_blocks(draft, &Vec::from_iter(blocks))?;
-            draft.sync()
-        })?;
+        let mut checks = self.checks.lock().unwrap();
+        let sealed_tiles = TileSet::from_iter(names.iter().map(|&(tile, _)| tile));
+        // These are the last few, and the job waits for them, so the page cache may answer.
+        self.check(&mut checks, |tile, _| sealed_tiles.contains(tile), |_, _| {})?;
         let mut stage = self.file.write().unwrap();
         require_names()?;
         let Stage::Draft(draft) = std::mem::replace(&mut *stage, Stage::Lost) else {
@@ -282,7 +332,9 @@ impl TileWriter {
     }
 
     fn name(self, name: TileName) {
-        self.result.tiles.lock().unwrap()[self.tile].name = Some(name);
+        let state = &mut self.result.tiles.lock().unwrap()[self.tile];
+        state.name = Some(name);
+        state.named_at = Some(Instant::now());
     }
 }
 
