@@ -164,6 +164,8 @@ pub enum Call {
     SentBy(gridspan_model::User, Vec<gridspan_model::Digest>),
     /// Tells another gateway of the site that the user has sent the caller this file. Answered with `()`.
     Sent(gridspan_model::User, gridspan_model::Digest),
+    /// Tells another gateway of the site who reads the files that a listing has found. Answered with `()`.
+    Readers(Vec<crate::exports::ListedReaders>),
     /// Asks a node for what is [`Present`](crate::reads::Present) for this user's kernel, or a
     /// gateway for the set of its nodes' answers.
     Present(Peer, gridspan_model::job::Kernel, Vec<crate::reads::Use>),
@@ -424,7 +426,7 @@ impl Call {
             (Self::ForgetHost(_) | Self::SentBy(..) | Self::Sent(..), Gateway, Gateway) => {
                 is_same_site
             }
-            (Self::Site(_) | Self::Usage(_), Gateway, Gateway) => is_same_site,
+            (Self::Site(_) | Self::Usage(_) | Self::Readers(_), Gateway, Gateway) => is_same_site,
             (Self::Usage(_), User, Gateway) => true,
             (Self::SiteUsage(_) | Self::Attempts(_), Gateway, Gateway) => true,
             (Self::Operate(_), Gateway, Gateway) => caller == callee,

@@ -6,6 +6,8 @@ use std::{collections::BTreeMap, path::PathBuf};
 use gridspan_model::{Site, export::Source, volume::Volume};
 use serde::{Deserialize, Serialize};
 
+use crate::call::Machine;
+
 /// Ten folders on each of 5,000 hosts. It bounds what one site can add to every snapshot.
 pub const MOST_FOLDERS_A_SITE: usize = 50_000;
 
@@ -20,6 +22,17 @@ pub struct HostFolder {
 
 /// Exported folders, and the storage behind each.
 pub type Exports = BTreeMap<HostFolder, Volume>;
+
+/// Files that the same machines read.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ListedReaders {
+    /// Those that have listed the files.
+    pub finders: Vec<Machine>,
+    /// Others that export the same storage. They may still lack a file that lies behind a link.
+    pub sharers: Vec<Machine>,
+    /// A hash of each file's path and stamp.
+    pub files: Vec<u64>,
+}
 
 /// What a site says of a folder from which others have copies.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -8,7 +8,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, future::ready, stream};
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream,
+};
 use gridspan_daemon::get::{self, Answer, Refusal};
 use gridspan_inputs::reading::{self, Hashed, OpenRange, fatal, out_of_reach};
 use gridspan_io::transfer::{INTRA_SITE_STALL, within};
@@ -16,12 +20,13 @@ use gridspan_model::{Peer, Priority, Rate, Role, Site};
 use gridspan_protocol::{
     cache::Version,
     call::{Call, Machine, Read},
+    exports::ListedReaders,
     get::Get,
     recovery::TOUCHED,
 };
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::Stream;
-use tokio::time::sleep;
+use gridspan_transport::{Stream, wire};
+use tokio::time::{sleep, timeout};
 
 use super::{Context, readers::Reader};
 
@@ -30,6 +35,12 @@ const CONCURRENT_QUESTIONS: usize = 64;
 
 /// Once one machine has been found to see a file, others have this long to say that they do too.
 const GATHERING_TIME: Duration = Duration::from_millis(100);
+
+/// The same for a file that is read only once. A question that is abandoned loses its connection.
+const SETTLING_TIME: Duration = Duration::from_millis(10);
+
+/// A frozen gateway delays a listing by no more than this.
+const TELLING_TIME: Duration = Duration::from_millis(500);
 
 /// A site's links count as full once the reads under way will take them this long.
 const LONG_BACKLOG: Duration = Duration::from_millis(500);
@@ -172,25 +183,27 @@ async fn elsewhere<T, F: Future<Output = Result<T, Refusal>>>(
 
 /// Prefers a machine that sees this version of the file to one that sees another.
 async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Option<Machine> {
-    let _alone = context.readers.searching.lock().await;
+    let _alone = context.readers.turn_to_search(&request.file).await;
     if let known @ Some(Reader::Other(machine)) = context.readers.next_reader(&request.file)
         && known != failed
     {
         return Some(machine);
     }
+    tracing::debug!(path = ?request.file.path, "searching the site for a file");
     let question = |machine| async move {
         let nothing = request.with_range(0..0);
         (machine, ask(context, machine, nothing.into()).await)
     };
-    let answers = stream::iter(context.other_machines()).map(question);
+    let partners = context.partners().into_iter().map(Machine::Gateway);
+    let machines = partners.chain(context.hosts.delegates().into_iter().map(Machine::Node));
+    let answers = stream::iter(machines).map(question);
     let (mut answers, mut refuser) = (answers.buffer_unordered(CONCURRENT_QUESTIONS), None);
     while let Some((machine, answer)) = answers.next().await {
         match answer {
             Ok(_) => {
-                // A file of one chunk is read only once.
-                let more =
-                    if request.file.bytes > request.bytes() { CONCURRENT_QUESTIONS } else { 0 };
-                let others = answers.take(more).take_until(sleep(GATHERING_TIME));
+                let is_read_again = request.file.bytes > request.bytes();
+                let time = if is_read_again { GATHERING_TIME } else { SETTLING_TIME };
+                let others = answers.take(CONCURRENT_QUESTIONS).take_until(sleep(time));
                 let others = others.filter_map(|(other, answer)| ready(answer.ok().map(|_| other)));
                 let readers = stream::iter([machine]).chain(others).collect().await;
                 context.readers.remember_others(&request.file, readers);
@@ -203,7 +216,24 @@ async fn search(context: &Context, request: &Read, failed: Option<Reader>) -> Op
             Err(_) => {}
         }
     }
+    context.hosts.replace_delegates();
     refuser
+}
+
+/// Remembers who reads the files of a listing, and tells the site's other gateways, so that none has
+/// to search for each file.
+pub async fn share_readers(context: &Context, listed: Vec<ListedReaders>) {
+    if listed.is_empty() {
+        return;
+    }
+    context.readers.remember_listed(&listed);
+    let call = &Call::Readers(listed);
+    let tell = |partner| async move {
+        let stream = context.call(Machine::Gateway(partner), Priority::Interactive, call);
+        wire::read::<()>(&mut stream.await?).await
+    };
+    // One that has not been told searches.
+    let _ = timeout(TELLING_TIME, join_all(context.partners().into_iter().map(tell))).await;
 }
 
 async fn ask(context: &Context, machine: Machine, get: Get) -> Result<Answer, Refusal> {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    hash::{BuildHasher, RandomState},
     net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
@@ -51,6 +52,8 @@ pub struct Hosts {
     /// This gateway's exports.
     own: Exports,
     present: Mutex<HashMap<SessionId, (Hello, Exports)>>,
+    /// Decides which node of each host is its delegate.
+    draw: Mutex<RandomState>,
     /// One queue, so that a host's return is never overtaken by its leaving.
     updates: mpsc::Sender<ExportUpdate>,
 }
@@ -58,7 +61,7 @@ pub struct Hosts {
 impl Hosts {
     pub fn new(own: Exports) -> (Self, mpsc::Receiver<ExportUpdate>) {
         let (updates, queue) = mpsc::channel(UPDATES_AT_ONCE);
-        (Self { own, present: Mutex::default(), updates }, queue)
+        (Self { own, present: Mutex::default(), draw: Mutex::default(), updates }, queue)
     }
 
     pub fn addresses(&self) -> Vec<SocketAddr> {
@@ -71,6 +74,23 @@ impl Hosts {
             self.present.lock().unwrap().values().map(|it| it.0.clone()).collect();
         nodes.shuffle(&mut rand::rng());
         nodes.iter().map(|hello| (hello.host, hello.address)).collect()
+    }
+
+    /// A node of each host, and the same each time, so that connections to them are used again.
+    pub fn delegates(&self) -> Vec<SocketAddr> {
+        let draw = self.draw.lock().unwrap().clone();
+        let mut delegates = HashMap::new();
+        for (hello, _) in self.present.lock().unwrap().values() {
+            let ticket = (draw.hash_one(hello.address), hello.address);
+            let best = delegates.entry(hello.host).or_insert(ticket);
+            *best = ticket.min(*best);
+        }
+        delegates.into_values().map(|(_, address)| address).collect()
+    }
+
+    /// For when they have not served: one may be frozen.
+    pub fn replace_delegates(&self) {
+        *self.draw.lock().unwrap() = RandomState::new();
     }
 
     pub fn host_at(&self, node: SocketAddr) -> Option<HostId> {

@@ -3,22 +3,24 @@
 use std::{
     collections::{BTreeMap, HashMap},
     net::IpAddr,
-    path::PathBuf,
-    sync::Mutex,
+    os::unix::ffi::OsStrExt,
+    sync::{Arc, Mutex},
 };
 
 use gridspan_model::job::SiteFile;
-use gridspan_protocol::call::Machine;
+use gridspan_protocol::{call::Machine, exports::ListedReaders};
 
-/// Forgetting costs only another search.
-const MAX_REMEMBERED_FILES: usize = 100_000;
+/// They take 20 MB. Forgetting costs only another search.
+pub const MAX_REMEMBERED_FILES: usize = 450_000;
+
+/// Each search has a connection to many hosts, and a gateway keeps only so many when they are idle.
+const SEARCHES_AT_ONCE: usize = 4;
 
 /// A cache of who has read each version of a file.
 #[derive(Default)]
 pub struct ReaderCache {
-    files: Mutex<HashMap<(PathBuf, u64), Readers>>,
-    /// Hundreds of reads of a new file arrive at once, and one search serves them all.
-    pub searching: tokio::sync::Mutex<()>,
+    files: Mutex<HashMap<u64, Readers>>,
+    searching: [tokio::sync::Mutex<()>; SEARCHES_AT_ONCE],
     /// How many reads each machine has yet to answer. None is zero.
     unanswered: Mutex<BTreeMap<Machine, usize>>,
 }
@@ -41,8 +43,10 @@ enum Readers {
     Here,
     /// Never empty. They are asked in turn.
     Others {
-        machines: Vec<Machine>,
-        turn: usize,
+        machines: Arc<[Machine]>,
+        /// So many of the first have been seen to have the file, and at least one.
+        proven: u16,
+        turn: u16,
     },
 }
 
@@ -54,6 +58,11 @@ pub enum Reader {
 }
 
 impl ReaderCache {
+    /// Hundreds of reads of a new file arrive at once, and one search serves them all.
+    pub async fn turn_to_search(&self, file: &SiteFile) -> tokio::sync::MutexGuard<'_, ()> {
+        self.searching[key(file) as usize % SEARCHES_AT_ONCE].lock().await
+    }
+
     pub fn begin_read(&self, machine: Machine) -> Unanswered<'_> {
         *self.unanswered.lock().unwrap().entry(machine).or_default() += 1;
         Unanswered(self, machine)
@@ -64,11 +73,13 @@ impl ReaderCache {
     pub fn next_reader(&self, file: &SiteFile) -> Option<Reader> {
         Some(match self.files.lock().unwrap().get_mut(&key(file))? {
             Readers::Here => Reader::Here,
-            Readers::Others { machines, turn } => {
+            Readers::Others { machines, turn, .. } => {
                 let unanswered = self.unanswered.lock().unwrap();
-                let places = (1..=machines.len()).map(|step| (*turn + step) % machines.len());
-                *turn = places.min_by_key(|&place| unanswered.get(&machines[place]))?;
-                Reader::Other(machines[*turn])
+                let places =
+                    (1..=machines.len()).map(|step| (*turn as usize + step) % machines.len());
+                let place = places.min_by_key(|&place| unanswered.get(&machines[place]))?;
+                *turn = place as u16;
+                Reader::Other(machines[place])
             }
         })
     }
@@ -88,35 +99,56 @@ impl ReaderCache {
     }
 
     pub fn remember_here(&self, file: &SiteFile) {
-        self.remember(file, Readers::Here);
+        self.remember(key(file), Readers::Here);
     }
 
     pub fn remember_others(&self, file: &SiteFile, machines: Vec<Machine>) {
         assert!(!machines.is_empty(), "a file that nobody reads is not remembered");
-        self.remember(file, Readers::Others { machines, turn: 0 });
+        let proven = machines.len() as u16;
+        self.remember(key(file), Readers::Others { machines: machines.into(), proven, turn: 0 });
+    }
+
+    /// What a listing has found replaces what was known, since it is newer.
+    pub fn remember_listed(&self, listed: &[ListedReaders]) {
+        for ListedReaders { finders, sharers, files } in listed {
+            let machines: Arc<[Machine]> = finders.iter().chain(sharers).copied().collect();
+            let Ok(proven @ 1..) = u16::try_from(finders.len()) else { continue };
+            for &file in files {
+                // Each file begins with another reader.
+                let turn = file as u16;
+                self.remember(file, Readers::Others { machines: machines.clone(), proven, turn });
+            }
+        }
     }
 
     /// The machine has failed to read the file. Returns another that can, if one is known. The last
-    /// stays until a search has replaced it, since it shows that the file was once there.
+    /// proven one stays until a search has replaced it, since it shows that the file was once there.
     pub fn replace_failed(&self, file: &SiteFile, failed: Machine) -> Option<Machine> {
         let mut files = self.files.lock().unwrap();
-        let Readers::Others { machines, .. } = files.get_mut(&key(file))? else { return None };
-        let other = machines.iter().copied().find(|&machine| machine != failed)?;
-        machines.retain(|&machine| machine != failed);
+        let Readers::Others { machines, proven, .. } = files.get_mut(&key(file))? else {
+            return None;
+        };
+        let are_proven = &machines[..*proven as usize];
+        let other = are_proven.iter().copied().find(|&machine| machine != failed)?;
+        *proven = are_proven.iter().filter(|&&machine| machine != failed).count() as u16;
+        *machines = machines.iter().copied().filter(|&machine| machine != failed).collect();
         Some(other)
     }
 
-    fn remember(&self, file: &SiteFile, readers: Readers) {
+    fn remember(&self, file: u64, readers: Readers) {
         let mut files = self.files.lock().unwrap();
         if files.len() >= MAX_REMEMBERED_FILES {
             files.clear();
         }
-        files.insert(key(file), readers);
+        files.insert(file, readers);
     }
 }
 
-fn key(file: &SiteFile) -> (PathBuf, u64) {
-    (file.path.clone(), file.stamp)
+/// Stands for one version of a file. Should two have the same key, a reader is asked in vain.
+pub fn key(file: &SiteFile) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&file.stamp.to_le_bytes()).update(file.path.as_os_str().as_bytes());
+    u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
 #[cfg(test)]
@@ -144,5 +176,23 @@ mod tests {
         assert_eq!(cache.replace_failed(&file, second), Some(third));
         assert_eq!(cache.replace_failed(&file, third), None);
         assert_eq!(cache.next_reader(&SiteFile { stamp: 2, ..file }), None);
+    }
+
+    #[test]
+    fn a_host_that_only_shares_the_storage_never_replaces_the_one_that_listed_the_file() {
+        let site = "north".parse().unwrap();
+        let file = SiteFile { site, path: "/survey".into(), bytes: 9, stamp: 1 };
+        let [finder, sharer] = [1, 2].map(|host| Machine::Node(([10, 0, 0, host], 1).into()));
+        let cache = ReaderCache::default();
+        let files = vec![key(&file)];
+        cache.remember_listed(&[ListedReaders {
+            finders: vec![finder],
+            sharers: vec![sharer],
+            files,
+        }]);
+        assert_ne!(cache.next_reader(&file), cache.next_reader(&file));
+        assert_eq!(cache.replace_failed(&file, finder), None);
+        assert_eq!(cache.replace_failed(&file, sharer), Some(finder));
+        assert_eq!([(); 2].map(|()| cache.next_reader(&file)), [Some(Reader::Other(finder)); 2]);
     }
 }

@@ -81,6 +81,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             context.uploads.record(user, file);
             calls::reply(stream, &()).await
         }
+        Call::Readers(listed) => {
+            context.readers.remember_listed(&listed);
+            calls::reply(stream, &()).await
+        }
         Call::Operate(operation) => {
             let response = relay::ask(&context, me, Request::Operate(operation)).await;
             calls::reply(stream, &response).await

@@ -111,6 +111,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
             "g>g",
         ),
         (Call::SentBy(user.user(), Vec::new()), "g>g"),
+        (Call::Readers(Vec::new()), "g>g"),
         (Call::Sent(user.user(), blob.digest), "g>g"),
         (Call::Echo, "g>n g>g"),
         (Call::Hash(read, Version { digest: blob.digest, stamp: None }), "*g>g g>n"),

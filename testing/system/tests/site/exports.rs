@@ -23,6 +23,34 @@ fn files_that_only_one_host_sees_are_read_through_it() {
     assert!(world.result("job") == expected.concat());
 }
 
+#[test]
+fn no_gateway_searches_for_the_files_that_a_glob_has_found_on_hosts_own_disks() {
+    let topology = ONE_BUSY_SITE.replace("nodes = 0", "nodes = 2");
+    let world = World::with(&topology, |options| {
+        options
+            .environment
+            .push(("GRIDSPAN_LOG".into(), "info,gridspan_gateway::exports=debug".into()));
+    });
+    let shots = Vec::from_iter((0..40).map(|_| noise(1000)));
+    for (number, shot) in shots.iter().enumerate() {
+        let folder = world.lab.folder().host_export(&world.host(["host0", "host1"][number % 2]));
+        fs::write(folder.join(format!("shot-{number:02}")), shot).unwrap();
+    }
+    let searches = || world.lab.logged("searching the site for a file").len();
+    let run = |input: &str| {
+        let job = format!("gridspan run -i '{input}' --split file --reduce concat -o out -- cat");
+        world.lab.attempt("east", &format!("{job} >/dev/null && cat out")).stdout
+    };
+    let result = run("north:shot-*");
+    let mut parts = Vec::from_iter(result.chunks(1000));
+    parts.sort_by_key(|part| shots.iter().position(|shot| shot == part));
+    assert!(parts == shots);
+    assert_eq!(searches(), 0);
+    fs::write(world.lab.folder().host_export(&world.host("host1")).join("alone"), "a").unwrap();
+    assert_eq!(run("north:alone"), b"a");
+    assert!(searches() > 0, "the log shows searches");
+}
+
 /// Changes the input once the job has started. It is far longer than any site reads ahead.
 fn failure_after(world: &World, id: &str, change: impl FnOnce(&Path)) -> String {
     let survey = world.exported(id);

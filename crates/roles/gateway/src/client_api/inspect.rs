@@ -33,7 +33,7 @@ use super::{
     unavailable, unseen,
 };
 use crate::{
-    hosts,
+    exports, hosts,
     peers::{ask_host, gateway_of, unless_hung},
 };
 
@@ -104,8 +104,14 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
     let mut rules = listing_merge.rules.clone();
     let real_folder = listing_merge.real_folder();
-    let (outer_exports, files) =
-        blocking(|| (listing_merge.outer_exports(), listing_merge.into_files())).await;
+    let (readers, outer_exports, files) = blocking(|| {
+        (listing_merge.readers(), listing_merge.outer_exports(), listing_merge.into_files())
+    })
+    .await;
+    // A search finds a single file as soon, and also the readers that a plain path was not put to.
+    if input::is_glob(&what.pattern) {
+        exports::share_readers(context, readers).await;
+    }
     for (folder, host) in outer_exports {
         let (question, own) = (HostQuery::Rules(folder.clone()), context.file_lister.rules(folder));
         let outer = Box::pin(ask_any(context, &[host], question, own)).await?;

@@ -7,17 +7,25 @@ use std::{
 };
 
 use gridspan_model::{
-    Site,
+    Digest, Site,
     export::Rules,
     job::{Malformed, SiteFile},
 };
-use gridspan_protocol::{call::Machine, client_api::HostListing, exports::Exports};
+use gridspan_protocol::{
+    call::Machine,
+    client_api::HostListing,
+    exports::{Exports, ListedReaders},
+};
 use gridspan_storage::input;
 
 use super::unseen;
+use crate::readers::{self, MAX_REMEMBERED_FILES};
 
 /// A few are enough to spread the scans over, and to stand in for one that has died.
 const HOSTS_A_FILE: usize = 8;
+
+/// A gateway keeps idle connections to twice as many.
+const MOST_SHARERS: usize = 64;
 
 /// `None` for this gateway's own machine.
 pub type Host = Option<Machine>;
@@ -35,8 +43,8 @@ pub struct ListingMerge {
     duplicates: BTreeMap<OsString, Vec<FileEntry>>,
     /// Each host that searched, once for each folder that the pattern was relative to there.
     searches: Vec<(Host, PathBuf)>,
-    /// The folders that each host that answered exports.
-    exporters: Vec<(Host, BTreeSet<PathBuf>)>,
+    /// The folders that each host that answered exports, and the storage behind each.
+    exporters: Vec<(Host, BTreeMap<PathBuf, Digest>)>,
     /// The exports of all who answered.
     pub seen: Exports,
     /// Those of the hosts that searched. The others found that the pattern begins outside theirs.
@@ -100,7 +108,8 @@ impl ListingMerge {
             self.is_exported = true;
             self.searched.extend(exports.clone());
         }
-        self.exporters.push((host, exports.keys().map(|it| it.folder.clone()).collect()));
+        let volumes = exports.iter().map(|(place, volume)| (place.folder.clone(), volume.identity));
+        self.exporters.push((host, volumes.collect()));
         self.seen.extend(exports);
         for (root, listing) in files.into_iter().flatten() {
             let search = self.searches.len() as u32;
@@ -148,11 +157,11 @@ impl ListingMerge {
     pub fn outer_exports(&self) -> BTreeMap<PathBuf, Host> {
         let mut all = BTreeMap::new();
         for (host, folders) in self.exporters.iter().rev() {
-            all.extend(folders.iter().map(|folder| (folder.clone(), *host)));
+            all.extend(folders.keys().map(|folder| (folder.clone(), *host)));
         }
         all.retain(|outer, _| {
-            let lack_it = self.exporters.iter().filter(|(_, own)| !own.contains(outer));
-            let inner = lack_it.flat_map(|(_, own)| own).filter(|it| it.starts_with(outer));
+            let lack_it = self.exporters.iter().filter(|(_, own)| !own.contains_key(outer));
+            let inner = lack_it.flat_map(|(_, own)| own.keys()).filter(|it| it.starts_with(outer));
             BTreeSet::from_iter(inner).into_iter().any(|inner| {
                 let mut paths =
                     self.found.iter().map(|(name, it)| it.root(&self.searches).join(name));
@@ -160,6 +169,32 @@ impl ListingMerge {
             })
         });
         all
+    }
+
+    /// Who reads the files that this gateway does not see.
+    pub fn readers(&self) -> Vec<ListedReaders> {
+        let volumes: BTreeMap<Host, _> =
+            self.exporters.iter().map(|(host, own)| (*host, own)).collect();
+        let mut groups = BTreeMap::<_, Vec<u64>>::new();
+        let is_elsewhere = |entry: &FileEntry| {
+            entry.searches.iter().all(|&search| self.searches[search as usize].0.is_some())
+        };
+        let elsewhere = self.found.iter().filter(|(_, entry)| is_elsewhere(entry));
+        for (name, entry) in elsewhere.take(MAX_REMEMBERED_FILES / 2) {
+            let (file, finders) = self.describe(name, entry);
+            let volume =
+                volumes[&finders[0]].iter().rfind(|(folder, _)| file.path.starts_with(folder));
+            groups.entry((finders, volume)).or_default().push(readers::key(&file));
+        }
+        let listed = groups.into_iter().map(|((finders, volume), files)| {
+            let sharers = self.exporters.iter().filter(|(host, own)| {
+                volume.is_some_and(|(folder, identity)| own.get(folder) == Some(identity))
+                    && !finders.contains(host)
+            });
+            let sharers = sharers.filter_map(|&(host, _)| host).take(MOST_SHARERS).collect();
+            ListedReaders { finders: finders.into_iter().flatten().collect(), sharers, files }
+        });
+        listed.collect()
     }
 
     /// `None` if the matches lie under several exports. Where hosts' links differ, the first counts.
@@ -249,7 +284,6 @@ fn without_climbs(pattern: &Path) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use gridspan_model::{
-        Digest,
         job::Input,
         volume::{MountState, Volume},
     };
@@ -260,17 +294,25 @@ mod tests {
     /// A host's one export, on a disk of its own, and the paths and stamps that it found.
     type Answer<'a> = (&'a str, Option<&'a [(&'a str, u64)]>);
 
+    /// The exception: all who export this folder have the same storage there.
+    const SHARED: &str = "/shared";
+
+    fn machine(number: u8) -> Machine {
+        Machine::Node(([10, 0, 0, number], 1).into())
+    }
+
     fn listing_merge(hosts: &[Answer]) -> ListingMerge {
         let site = "north".parse().unwrap();
         let mut listing_merge = ListingMerge::new(site);
         for (&(folder, files), number) in hosts.iter().zip(0..) {
+            let disk = if folder == SHARED { u8::MAX } else { number };
             let host = format!("host{number}");
             let input = |&(path, stamp): &(&str, u64)| {
                 let file = SiteFile { site, path: path.into(), bytes: 1, stamp };
                 Input { file, header_bytes: 0, runs: Vec::new() }
             };
             let place = HostFolder { address: host.clone(), host, folder: folder.into() };
-            let identity = Digest([number; 32]);
+            let identity = Digest([disk; 32]);
             let volume = Volume {
                 identity,
                 mount_state: MountState::Plain,
@@ -281,7 +323,10 @@ mod tests {
             let exports = [(place, volume)].into();
             let files = files.map(|files| vec![("/".into(), files.iter().map(input).collect())]);
             listing_merge
-                .note(None, HostListing { files, exports, ..HostListing::default() })
+                .note(
+                    Some(machine(number)),
+                    HostListing { files, exports, ..HostListing::default() },
+                )
                 .unwrap();
         }
         listing_merge
@@ -289,6 +334,26 @@ mod tests {
 
     fn flaw(glob: &str, hosts: &[Answer]) -> Option<String> {
         listing_merge(hosts).flaw(Path::new(glob))
+    }
+
+    #[test]
+    fn a_file_is_read_by_its_finder_and_by_those_who_were_spared_searching_the_same_storage() {
+        let merge = listing_merge(&[
+            (SHARED, Some(&[("/shared/a", 1), ("/shared/b", 1)])),
+            (SHARED, Some(&[])),
+            ("/d", Some(&[("/d/c", 1)])),
+            ("/d", Some(&[])),
+        ]);
+        let readers = merge.readers();
+        let keys = Vec::from_iter(merge.into_files().map(|(file, _)| readers::key(&file)));
+        let shared = ListedReaders {
+            finders: vec![machine(0)],
+            sharers: vec![machine(1)],
+            files: keys[1..].into(),
+        };
+        let own =
+            ListedReaders { finders: vec![machine(2)], sharers: vec![], files: keys[..1].into() };
+        assert_eq!(readers, [shared, own]);
     }
 
     #[test]

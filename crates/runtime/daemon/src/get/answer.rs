@@ -65,19 +65,26 @@ impl Answer {
         let (name, stall) = (get.name.clone(), stall_of(&stream));
         within(stall, crate::calls::send(&mut stream, &Call::Get(get))).await?;
         let response: Response = within(stall, wire::read(&mut stream)).await?;
-        Ok(response.map(|head| {
-            let mut answer = Self {
-                stream: Some(stream),
-                keeper,
-                name,
-                left_bytes: head.bytes,
-                head,
-                unread: Bytes::new(),
-                saved_bytes: 0,
-            };
-            answer.release_if_over();
-            answer
-        }))
+        let head = match response {
+            Ok(head) => head,
+            Err(refusal) => {
+                if let Some(keeper) = keeper {
+                    keeper.keep(stream);
+                }
+                return Ok(Err(refusal));
+            }
+        };
+        let mut answer = Self {
+            stream: Some(stream),
+            keeper,
+            name,
+            left_bytes: head.bytes,
+            head,
+            unread: Bytes::new(),
+            saved_bytes: 0,
+        };
+        answer.release_if_over();
+        Ok(Ok(answer))
     }
 
     /// How many bytes it has in all.
