@@ -103,6 +103,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Probing links, and finding shared uplinks](probes-and-shared-uplinks.md)
 - [Links that stayed slow](links-that-stayed-slow.md)
 - [Noticing a lost neighbour](noticing-a-lost-neighbour.md)
+- [One failure detector](one-failure-detector.md)
 - [Making a gateway's memory add up](a-gateways-memory.md)
 - [Braking a slow link](braking-a-slow-link.md)
 - [QUIC, and one controller for each link](quic-and-one-controller.md)

@@ -1,6 +1,6 @@
 //! A daemon's interface to the network.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridspan_model::{
@@ -11,8 +11,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     Credentials, Home, Stream, dialled,
+    frame::StreamOptions,
     listener::{self, Acceptor},
     overlay::Overlay,
+    streams::Failure,
 };
 
 /// Messages beyond this are dropped. Seconds of the busiest control traffic.
@@ -23,6 +25,9 @@ const INBOX_STREAMS: usize = 16_384;
 
 /// Applicants beyond this are turned away, and try again. Anybody can be one.
 const INBOX_APPLICANTS: usize = 256;
+
+/// The overlay counts silences no more often than this.
+const LOOK_FOR_SILENCE_EVERY: Duration = Duration::from_millis(200);
 
 /// A process's handle on the network: its port and, on gateways and replicas, the overlay. It stops
 /// when the last clone is dropped.
@@ -138,11 +143,42 @@ impl Fabric {
         self.0.overlay.as_ref()?.process_of(peer)
     }
 
-    /// Opens a stream to a gateway or a replica, without a round trip. It waits out outages, and
-    /// fails once the remote process is known to have died or restarted.
+    /// Opens a stream to a gateway or a replica, without a round trip. It fails once the remote
+    /// process has died or restarted, or is lost: out of reach for 2 s, or for 10 s with all its site.
     pub fn open(&self, to: Peer, priority: Priority, route: Route) -> io::Result<Stream> {
+        self.open_with(to, StreamOptions { priority, route, message: false, is_lasting: false })
+    }
+
+    /// As [`open`](Self::open), for what no other peer could take over. It waits out any outage.
+    pub fn open_lasting(&self, to: Peer, priority: Priority, route: Route) -> io::Result<Stream> {
+        self.open_with(to, StreamOptions { priority, route, message: false, is_lasting: true })
+    }
+
+    /// Does work that waits for a member of this site on a dialled connection. It fails, as a stream
+    /// would, once the site's gateways have lost that member. It outlasts the gateways themselves.
+    pub async fn while_heard<T>(
+        &self,
+        peer: Peer,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let silence = async {
+            loop {
+                tokio::time::sleep(LOOK_FOR_SILENCE_EVERY).await;
+                if self.0.overlay.as_ref().is_some_and(|overlay| overlay.has_gone_silent(peer)) {
+                    return Err(Failure::Lost(peer).into());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            outcome = silence => outcome,
+        }
+    }
+
+    fn open_with(&self, to: Peer, options: StreamOptions) -> io::Result<Stream> {
         match &self.0.overlay {
-            Some(overlay) if to.role.is_on_overlay() => overlay.open(to, priority, route),
+            Some(overlay) if to.role.is_on_overlay() => overlay.open(to, options),
             _ => Err(io::Error::new(
                 io::ErrorKind::InvalidInput,
                 "only gateways, replicas and store hosts are on the overlay",

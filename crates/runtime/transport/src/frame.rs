@@ -148,6 +148,8 @@ pub struct StreamOptions {
     pub route: Route,
     /// The stream holds one large message, and is not shown to the daemon.
     pub message: bool,
+    /// It waits for a peer that is lost, and fails only if that has died.
+    pub is_lasting: bool,
 }
 
 /// The header of one numbered piece of a stream.

@@ -260,7 +260,7 @@ async fn ask(
     if gateway == proxy.me() {
         return Ok(answer(proxy, call).await);
     }
-    let mut site = proxy.services.fabric().open(gateway, Priority::Urgent, Route::Any)?;
+    let mut site = proxy.services.fabric().open_lasting(gateway, Priority::Urgent, Route::Any)?;
     wire::write(&mut site, &Call::Gang(proxy.gang, GangCall::Cut)).await?;
     wire::write(&mut site, &call).await?;
     wire::read(&mut site).await

@@ -81,7 +81,7 @@ async fn send(
     to: Peer,
     mut contributions: UnboundedReceiver<Contribution>,
 ) -> io::Result<()> {
-    let mut stream = proxy.services.fabric().open(to, Priority::Urgent, Route::Any)?;
+    let mut stream = proxy.services.fabric().open_lasting(to, Priority::Urgent, Route::Any)?;
     wire::write(&mut stream, &Call::Gang(proxy.gang, GangCall::Fences)).await?;
     while let Some(mut contribution) = contributions.recv().await {
         proxy.folder.iter().for_each(|it| contribution.clock.merge(&it.known.borrow()));

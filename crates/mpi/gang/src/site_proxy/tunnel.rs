@@ -24,7 +24,7 @@ pub async fn forward(
 ) -> io::Result<()> {
     let gateway = proxy.gateway_of(request.to).ok_or(io::ErrorKind::InvalidInput)?;
     let forward = async {
-        let mut remote = proxy.services.fabric().open(gateway, priority, route)?;
+        let mut remote = proxy.services.fabric().open_lasting(gateway, priority, route)?;
         wire::write(&mut remote, &Call::Gang(proxy.gang, GangCall::Tunnel(request))).await?;
         carry(proxy, local, &mut remote).await
     };

@@ -60,7 +60,7 @@ pub async fn console(
     call: Call,
     client: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    let mut site_proxy = context.fabric.open(gateway, Priority::Interactive, Route::Any)?;
+    let mut site_proxy = context.fabric.open_lasting(gateway, Priority::Interactive, Route::Any)?;
     wire::write(&mut site_proxy, &call).await?;
     let step = STEP_BYTES as usize;
     tokio::io::copy_bidirectional_with_sizes(client, &mut site_proxy, step, step).await.map(drop)

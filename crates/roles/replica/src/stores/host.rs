@@ -6,8 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    fs,
-    io::{self, Write},
+    fs, io,
     ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -18,6 +17,7 @@ use anyhow::{Context as _, bail, ensure};
 use gridspan_daemon::{
     calls,
     claims::{self, ClaimedFolder},
+    records,
     vitals::Vitals,
 };
 use gridspan_io::{
@@ -97,7 +97,7 @@ pub async fn run(home: Home, Options { data, replica }: Options) -> anyhow::Resu
     let mut logged = String::new();
     loop {
         let context = current.borrow().clone();
-        let Err(error) = host.attend(&context, &mut inputs).await;
+        let Err(error) = fabric.while_heard(host.replica, host.attend(&context, &mut inputs)).await;
         if std::mem::replace(&mut logged, error.to_string()) != logged {
             tracing::warn!(replica = %host.replica, %error, "out of touch with the log host");
         }
@@ -372,14 +372,15 @@ fn list_partials(all: &Path) -> Vec<(JobId, PartialId, u64)> {
 
 /// A disk serves one replica for good. Otherwise two could count the same copy.
 fn bind_to_replica(home: &Home, data: &ClaimedFolder, named: Option<Name>) -> anyhow::Result<Peer> {
-    // It needs no claim, since it is never replaced.
+    // It needs no claim, since only a damaged one is replaced.
     let file = &data.top().join(REPLICA_FILE);
     let site = home.credentials.peer().site;
     let listed = home.config.site(site).map_or(&[][..], |site| &site.replicas);
-    let bound: Option<Name> = match fs::read_to_string(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        text => Some(text?.trim().parse().with_context(|| file.display().to_string())?),
+    let bytes = match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        bytes => bytes.with_context(|| file.display().to_string())?,
     };
+    let bound = bound_replica(&bytes);
     let name = match (bound, named, listed) {
         (Some(bound), Some(named), _) if bound != named => {
             bail!("this folder holds pieces of the replica {bound}: give {named} an empty one")
@@ -390,11 +391,34 @@ fn bind_to_replica(home: &Home, data: &ClaimedFolder, named: Option<Name>) -> an
     };
     ensure!(listed.contains(&name), "{site} has no replica {name}, only {listed:?}");
     if bound.is_none() {
-        let mut draft = tempfile::NamedTempFile::new_in(data.top())?;
-        writeln!(draft, "{name}")?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(file)?;
-        gridspan_storage::sync_folder(data.top())?;
+        if !bytes.is_empty() {
+            tracing::warn!(file = %file.display(), %name, "the file is damaged, and is written anew");
+        }
+        records::replace(file, &records::encode(&name))?;
     }
     Ok(Peer { site, role: Role::Replica, name })
+}
+
+/// `None` if the file is damaged. Until 0.6 it held the bare name.
+fn bound_replica(bytes: &[u8]) -> Option<Name> {
+    let bare = || str::from_utf8(bytes).ok()?.strip_suffix('\n')?.parse().ok();
+    // A record's first bytes can pass for a bare name.
+    if bytes.starts_with(b"gridrec") { records::read(bytes).next() } else { bare() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_file_names_no_replica_and_never_another() {
+        let name: Name = "replica0".parse().unwrap();
+        let sound = records::encode(&name);
+        assert_eq!([&sound[..], b"replica0\n"].map(bound_replica), [Some(name); 2]);
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!([&damaged[..], &sound[..bit / 8]].map(bound_replica), [None; 2]);
+        }
+    }
 }

@@ -26,8 +26,8 @@ use tokio::io::AsyncWriteExt;
 use super::Context;
 use crate::{kept_work, partials::folder_of};
 
-/// A host that is silent for this long is taken to be gone. That costs its partials, so it is well
-/// beyond what a busy machine stalls.
+/// The fabric notices a silent host. This is for one that the gateways still hear, or cannot ask. To
+/// give it up costs its partials, so this is well beyond what a busy machine stalls.
 pub const SILENCE: Duration = Duration::from_secs(15);
 
 /// How often each end of a session speaks at least.
@@ -117,6 +117,14 @@ impl Link {
 
     /// Sends the `body` after the request. Also returns the stream, on which more may follow.
     pub async fn exchange<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        body: &[u8],
+    ) -> io::Result<(T, Stream)> {
+        self.fabric.while_heard(self.host, self.exchange_on_any_connection(request, body)).await
+    }
+
+    async fn exchange_on_any_connection<T: DeserializeOwned>(
         &self,
         request: &Request,
         body: &[u8],

@@ -75,7 +75,10 @@ pub async fn hold(context: &Context, host: Peer, stream: &mut Stream) -> io::Res
     })?;
     tracing::info!(%host, free_bytes = inventory.free_bytes, is_leaving, "a store host has joined");
     stores.tell(Event::StoreHostsChanged);
-    let Err(error) = converse(context, host, is_leaving, stream, waiting).await;
+    let Err(error) = context
+        .fabric
+        .while_heard(host, converse(context, host, is_leaving, stream, waiting))
+        .await;
     tracing::warn!(%host, %error, "a store host has left");
     stores.with(|state| {
         state.placement.leave(host);

@@ -18,8 +18,12 @@ use crate::{
 };
 
 /// A message too large for one frame goes as a stream, so that it holds up no heartbeat.
-const LARGE_MESSAGE: StreamOptions =
-    StreamOptions { priority: Priority::Interactive, route: Route::Any, message: true };
+const LARGE_MESSAGE: StreamOptions = StreamOptions {
+    priority: Priority::Interactive,
+    route: Route::Any,
+    message: true,
+    is_lasting: false,
+};
 
 /// Large messages beyond this many bytes at once, or slower than this, are lost.
 pub const LARGE_MESSAGES_BYTES: usize = 128 << 20;
@@ -47,7 +51,7 @@ impl Overlay {
             let bytes = message.len();
             return tracing::warn!(%to, bytes, "dropped a large message, since too many are under way");
         };
-        let Ok(mut stream) = self.open_on(to, LARGE_MESSAGE) else { return };
+        let Ok(mut stream) = self.open(to, LARGE_MESSAGE) else { return };
         self.spawn(async move {
             let deliver = async {
                 stream.write_u32_le(message.len() as u32).await?;

@@ -19,8 +19,8 @@ use std::{
 
 use bytes::Bytes;
 use gridspan_model::{
-    LinkTraffic, Network, Peer, Priority, Role, Route, SickPart, Site, Throughput, Time,
-    caps::LocalTime, config::Config,
+    LinkTraffic, Network, Peer, Role, SickPart, Site, Throughput, Time, caps::LocalTime,
+    config::Config,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -102,13 +102,13 @@ impl Overlay {
         overlay
     }
 
-    pub fn open(
-        self: &Arc<Self>,
-        to: Peer,
-        priority: Priority,
-        route: Route,
-    ) -> io::Result<Stream> {
-        self.open_on(to, StreamOptions { priority, route, message: false })
+    pub fn open(self: &Arc<Self>, to: Peer, options: StreamOptions) -> io::Result<Stream> {
+        let handle = self.with(|router, now| router.streams.open(now, to, options))?;
+        Ok(OverlayStream::stream(self.clone(), handle))
+    }
+
+    pub fn has_gone_silent(&self, peer: Peer) -> bool {
+        self.router.lock().streams.has_gone_silent(peer)
     }
 
     pub fn process_of(&self, peer: Peer) -> Option<u64> {
@@ -192,10 +192,5 @@ impl Overlay {
         if !taken {
             tracing::debug!("the inbox is full or closed, and something was dropped");
         }
-    }
-
-    fn open_on(self: &Arc<Self>, to: Peer, options: StreamOptions) -> io::Result<Stream> {
-        let handle = self.with(|router, now| router.streams.open(now, to, options))?;
-        Ok(OverlayStream::stream(self.clone(), handle))
     }
 }

@@ -18,6 +18,7 @@ use crate::{
     measure::{History, Meter, hop::HopMeter},
     route::Topology,
     socket::TcpMonitor,
+    streams::Reach,
 };
 
 /// Far more gateways and replicas than any consortium has. Bounds what adverts can allocate.
@@ -298,6 +299,12 @@ impl Router {
         });
         let dead: HashSet<_> = self.adverts.values().flat_map(|advert| &advert.dead).collect();
         for member in &topology.members {
+            let reach = match member.quickest {
+                Some(_) => Reach::Present,
+                None if topology.rails.contains_key(&member.peer.site) => Reach::Silent,
+                None => Reach::SiteAbsent,
+            };
+            self.streams.note_reach(member.peer, reach);
             self.streams.note_incarnation(
                 member.peer,
                 member.incarnation,

@@ -169,6 +169,7 @@ impl Router {
             if self.round_trips.fires(now, HEARTBEAT) {
                 self.note_round_trips();
                 self.note_paths();
+                self.streams.count_absences(HEARTBEAT);
             }
             if self.sweep.fires(now, SWEEP) {
                 self.streams.check_progress(now);

@@ -52,8 +52,12 @@ impl Funnel {
             name: "m".parse().unwrap(),
         };
         let mut routers = connected(&Vec::from_iter((0..2 + FAR_SOURCES).map(member))).await;
-        let options =
-            StreamOptions { priority: Priority::Normal, route: Route::Any, message: false };
+        let options = StreamOptions {
+            priority: Priority::Normal,
+            route: Route::Any,
+            message: false,
+            is_lasting: false,
+        };
         let mut writing = Vec::new();
         for (index, router) in routers.iter_mut().enumerate().skip(RELAY) {
             router.neighbours.values_mut().for_each(|neighbour| neighbour.meter.raise(LINK));

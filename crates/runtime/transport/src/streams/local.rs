@@ -30,6 +30,9 @@ impl Streams {
         if peer_streams.dead {
             return Err(Failure::Died(peer));
         }
+        if peer_streams.absence.is_lost() && !options.is_lasting {
+            return Err(Failure::Lost(peer));
+        }
         let id = StreamId { number: peer_streams.next_number, opened_here: true };
         peer_streams.next_number += 1;
         Ok(self.insert(now, peer, id, options))

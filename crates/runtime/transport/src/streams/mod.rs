@@ -7,6 +7,7 @@
 
 mod flows;
 mod local;
+mod losses;
 mod priority;
 mod receiving;
 mod remote;
@@ -25,9 +26,13 @@ use std::{
 pub use flows::FlowKey;
 use foldhash::HashMap;
 use gridspan_model::{Peer, Time, memory::Memory};
+pub use losses::Reach;
 use rangemap::RangeSet;
 
-use self::{flows::Flow, receiving::Receiving, sending::Sending, window::FIRST_WINDOW_BYTES};
+use self::{
+    flows::Flow, losses::Absence, receiving::Receiving, sending::Sending,
+    window::FIRST_WINDOW_BYTES,
+};
 use crate::frame::{Incarnation, StreamId, StreamOptions};
 
 /// How far a writer may run ahead of the links. Routing sees only this much of its demand.
@@ -54,6 +59,8 @@ pub enum Failure {
     Reset(Peer),
     #[error("{0} has died or restarted")]
     Died(Peer),
+    #[error("{0} is out of reach")]
+    Lost(Peer),
     #[error("{0} overran the stream's window")]
     Overrun(Peer),
     #[error("the stream was given up")]
@@ -87,6 +94,7 @@ struct PeerStreams {
     /// None until the peer has been heard of.
     incarnation: Option<Incarnation>,
     dead: bool,
+    absence: Absence,
     handles: HashMap<StreamId, Handle>,
     /// Never reset: an incarnation that seemed to be over may return, with its streams still open.
     next_number: u64,
@@ -107,6 +115,7 @@ impl Default for PeerStreams {
         Self {
             incarnation: None,
             dead: false,
+            absence: Absence::default(),
             handles: HashMap::default(),
             next_number: 0,
             seen: RangeSet::new(),

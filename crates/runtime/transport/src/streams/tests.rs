@@ -11,8 +11,12 @@ use crate::frame::Segment;
 use crate::frame::PRIORITIES;
 
 const NOW: Time = Time(Duration::ZERO);
-const OPTIONS: StreamOptions =
-    StreamOptions { priority: Priority::Normal, route: Route::Any, message: false };
+const OPTIONS: StreamOptions = StreamOptions {
+    priority: Priority::Normal,
+    route: Route::Any,
+    message: false,
+    is_lasting: false,
+};
 
 /// What each of the two calls the other.
 fn other() -> Peer {
@@ -159,4 +163,36 @@ fn a_window_covers_a_long_path_until_unread_bytes_fill_the_pool() {
     assert_eq!(sent_mib(0), [2, 0]);
     assert_eq!(sent_mib(20 * MIB), [40, 0]);
     assert_eq!(sent_mib(1000 * MIB), [53, 0]);
+}
+
+#[test]
+fn streams_fail_once_their_peer_is_lost_and_it_is_told_when_it_returns() {
+    for (reach, seconds) in [(Reach::Silent, 2), (Reach::SiteAbsent, 10)] {
+        let (mut local, mut remote) = (acquainted(), acquainted());
+        let plain = open(&mut local);
+        let lasting = local.open(NOW, other(), StreamOptions { is_lasting: true, ..OPTIONS });
+        let ends = [plain, lasting.unwrap()];
+        let far_ends = ends.map(|end| hear(&mut remote, say(&mut local, end, "")).unwrap());
+        let failed = |streams: &Streams, ends: [Handle; 2]| {
+            ends.map(|end| streams.entries[&end].failure.is_some())
+        };
+        // Absences that are each short do not add up.
+        for _ in 0..2 {
+            local.note_reach(other(), Reach::Present);
+            local.note_reach(other(), reach);
+            local.count_absences(Duration::from_secs(seconds));
+        }
+        assert_eq!(failed(&local, ends), [false, false]);
+        local.count_absences(Duration::from_millis(200));
+        assert_eq!(failed(&local, ends), [true, false]);
+        assert_eq!(local.has_gone_silent(other()), reach == Reach::Silent);
+        assert!(local.open(NOW, other(), OPTIONS).is_err());
+
+        local.note_reach(other(), Reach::Present);
+        for (_, feedback) in local.take_feedback(|_| true) {
+            remote.receive_feedback(NOW, other(), feedback);
+        }
+        assert_eq!(failed(&remote, far_ends), [true, false]);
+        assert!(local.open(NOW, other(), OPTIONS).is_ok());
+    }
 }

@@ -60,6 +60,18 @@ async fn a_stream_waits_out_a_partition() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_long_partition_fails_a_stream_at_both_ends() {
+    let world = World::new("ab", &["ab"]).await;
+    let [a, mut b] = world.start_all(["a/gateway/g0", "b/gateway/g0"]).await;
+    let (mut local, mut remote) = a.open_to(&mut b, Route::Any).await;
+    world.wire("ab").cut.store(true, SeqCst);
+    assert!(drain(&mut local).await.is_err() && drain(&mut remote).await.is_err());
+    world.wire("ab").cut.store(false, SeqCst);
+    until(|| a.reaches(b.peer()) && b.reaches(a.peer())).await;
+    a.open_to(&mut b, Route::Any).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_death_fails_streams_and_a_restart_serves_new_ones() {
     let world = World::new("ab", &["ab"]).await;
     let [a, _gateway, mut replica] =

@@ -207,7 +207,7 @@ impl Links {
     ) -> impl Future<Output = io::Result<Stream>> + use<> {
         let services = self.services.clone();
         async move {
-            let mut stream = services.fabric().open(gateway, priority, route)?;
+            let mut stream = services.fabric().open_lasting(gateway, priority, route)?;
             wire::write(&mut stream, &call).await.map(|()| stream)
         }
     }

@@ -253,7 +253,7 @@ impl SiteProxy {
         priority: Priority,
         call: FolderCall,
     ) -> io::Result<Stream> {
-        let mut stream = self.services.fabric().open(to, priority, Route::Any)?;
+        let mut stream = self.services.fabric().open_lasting(to, priority, Route::Any)?;
         wire::write(&mut stream, &Call::Gang(self.gang, GangCall::Folder)).await?;
         wire::write(&mut stream, &call).await.map(|()| stream)
     }
