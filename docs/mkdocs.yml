@@ -26,6 +26,7 @@ nav:
           - docs/guide/task-arrays.md
           - docs/guide/checkpoints.md
           - docs/guide/seismic-files.md
+          - docs/guide/object-stores.md
           - docs/guide/chains.md
           - docs/guide/combine-order.md
           - docs/guide/large-models.md

@@ -5,9 +5,17 @@ use gridspan_model::{
     job::{Divided, Headers, Input, Listing, ListingWriter, Split},
 };
 use gridspan_protocol::client_api::{Inspected, Inspection};
+use gridspan_sources::Sources;
 use gridspan_storage::input::FileSource;
+use tempfile::TempDir;
 
-use crate::{Client, Error, Location, local, options::selection, survey::WantedInput};
+use crate::{
+    Client, Error, Location,
+    local::{self, local_site},
+    objects::own_sources,
+    options::selection,
+    survey::WantedInput,
+};
 
 /// The files of an input, as they were when they were divided.
 ///
@@ -36,14 +44,14 @@ impl IndexedSurvey {
                 "a survey is of files that a site exports, or with local=True of this machine's";
             return Err(Error::in_file(&input.path, why));
         }
-        let site = client.map_or(own_files().site, |client| client.site);
+        let site = client.map_or(local_site(), |client| client.site);
         let wanted = WantedInput::whole(selection(&inputs, &split, site));
         let (listing, keys) = match client {
             Some(client) => {
                 client.list(&wanted, false).await?.map(|all| (all.listing, all.keys))?
             }
             None => {
-                let divided = divide_own(&inputs, &split)?;
+                let divided = Own::new()?.divide(&inputs, &split)?;
                 let keys = |Divided { input, keys, .. }: &Divided| {
                     Some((input.file.path.clone(), keys.clone()?))
                 };
@@ -92,9 +100,9 @@ impl IndexedSurvey {
                 headers.append(inspected.headers);
             }
         } else {
-            for Divided { input, .. } in divide_own(&self.inputs, &self.split)? {
-                let own = own_files().headers(&input, &self.split, words);
-                headers.append(own.map_err(Error::Invalid)?);
+            let own = Own::new()?;
+            for Divided { input, .. } in own.divide(&self.inputs, &self.split)? {
+                headers.append(own.headers(&input, &self.split, words)?);
                 listing.push(&input);
             }
         }
@@ -109,18 +117,37 @@ impl IndexedSurvey {
     }
 }
 
-fn own_files() -> FileSource {
-    FileSource::unrestricted("local".parse().expect("it is a name"))
+/// The files, objects and slabs that this machine reads by itself.
+struct Own {
+    files: FileSource,
+    sources: Sources,
+    _scratch: TempDir,
 }
 
-fn divide_own(inputs: &[Location], split: &Split) -> Result<Vec<Divided>, Error> {
-    let mut divided = Vec::new();
-    for location in inputs {
-        for file in local::find(&own_files(), &location.path)? {
-            divided.push(own_files().divide(file, split).map_err(Error::Invalid)?);
-        }
+impl Own {
+    fn new() -> Result<Self, Error> {
+        let scratch = TempDir::with_prefix("gridspan-").map_err(Error::in_scratch)?;
+        let sources = own_sources(local_site(), scratch.path());
+        Ok(Self { files: FileSource::unrestricted(local_site()), sources, _scratch: scratch })
     }
-    Ok(divided)
+
+    fn divide(&self, inputs: &[Location], split: &Split) -> Result<Vec<Divided>, Error> {
+        let mut divided = Vec::new();
+        for location in inputs {
+            for file in local::find_input(&self.files, &self.sources, &location.path, split)? {
+                divided.push(local::divide(&self.files, &self.sources, file, split)?);
+            }
+        }
+        Ok(divided)
+    }
+
+    fn headers(&self, input: &Input, split: &Split, words: &[String]) -> Result<Headers, Error> {
+        let headers = match local::is_assembled(&input.file) {
+            true => self.sources.headers(input, split, words),
+            false => self.files.headers(input, split, words),
+        };
+        headers.map_err(Error::Invalid)
+    }
 }
 
 /// It leaves out the sites and the paths, so a local job finds the same state in the same files.

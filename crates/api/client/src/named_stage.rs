@@ -92,7 +92,9 @@ impl Client {
         if let Some(unknown) = named.iter().find(|site| !self.sites.contains(site)) {
             return Err(Error::Invalid(format!("--sites: the consortium has no site {unknown}")));
         }
-        let files = WantedInput::whole(selection(&job.inputs, &Split::File, self.site));
+        // Only the rules are wanted, so no headers are read.
+        let split = if matches!(job.split, Split::Zarr(_)) { &job.split } else { &Split::File };
+        let files = WantedInput::whole(selection(&job.inputs, split, self.site));
         let rules: Rules = self.list(&files, false).await??.rules;
         let cluster = self.cluster().await?;
         let is_any_away =

@@ -143,6 +143,11 @@ impl OutputFile {
         !path.is_dir() && resolve(path).is_ok_and(|(_, kind)| !matches!(kind, Kind::Ordinary))
     }
 
+    /// Where writing to `path` would really go.
+    pub(crate) fn real_path(path: &Path) -> Option<PathBuf> {
+        resolve(path).ok().map(|(real, _)| real)
+    }
+
     /// Refuses `SITE:PATH`, which would otherwise make a file of that name on this machine.
     pub fn require_here(path: &Path) -> Result<(), Error> {
         let Some((site, _)) = path.to_str().and_then(site_prefix) else { return Ok(()) };

@@ -10,7 +10,9 @@ use std::{
 
 use gridspan_model::{
     Site,
-    job::{Acceptance, Divisible, Kernel, Manifest, Origin, Output, SiteFile, Split, Work},
+    job::{
+        Acceptance, Divisible, Kernel, Listing, Manifest, Origin, Output, SiteFile, Split, Work,
+    },
 };
 use gridspan_protocol::{
     client_api::Inspection,
@@ -20,13 +22,19 @@ use gridspan_storage::input::{self, FileSource};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::{
-    Client, Error, JobStatus, Location, OutputFile, ValidJob, client::unexpected,
-    environment::parts, output_kind, rank_view,
+    Client, Error, JobStatus, Location, OutputFile, ValidJob,
+    client::unexpected,
+    environment::parts,
+    output_kind, rank_view,
+    replaced_arrays::{Surroundings, arrays_in},
 };
 
 /// The files that exist already, and that writing a job's results to some path would replace.
 #[derive(Clone, Default)]
-pub(crate) struct Replaced(Vec<(SiteFile, Metadata)>);
+pub(crate) struct Replaced {
+    files: Vec<(SiteFile, Metadata)>,
+    surroundings: Surroundings,
+}
 
 impl Replaced {
     /// `site` is this machine's.
@@ -45,16 +53,27 @@ impl Replaced {
             };
             Some(sites.into_iter().map(at))
         });
-        Self(files.flatten().collect())
+        Self { files: files.flatten().collect(), surroundings: Surroundings::of(path) }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.files.is_empty() && self.surroundings.is_empty()
+    }
+
+    /// Refuses if a result would lie in an array whose slabs are listed, or replace what a link there leads to.
+    pub(crate) fn spare_arrays(&self, listing: &Listing) -> Result<(), Error> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        arrays_in(listing).iter().try_for_each(|(slab, listed)| {
+            self.surroundings.spare_listed(slab, listed)?;
+            self.spare_within(&slab.array)
+        })
     }
 
     /// As the user gave them, and as they really are.
     pub(crate) fn paths(&self) -> BTreeSet<PathBuf> {
-        let given = self.0.iter().map(|(file, _)| file.path.clone());
+        let given = self.files.iter().map(|(file, _)| file.path.clone());
         given.clone().flat_map(std::fs::canonicalize).chain(given).collect()
     }
 
@@ -70,13 +89,13 @@ impl Replaced {
     /// As [`spare_listed`](Self::spare_listed), for a file that may have been touched since.
     pub(crate) fn spare_exported(&self, exported: &SiteFile) -> Result<(), Error> {
         self.spare_listed(exported)?;
-        let is_here = self.0.iter().any(|(file, _)| file.site == exported.site);
+        let is_here = self.files.iter().any(|(file, _)| file.site == exported.site);
         if is_here { self.spare_file(&exported.path) } else { Ok(()) }
     }
 
     /// Refuses if this machine's file at `path`, or one in the folder there, is one of them.
     pub(crate) fn spare_within(&self, path: &Path) -> Result<(), Error> {
-        if self.0.is_empty() {
+        if self.files.is_empty() {
             return Ok(());
         }
         // Packing follows links, except in a root file system.
@@ -111,7 +130,9 @@ impl Replaced {
     /// Refuses any that could be an input of a job whose list of them is lost, or out of reach. No
     /// input is empty.
     fn spare_unlisted(&self, id: &str, why: &Error) -> Result<(), Error> {
-        let Some((file, _)) = self.0.iter().find(|(file, _)| file.bytes > 0) else { return Ok(()) };
+        let Some((file, _)) = self.files.iter().find(|(file, _)| file.bytes > 0) else {
+            return Ok(());
+        };
         let why = format!(
             "--output would replace this file, which may be an input of job {id}: name another, or \
              remove it first. That cannot be looked up: {why}"
@@ -124,7 +145,7 @@ impl Replaced {
         let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
         let is_below =
             |path: &Path| path.starts_with(folder) || real(path).starts_with(real(folder));
-        let found = self.0.iter().find(|(file, _)| file.bytes > 0 && is_below(&file.path));
+        let found = self.files.iter().find(|(file, _)| file.bytes > 0 && is_below(&file.path));
         let why = "--output would replace this file, which a removed job of the chain may have read: \
                    name another, or remove it first";
         found.map_or(Ok(()), |(file, _)| Err(Error::in_file(&file.path, why)))
@@ -142,12 +163,12 @@ impl Replaced {
             let mut times = [file.created(), file.modified()].into_iter().flatten();
             times.any(|time| time <= SystemTime::UNIX_EPOCH + submitted_at)
         };
-        Self(self.0.iter().filter(was_there).cloned().collect())
+        Self { files: self.files.iter().filter(was_there).cloned().collect(), ..Self::default() }
     }
 
     fn refuse_if(&self, is_read: impl Fn(&SiteFile, &Metadata) -> bool) -> Result<(), Error> {
         let why = "the job, or one that it builds on, reads this file, and --output would replace it: name another";
-        let found = self.0.iter().find(|(file, metadata)| is_read(file, metadata));
+        let found = self.files.iter().find(|(file, metadata)| is_read(file, metadata));
         found.map_or(Ok(()), |(file, _)| Err(Error::in_file(&file.path, why)))
     }
 }
@@ -159,7 +180,7 @@ impl Client {
     pub async fn check_output_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
         OutputFile::require_here(path)?;
         let replaced = Replaced::by(path, output_kind(status), self.site);
-        if replaced.0.is_empty() {
+        if replaced.is_empty() {
             return Ok(());
         }
         self.spare_chain(vec![status.clone()], &replaced).await
@@ -184,7 +205,7 @@ impl Client {
     /// As [`check_output_path`](Self::check_output_path), for the jobs and stages that a new job reads.
     pub(crate) async fn spare_earlier_jobs(&self, job: &ValidJob) -> Result<(), Error> {
         let replaced = job.wanted_input(self.site).replaced;
-        if replaced.0.is_empty() {
+        if replaced.is_empty() {
             return Ok(());
         }
         let read = job.inputs.iter().chain(job.files.iter().map(|(_, location)| location));
@@ -218,7 +239,7 @@ impl Client {
         status: &JobStatus,
         replaced: &Replaced,
     ) -> Result<(), Error> {
-        if replaced.0.is_empty() || !status.has_reads {
+        if replaced.files.is_empty() || !status.has_reads {
             return Ok(());
         }
         // Only its owner may see the whole record.
@@ -294,6 +315,7 @@ impl Client {
             Err(why) => return replaced.spare_unlisted(id, &why).map(|()| Vec::new()),
         };
         listing.segments().try_for_each(|segment| replaced.spare_exported(&segment?.input.file))?;
+        replaced.spare_arrays(&listing)?;
         Ok(selection.patterns)
     }
 
@@ -340,8 +362,9 @@ impl Client {
         }
         // The list lacks the files that `--chunks` has left out.
         for (site, pattern) in patterns.into_iter().filter(|it| it.0 == self.site) {
+            replaced.surroundings.spare_named(&pattern)?;
             let replaced = if input::is_glob(&pattern) { older } else { replaced };
-            if !replaced.0.is_empty() {
+            if !replaced.files.is_empty() {
                 let files = self.matches(site, &pattern).await;
                 files.iter().try_for_each(|file| replaced.spare_exported(file))?;
             }

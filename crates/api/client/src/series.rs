@@ -299,6 +299,9 @@ fn keys(
             }
         }
         setting.update(file.path.file_name().unwrap_or_default().as_bytes());
+        if let Some(slab) = gridspan_model::job::Slab::at(&file.path) {
+            setting.update(slab.array.file_name().unwrap_or_default().as_bytes());
+        }
         let stamp = blake3::hash(&codec::encode(&(file.site, file.stamp, header_bytes, range)));
         (setting.finalize(), stamp)
     };

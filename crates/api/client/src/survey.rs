@@ -71,6 +71,7 @@ impl WantedInput {
         for segment in listing.segments().filter(|_| self.earlier.is_empty()) {
             self.replaced.spare_listed(&segment?.input.file)?;
         }
+        self.replaced.spare_arrays(listing)?;
         self.indexed.iter().try_for_each(|indexed| indexed.require_state(listing))?;
         if self.order.has_lines() {
             self.order.require_lines(listing.chunks()?)?;

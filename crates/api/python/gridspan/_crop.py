@@ -75,9 +75,9 @@ def _line(box: Box, shape: tuple[int, ...]) -> str:
     return ",".join(ranges)
 
 
-def box_of(name: str) -> tuple[slice, ...]:
+def box_of(name: str | None) -> tuple[slice, ...]:
     """On a node: where the present chunk's box lies in the whole array."""
-    ranges = os.environ[f"GRIDSPAN_CROP_{name}"].split(",")
+    ranges = os.environ["GRIDSPAN_BOX" if name is None else f"GRIDSPAN_CROP_{name}"].split(",")
     return tuple(slice(*map(int, text.split(":"))) for text in ranges)
 
 

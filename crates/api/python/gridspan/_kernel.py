@@ -80,8 +80,11 @@ class Chunk:
                 pickle.dump(state, file, pickle.HIGHEST_PROTOCOL)
             _source().declare_draft()
 
-    def box(self, name: str) -> tuple[slice, ...]:
-        """Where this chunk's part of a cropped array lies in the whole: a slice for each axis."""
+    def box(self, name: str | None = None) -> tuple[slice, ...]:
+        """Where this chunk's part of a cropped array lies in the whole: a slice for each axis.
+
+        With no name, where the chunk itself lies in its Zarr array.
+        """
         return _crop.box_of(name)
 
     def array(self, dtype: DTypeLike) -> NDArray[Any]:

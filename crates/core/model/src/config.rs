@@ -45,10 +45,26 @@ pub struct Config {
     /// Limits on what this site sends over its links.
     #[serde(default, rename = "cap", skip_serializing_if = "Vec::is_empty")]
     pub caps: Vec<Cap>,
+    /// The buckets from which a gateway reads `s3://` inputs.
+    #[serde(default, rename = "bucket", skip_serializing_if = "Vec::is_empty")]
+    pub buckets: Vec<BucketConfig>,
     /// The consortium's sites, in the order in which `mpirun` fills them. They come from the
     /// membership, in a home that has one.
     #[serde(default, rename = "site", skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<SiteConfig>,
+}
+
+/// A table `[[bucket]]`: one bucket of an S3-compatible store, which the site exports.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BucketConfig {
+    pub name: String,
+    pub endpoint: String,
+    pub region: Option<String>,
+    /// The name of a file in the gateway's home, which holds `KEY_ID:SECRET`.
+    pub credentials: String,
+    #[serde(default)]
+    pub rules: crate::export::Rules,
 }
 
 /// The table `[node]`: what a node offers, where its operator knows better than it can find out, and

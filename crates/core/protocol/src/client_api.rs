@@ -212,6 +212,10 @@ pub enum HostQuery {
     Base { reader: BaseReader, volume: Digest, query: Query },
     /// Answered in bulk with the host's `Exports`, as they are now.
     Exports,
+    /// Answered in bulk with a `SiteFile` for each slab of this Zarr array along this axis.
+    Slabs(PathBuf, String),
+    /// Answered in bulk with whether the gateway has a copy of this object on its disk.
+    HasCopy(SiteFile),
 }
 
 /// The files that match a pattern on one host.

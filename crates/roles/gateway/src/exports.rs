@@ -28,7 +28,7 @@ use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
 use tokio::time::{sleep, timeout};
 
-use super::{Context, readers::Reader};
+use super::{Context, objects::copy_holder, readers::Reader};
 
 /// A site of a thousand hosts is searched in a second or so.
 const CONCURRENT_QUESTIONS: usize = 64;
@@ -76,6 +76,14 @@ pub async fn serve(
     }
     let _permit = context.read_limiter.wait(caller, stream.priority()).await;
     is_packed |= will_queue(context, caller.site, request.bytes());
+    if let Some(holder) = copy_holder(context, &request.file).await
+        && holder != context.fabric.peer()
+        && let Ok(answer) =
+            ask(context, Machine::Gateway(holder), Get { is_packed, ..request.clone().into() })
+                .await
+    {
+        return answer.relay(stream).await;
+    }
     let here = match OpenRange::open(&context.home, &request).await {
         Ok(opened) => {
             context.readers.remember_here(&request.file);
@@ -134,6 +142,9 @@ pub async fn reader_for_node(
     context: &Context,
     request: &Read,
 ) -> Result<Option<Machine>, SourceFault> {
+    if let Some(holder) = copy_holder(context, &request.file).await {
+        return Ok(Some(Machine::Gateway(holder)));
+    }
     match context.readers.is_read_here(&request.file) {
         true => Ok(None),
         false => find_reader(context, request).await,

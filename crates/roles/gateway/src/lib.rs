@@ -23,6 +23,7 @@ mod job;
 mod last_seen;
 mod manifest;
 mod notification;
+mod objects;
 mod overview;
 mod peers;
 mod process;
@@ -137,6 +138,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     let mut gateway = Gateway::new(fabric.peer(), buffer_bytes + disk_bytes);
     gateway.remember(last_seen::read(&folder));
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
+    gridspan_inputs::assembled::start(&home, &data, store.disk.clone());
     let file_lister = FileLister::new(&home, &fabric);
     let (hosts, updates) = Hosts::new(file_lister.exports().await?);
     let accounts = accounts::Accounts::open(&folder)?;

@@ -216,6 +216,8 @@ async fn run(
         tracing::info!(%error, "large outputs are slower without huge pages");
     }
     let combines = Semaphore::new(concurrent_combines(slots.capacity().cores));
+    let store = scratch::open_store(&home.config, &scratch, 0)?;
+    gridspan_inputs::assembled::start(&home, &scratch, store.disk.clone());
     let file_lister = FileLister::new(&home, &fabric);
     *started_lister = Some(file_lister.clone());
     let disks = home.config.cache_disks(Role::Node);
@@ -228,7 +230,7 @@ async fn run(
         file_arrivals: activity::FileArrivals::default(),
         interconnect: Interconnect::find(&home.config.node.interconnect)?,
         connections: Connections::new(&fabric),
-        store: scratch::open_store(&home.config, &scratch, 0)?,
+        store,
         fabric,
         home,
         options,

@@ -1,6 +1,12 @@
 //! One machine's answers about the input files that it can see.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::SystemTime};
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use futures::TryFutureExt;
 use gridspan_daemon::health;
@@ -9,15 +15,16 @@ use gridspan_model::{
     Digest,
     base::{Query, Refusal, Reply},
     blocks::Blocks,
-    export::{ListedFolder, Rules},
-    job::{Segment, SiteFile, Tiling},
+    export::{ListedFolder, Rules, Source},
+    job::{Segment, SiteFile, Split, Tiling, is_object},
 };
 use gridspan_protocol::{
     client_api::{ApiError, HostListing, HostQuery, Searched},
-    exports::{Exports, FolderRules, HostFolder},
+    exports::{Exports, FolderRules, HostFolder, Presence},
     gang::BaseReader,
     scans::{Scan, Scanned, Voucher},
 };
+use gridspan_sources::{DiskStore, Store, is_assembled};
 use gridspan_storage::{
     base::{Secrets, Server, Working},
     exports,
@@ -28,7 +35,12 @@ use gridspan_storage::{
 use gridspan_transport::{Fabric, Home, heartbeat};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::{listed_rules, scanner::Scanner};
+use crate::{
+    assembled::{buckets, sources},
+    buckets::{NO_SUCH_BUCKET, as_folder},
+    listed_rules,
+    scanner::Scanner,
+};
 
 /// The service that finds, divides and hashes the files that this machine exports.
 #[derive(Clone)]
@@ -133,6 +145,15 @@ impl FileLister {
                     self.exports().map_err(|error| ApiError::Unavailable(error.to_string()));
                 heartbeat::answer_in_bulk(stream, exports).await
             }
+            HostQuery::Slabs(array, axis) => {
+                heartbeat::answer_in_bulk(stream, self.slabs(array, axis)).await
+            }
+            HostQuery::HasCopy(file) => {
+                heartbeat::answer_in_bulk(stream, async {
+                    Ok::<_, ApiError>(sources().has_copy(&file))
+                })
+                .await
+            }
             HostQuery::Hash(file) => heartbeat::answer_in_bulk(stream, self.hash(file)).await,
         }?;
         stream.shutdown().await
@@ -179,6 +200,30 @@ impl FileLister {
         Ok(HostListing { exports: exports().await?, ..answer })
     }
 
+    /// The objects or slabs that a pattern names in a bucket, and what that bucket allows.
+    pub async fn find_in_bucket(
+        &self,
+        pattern: PathBuf,
+        split: &Split,
+    ) -> Result<(Vec<SiteFile>, Rules), ApiError> {
+        let unknown = || ApiError::Invalid(format!("{}: {NO_SUCH_BUCKET}", pattern.display()));
+        let bucket = buckets().config_for(&pattern).ok_or_else(unknown)?;
+        let mut rules = Rules { immutable: true, verify: false, ..bucket.rules.clone() };
+        rules.add_folders(self.file_source.site, [as_folder(bucket)]);
+        let files = match split {
+            Split::Zarr(axis) => self.slabs(pattern, axis.clone()).await?,
+            _ => blocking(move || sources().find(&pattern)).await.map_err(api_error)?,
+        };
+        Ok((files, rules))
+    }
+
+    pub async fn slabs(&self, array: PathBuf, axis: String) -> Result<Vec<SiteFile>, ApiError> {
+        let file_source = self.file_source.clone();
+        blocking(move || sources().slabs(&array, &axis, &disk(&file_source)))
+            .await
+            .map_err(api_error)
+    }
+
     /// A directory with another inode than the user's only has the same path, and is not served.
     pub async fn base(&self, reader: BaseReader, query: Query) -> Reply {
         let server = self.server.clone();
@@ -213,12 +258,20 @@ impl FileLister {
     /// `None` for each folder that this host does not export.
     pub async fn listed_rules(&self, folders: Vec<ListedFolder>) -> Vec<Option<FolderRules>> {
         let exports = self.file_source.exports.clone();
-        blocking(move || listed_rules::of_each(&exports, &folders)).await
+        let answer = move || {
+            let on_disks = listed_rules::of_each(&exports, &folders).into_iter().zip(&folders);
+            Vec::from_iter(on_disks.map(|(rules, folder)| rules.or_else(|| bucket_rules(folder))))
+        };
+        blocking(answer).await
     }
 
     pub async fn hash(&self, file: SiteFile) -> Result<Digest, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash(&file)).await.map_err(api_error)
+        let hash = move || match is_assembled(&file.path) {
+            true => sources().hash(&file, &disk(&file_source)),
+            false => file_source.hash(&file),
+        };
+        blocking(hash).await.map_err(api_error)
     }
 
     pub async fn hash_blocks(
@@ -227,12 +280,16 @@ impl FileLister {
         blocks: Blocks,
     ) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash_blocks(&file, blocks)).await.map_err(api_error)
+        let hash = move || match is_object(&file.path) {
+            true => sources().hash_blocks(&file, blocks),
+            false => file_source.hash_blocks(&file, blocks),
+        };
+        blocking(hash).await.map_err(api_error)
     }
 
     pub async fn hash_chunks(&self, segment: Segment) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash_chunks(&segment)).await.map_err(api_error)
+        blocking(move || hash_chunks(&file_source, &segment)).await.map_err(api_error)
     }
 
     pub async fn hash_tiles(
@@ -241,7 +298,11 @@ impl FileLister {
         tiling: Tiling,
     ) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
-        blocking(move || file_source.hash_tiles(&file, &tiling)).await.map_err(api_error)
+        let hash = move || match is_object(&file.path) {
+            true => sources().hash_tiles(&file, &tiling),
+            false => file_source.hash_tiles(&file, &tiling),
+        };
+        blocking(hash).await.map_err(api_error)
     }
 
     pub async fn hash_chunks_in_background(
@@ -249,7 +310,7 @@ impl FileLister {
         segment: Segment,
     ) -> Result<Vec<Digest>, ApiError> {
         let file_source = self.file_source.clone();
-        in_background(move || file_source.hash_chunks(&segment)).await.map_err(api_error)
+        in_background(move || hash_chunks(&file_source, &segment)).await.map_err(api_error)
     }
 
     /// `held` came with the answer that the asker has already.
@@ -257,6 +318,23 @@ impl FileLister {
         let scanner = self.scanner.clone();
         blocking(move || scanner.scan(&scan, held, SystemTime::now())).await.map_err(api_error)
     }
+}
+
+fn hash_chunks(file_source: &FileSource, segment: &Segment) -> Result<Vec<Digest>, String> {
+    match is_assembled(&segment.input.file.path) {
+        true => sources().hash_chunks(segment, &disk(file_source)),
+        false => file_source.hash_chunks(segment),
+    }
+}
+
+fn disk(file_source: &FileSource) -> impl Store {
+    DiskStore(|path: &Path| file_source.open_exported(path))
+}
+
+fn bucket_rules(folder: &ListedFolder) -> Option<FolderRules> {
+    let bucket = is_object(&folder.path).then(|| buckets().config_for(&folder.path))??;
+    let sources = Vec::from_iter(Source::new(as_folder(bucket), true, bucket.rules.clone()));
+    Some(FolderRules { sources, ..Presence::Same.into() })
 }
 
 fn api_error(why: String) -> ApiError {

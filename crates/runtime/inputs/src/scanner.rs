@@ -4,6 +4,7 @@ use std::time::SystemTime;
 
 use gridspan_model::{codec, job::SiteFile};
 use gridspan_protocol::scans::{Scan, Scanned, Voucher};
+use gridspan_sources::is_assembled;
 use gridspan_storage::{
     exports,
     input::{
@@ -11,6 +12,8 @@ use gridspan_storage::{
         vouchers::{Writers, has_settled, stamp_will_show_writes},
     },
 };
+
+use crate::assembled::sources;
 
 /// Scans the files that one machine exports.
 pub struct Scanner {
@@ -30,6 +33,9 @@ impl Scanner {
         held: Option<Voucher>,
         now: SystemTime,
     ) -> Result<Scanned, String> {
+        if is_assembled(&scan.file().path) {
+            return scan_object(scan, held);
+        }
         let before = self.voucher(scan.file(), now);
         if held.is_some() && held == before {
             return Ok(Scanned::Unchanged);
@@ -63,4 +69,16 @@ impl Scanner {
             is_immutable.then_some(Voucher::Immutable)
         }
     }
+}
+
+/// An object's stamp changes with its bytes, and each read is held to it.
+fn scan_object(scan: &Scan, held: Option<Voucher>) -> Result<Scanned, String> {
+    let found = match scan {
+        _ if held == Some(Voucher::Immutable) => return Ok(Scanned::Unchanged),
+        Scan::Chunks(file, split) => codec::encode(&sources().divide(file.clone(), split)?),
+        Scan::Headers(input, split, words) => {
+            codec::encode(&sources().headers(input, split, words)?)
+        }
+    };
+    Ok(Scanned::Read { found, voucher: Some(Voucher::Immutable) })
 }

@@ -1,5 +1,6 @@
 //! Divisible jobs as their users see them: through the command line, on a lab and with `--local`.
 
+mod arrays;
 mod bad_input;
 mod c_library;
 mod chains;
@@ -20,6 +21,7 @@ mod many_files;
 mod named_results;
 mod needs;
 mod node_sets;
+mod objects;
 mod odd_sites;
 mod old_machines;
 mod one_chunk;

@@ -3,6 +3,7 @@
 //! Chunks are taken in order and a partial is combined as soon as its sibling exists, so scratch
 //! space grows with the cores and the tree's height, and never with the survey.
 
+mod listing;
 mod outside;
 mod protection;
 mod reading;
@@ -33,25 +34,29 @@ use gridspan_executor::{
 };
 use gridspan_launcher::node_set::Member;
 use gridspan_model::{
-    Capacity, Chunk, ChunkSet, Digest, JobId, PartialId,
+    Capacity, Chunk, ChunkSet, Digest, JobId, PartialId, Site,
     config::NodeConfig,
     job::{
         Blob, Boxes, ChunkLocation, Divided, Divisible, Input, Listing, ListingWriter, NamedFile,
-        Origin, Page, PageTable, Program, SiteFile, Split,
+        Origin, Page, PageTable, Program, SiteFile, Split, is_object,
     },
     status::too_many_failures,
 };
 
 use gridspan_software::Contents;
+use gridspan_sources::Sources;
 use gridspan_storage::{
-    input::{self, FileSource, Label},
+    input::{FileSource, Label},
     partial::{self, KernelOutput, MemoryBudget, Outputs, Partials},
 };
 use tempfile::TempDir;
 
+pub(crate) use self::listing::{divide, find, find_input, is_assembled};
 use self::protection::Protection;
 use self::{outside::OutsideReads, runners::Runners, steady::Originals};
-use crate::{Client, Error, ValidJob, collected::dropped_file_warning, replaced::Replaced};
+use crate::{
+    Client, Error, ValidJob, collected::dropped_file_warning, objects, replaced::Replaced,
+};
 
 /// As many as the nodes on which a cluster tries a chunk.
 const ATTEMPTS: usize = 3;
@@ -74,6 +79,7 @@ pub(crate) const WRAPPER: [&str; 5] = ["apptainer", "exec", "--bind", "{binds}",
 pub struct LocalJob {
     work: Arc<Divisible>,
     file_source: FileSource,
+    sources: Sources,
     inputs: Vec<Input>,
     split: Split,
     originals: Originals,
@@ -112,7 +118,12 @@ pub async fn fetch_results<C: Borrow<Client>>(
     if files.chain(&job.inputs).any(|location| location.job().is_some()) {
         connect()?.borrow().bring_earlier(job, folder.path()).await?;
     }
+    objects::download_files(job, local_site(), folder.path())?;
     Ok(folder)
+}
+
+pub(crate) fn local_site() -> Site {
+    "local".parse().expect("it is a name")
 }
 
 impl LocalJob {
@@ -131,7 +142,7 @@ impl LocalJob {
                 )));
             }
         }
-        let file_source = FileSource::unrestricted("local".parse().expect("it is a name"));
+        let file_source = FileSource::unrestricted(local_site());
         job.spare_own_files(file_source.site)?;
         let mut originals = Vec::from_iter(job.own_files().into_iter().map(|(_, path)| path));
         let (job, _archives, _) = &job.clone().packed()?;
@@ -140,12 +151,21 @@ impl LocalJob {
         let mut inputs = Vec::new();
         let mut keys = Vec::new();
         let mut midpoints = Vec::new();
+        let scratch = TempDir::with_prefix("gridspan-").map_err(scratch_failed)?;
+        let sources = objects::own_sources(file_source.site, scratch.path());
         for location in &job.inputs {
-            for file in find(&file_source, &location.path)? {
-                states.add(&file_source, &file, false)?;
-                originals.push(file.path.clone());
+            let files = find_input(&file_source, &sources, &location.path, &job.split)?;
+            if is_assembled(&files[0]) && !is_object(&location.path) {
+                states.add_array(&location.path, &files);
+                originals.push(location.path.clone());
+            }
+            for file in files {
+                if !is_assembled(&file) {
+                    states.add(&file_source, &file, false)?;
+                    originals.push(file.path.clone());
+                }
                 let Divided { input, keys: of_file, midpoints: of_chunks } =
-                    file_source.divide(file, &job.split).map_err(Error::Invalid)?;
+                    divide(&file_source, &sources, file, &job.split)?;
                 listing.push(&input);
                 keys.extend(of_file.map(|of_file| (input.file.path.clone(), of_file)));
                 midpoints.extend(of_chunks);
@@ -166,7 +186,6 @@ impl LocalJob {
         }
         let named = |(name, file)| NamedFile::new(name, Origin::Exported(file));
         let work = Arc::new(job.divisible(survey, files.iter().cloned().map(named).collect())?);
-        let scratch = TempDir::with_prefix("gridspan-").map_err(scratch_failed)?;
         let mut crops = Vec::new();
         for crop in &job.crops {
             let (_, file) =
@@ -222,6 +241,7 @@ impl LocalJob {
             waiting: Mutex::default(),
             work,
             file_source,
+            sources,
             inputs,
             split: job.split.clone(),
             originals: states,
@@ -574,12 +594,6 @@ impl LocalJob {
 
 fn part<'a>(bytes: &'a [u8], range: &Range<u64>) -> &'a [u8] {
     &bytes[range.start as usize..range.end as usize]
-}
-
-pub(crate) fn find(file_source: &FileSource, pattern: &Path) -> Result<Vec<SiteFile>, Error> {
-    let pattern = std::path::absolute(pattern).map_err(|error| Error::in_file(pattern, error))?;
-    let files = file_source.find(&pattern).map_err(Error::Invalid)?;
-    if files.is_empty() { Err(Error::Invalid(input::no_match(&pattern))) } else { Ok(files) }
 }
 
 fn scratch_failed(error: io::Error) -> Error {

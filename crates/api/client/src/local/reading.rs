@@ -10,8 +10,8 @@ use std::{
 use gridspan_executor::Task;
 use gridspan_model::{Chunk, ChunkSet, Digest, InputDigest, job::SiteFile};
 
-use super::{BOX_FOLDER, Hashing, LocalJob, scratch_failed, steady::require_same};
-use crate::Error;
+use super::{BOX_FOLDER, Hashing, LocalJob, is_assembled, scratch_failed, steady::require_same};
+use crate::{Error, objects::OWN_DISKS};
 
 /// Large enough for the hash to use wide registers.
 const STEP_BYTES: usize = 256 << 10;
@@ -39,8 +39,18 @@ impl LocalJob {
         }
         let input = self.locate(chunk);
         let range = &input.range;
-        let mut source = self.open(&input.file)?;
         let mut sink = Hashing { sink, hasher: blake3::Hasher::new() };
+        if is_assembled(&input.file) {
+            let mut copy = || {
+                let (headers, source) = self.sources.open_chunk(&input, OWN_DISKS)?;
+                sink.write_all(&headers)?;
+                let bytes = source.take(range.end - range.start);
+                io::copy(&mut io::BufReader::with_capacity(STEP_BYTES, bytes), &mut sink)
+            };
+            copy().map_err(|why| Error::Failed(format!("{}: {why}", input.file.path.display())))?;
+            return Ok(InputDigest::of(chunk, Digest(sink.hasher.finalize().into())));
+        }
+        let mut source = self.open(&input.file)?;
         let mut copy = || {
             if input.header_bytes > 0 {
                 let headers =
@@ -109,7 +119,11 @@ impl LocalJob {
         again
             .iter()
             .try_for_each(|(file, digest)| require_same(file, used.chunks[file] == *digest))?;
-        for input in self.inputs.iter().filter(|input| doubtful.contains(&input.file)) {
+        for input in self
+            .inputs
+            .iter()
+            .filter(|input| doubtful.contains(&input.file) && !is_assembled(&input.file))
+        {
             let divided = self.file_source.divide(input.file.clone(), &self.split);
             require_same(&input.file, divided.map_err(Error::Failed)?.input == *input)?;
         }

@@ -1,11 +1,11 @@
 //! Has a local job use one state of each of its files. A stamp shows that cheaply. Bytes decide where
 //! a stamp may miss a write, or has moved only as far as a `chmod` moves it.
 
-use std::{collections::HashSet, sync::Mutex};
+use std::{collections::HashSet, fs::File, path::Path, sync::Mutex};
 
 use gridspan_model::{Digest, job::SiteFile};
 use gridspan_protocol::recovery::CHANGED_UNSEEN;
-use gridspan_storage::input::FileSource;
+use gridspan_storage::{exports::times_show_writes, input::FileSource};
 
 use crate::Error;
 
@@ -14,6 +14,8 @@ use crate::Error;
 pub struct Originals {
     /// Those whose stamps may miss a write.
     unwatched: Vec<(SiteFile, Digest)>,
+    /// The slabs of arrays of which that is so.
+    unwatched_slabs: Vec<SiteFile>,
     /// Those that kernels open for themselves.
     handed_out: Vec<(SiteFile, Digest)>,
     /// Later states of those, which have been found to have the same bytes.
@@ -37,6 +39,13 @@ impl Originals {
             self.handed_out.push((file.clone(), digest));
         }
         Ok(digest.is_none())
+    }
+
+    /// Reading a slab checks its blocks' stamps. Where those may miss a write, it is read again at the end.
+    pub fn add_array(&mut self, folder: &Path, slabs: &[SiteFile]) {
+        if !File::open(folder).is_ok_and(|opened| times_show_writes(&opened)) {
+            self.unwatched_slabs.extend_from_slice(slabs);
+        }
     }
 
     /// The present stamps of the files that kernels open, unless their bytes have changed. An attempt counts
@@ -68,7 +77,8 @@ impl Originals {
         self.stamps(source)?;
         self.unwatched.iter().try_for_each(|original| require_bytes(source, original))?;
         let touched = self.touched.lock().expect("no holder panics");
-        Ok(touched.iter().chain(self.unwatched.iter().map(|(file, _)| file)).cloned().collect())
+        let unwatched = self.unwatched.iter().map(|(file, _)| file).chain(&self.unwatched_slabs);
+        Ok(touched.iter().chain(unwatched).cloned().collect())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Validates a job's options, without reading its files.
 
 use std::{
+    collections::BTreeSet,
     num::{NonZeroU32, NonZeroU64},
     ops::RangeInclusive,
     os::unix::fs::PermissionsExt,
@@ -13,9 +14,10 @@ use gridspan_model::{
     cost::Costs,
     job::{
         Acceptance, Chain, Divisible, Earlier, Kernel, NamedFile, NamedResult, Output, Program,
-        Selection, Split, Survey,
+        Selection, Split, Survey, blocks_are_no_input,
     },
 };
+use gridspan_storage::input::{is_glob, is_zarr};
 use rand::{TryRngCore, rngs::OsRng};
 
 use super::{
@@ -313,7 +315,27 @@ pub(super) fn inputs(options: &JobOptions) -> Result<(Vec<Location>, Split), Err
     let is_staged = |input: &Location| input.site.is_some_and(|site| site.0.as_str() == "stage");
     let stand_in = inputs.iter().all(is_staged).then_some("file");
     let split = options.split.as_deref().or(stand_in).ok_or_else(|| missing("--split"))?;
-    Ok((inputs, one("--split", split, values::split)?))
+    let split = one("--split", split, values::split)?;
+    if matches!(split, Split::Zarr(_)) {
+        let is_no_array = |input: &&Location| {
+            input.job().is_some() && !is_staged(input)
+                || is_glob(&input.path) && !input.path.is_dir()
+        };
+        if let Some(input) = inputs.iter().find(is_no_array) {
+            return Err(Error::in_file(
+                &input.path,
+                "with --split zarr, name each array by its own path",
+            ));
+        }
+    } else if inputs.len() > 1 {
+        // A shell has expanded the glob, which the site would have refused.
+        let own = inputs.iter().filter(|input| input.site.is_none() && input.path.is_absolute());
+        let folders = BTreeSet::from_iter(own.flat_map(|input| input.path.ancestors().skip(1)));
+        if let Some(array) = folders.into_iter().find(|folder| is_zarr(folder)) {
+            return Err(Error::Invalid(format!("--input: {}", blocks_are_no_input(array))));
+        }
+    }
+    Ok((inputs, split))
 }
 
 pub(crate) fn selection(inputs: &[Location], split: &Split, own: Site) -> Selection {

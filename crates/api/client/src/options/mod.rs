@@ -40,10 +40,11 @@ pub struct JobOptions {
     #[arg(value_name = "JOB.toml")]
     pub file: Option<PathBuf>,
     /// Files to divide, in order; globs are expanded at the site, which is yours by default.
-    /// Or job:ID, job:ID/RESULT or stage:NAME, which is waited for and read where it lies
+    /// Or s3://BUCKET/GLOB, in a store of that site. Or job:ID, job:ID/RESULT or stage:NAME, which is waited for and read where it lies
     #[arg(short, long, value_name = "[SITE:]PATH", num_args = 1..)]
     pub input: Vec<String>,
-    /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather; KEY,KEY for several), traces:N, or file
+    /// Where chunks end: bytes:N, segy:KEY or su:KEY (one a gather; KEY,KEY for several), traces:N,
+    /// zarr:AXIS (one for each stored block along that axis), or file
     #[arg(long, value_name = "HOW")]
     pub split: Option<String>,
     /// In place of --input and --split: run N chunks that are empty, and differ only in number

@@ -4,7 +4,7 @@ use std::{num::NonZeroU64, path::PathBuf, time::Duration};
 
 use gridspan_model::{
     ChunkSet, Site,
-    job::{Cell, NamedResult, Operator, Output, STAGE_PREFIX, Split, TraceFormat},
+    job::{Cell, NamedResult, Operator, Output, STAGE_PREFIX, Split, TraceFormat, is_object},
 };
 
 /// A path or a glob at a site.
@@ -31,6 +31,9 @@ impl Location {
 
     /// From `[SITE:]PATH`. A file here whose name has a colon in it is still a file.
     pub fn parse(text: &str) -> Result<Self, String> {
+        if is_object(text.as_ref()) {
+            return Ok(Self { site: None, path: text.into() });
+        }
         match site_prefix(text).filter(|_| !std::path::Path::new(text).exists()) {
             Some((site, path)) => Ok(Self { site: Some(site), path: path.into() }),
             None => {
@@ -60,7 +63,8 @@ pub fn split(text: &str) -> Result<Split, String> {
         }
         ("segy", key) => gathers(TraceFormat::Segy, key),
         ("su", key) => gathers(TraceFormat::Su, key),
-        _ => Err("use bytes:N, segy:KEY, su:KEY, traces:N or file".into()),
+        ("zarr", axis) if !axis.is_empty() => Ok(Split::Zarr(axis.into())),
+        _ => Err("use bytes:N, segy:KEY, su:KEY, traces:N, zarr:AXIS or file".into()),
     }
 }
 

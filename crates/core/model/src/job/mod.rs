@@ -13,6 +13,7 @@ mod places;
 mod release;
 mod results;
 mod runs;
+mod slab;
 mod survey;
 mod task_array;
 
@@ -30,6 +31,7 @@ pub use order::{Order, OrderedBy};
 pub use places::{Midpoint, Places};
 pub use results::*;
 use serde::{Deserialize, Serialize};
+pub use slab::*;
 pub use survey::*;
 pub use task_array::{Collecting, TaskArray};
 
@@ -188,6 +190,8 @@ pub enum Split {
     Gathers(TraceFormat, String),
     /// So many SEG-Y or SU traces.
     Traces(NonZeroU64),
+    /// One chunk for each stored block of a Zarr array, along the axis of this number or name.
+    Zarr(String),
 }
 
 /// Consecutive chunks of one size.

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -15,7 +15,10 @@ use gridspan_io::{tasks::blocking, transfer::within};
 use gridspan_model::{
     Digest, HostPart, Peer, Priority, Route,
     export::Rules,
-    job::{Divided, Headers, Input, ListingWriter, Segment, SiteFile, Split},
+    job::{
+        Divided, Headers, Input, ListingWriter, NO_ARRAY, Segment, SiteFile, Split, ZARR_METADATA,
+        is_object,
+    },
 };
 use gridspan_protocol::{
     call::{Call, Machine},
@@ -34,12 +37,21 @@ use super::{
 };
 use crate::{
     exports, hosts,
+    objects::scanner_of,
     peers::{ask_host, gateway_of, unless_hung},
 };
 
 /// Each question holds a connection, and each scan reads a whole file's headers.
 const HOSTS_AT_ONCE: usize = 64;
 const SCANS_AT_ONCE: usize = 16;
+
+/// What a pattern names, before it is divided.
+struct Listed {
+    files: Box<dyn Iterator<Item = Found> + Send>,
+    rules: Rules,
+    /// See [`Inspected::real_folder`].
+    real_folder: Option<(PathBuf, PathBuf)>,
+}
 
 pub async fn for_user(
     context: &Context,
@@ -59,10 +71,19 @@ pub async fn for_user(
         || what.hashes_chunks
         || what.hashes_tiles.is_some()
         || !what.header_words.is_empty();
+    let is_array = matches!(what.split, Split::Zarr(_));
     let inspected = anywhere(context, what).await;
     let is_admitted = match &inspected {
         Ok(inspected) => inspected.rules.admits(user.user(), site),
         // Why a file cannot be divided tells of its contents, such as the values in its headers.
+        Err(ApiError::Invalid(_)) if is_array => {
+            let mut is_admitted = true;
+            for name in ZARR_METADATA {
+                let metadata = Inspection { pattern: plain.pattern.join(name), ..plain.clone() };
+                is_admitted &= anywhere(context, metadata).await?.rules.admits(user.user(), site);
+            }
+            is_admitted
+        }
         Err(ApiError::Invalid(_)) if reads_files => {
             anywhere(context, plain).await?.rules.admits(user.user(), site)
         }
@@ -99,24 +120,11 @@ async fn anywhere(context: &Context, what: Inspection) -> Result<Inspected, ApiE
 }
 
 pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiError> {
-    let listing_merge = find(context, &what).await?;
-    let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
-    duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
-    let mut rules = listing_merge.rules.clone();
-    let real_folder = listing_merge.real_folder();
-    let (readers, outer_exports, files) = blocking(|| {
-        (listing_merge.readers(), listing_merge.outer_exports(), listing_merge.into_files())
-    })
-    .await;
-    // A search finds a single file as soon, and also the readers that a plain path was not put to.
-    if input::is_glob(&what.pattern) {
-        exports::share_readers(context, readers).await;
-    }
-    for (folder, host) in outer_exports {
-        let (question, own) = (HostQuery::Rules(folder.clone()), context.file_lister.rules(folder));
-        let outer = Box::pin(ask_any(context, &[host], question, own)).await?;
-        rules = outer.into_iter().fold(rules, Rules::and);
-    }
+    let Listed { files, rules, real_folder } = match &what.split {
+        _ if is_object(&what.pattern) => in_bucket(context, &what).await?,
+        Split::Zarr(axis) => Box::pin(in_array(context, &what, axis)).await?,
+        _ => on_disks(context, &what, find(context, &what).await?).await?,
+    };
     let chunks = &AtomicU64::new(0);
     let are_too_many = || what.hashes_tiles.is_none() && chunks.load(Relaxed) > MAX_HASHED_CHUNKS;
     let divisions = files.enumerate().map(|(turn, (file, mut hosts))| {
@@ -163,6 +171,80 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
         headers,
         ..Inspected::default()
     })
+}
+
+async fn on_disks(context: &Context, what: &Inspection, listing_merge: ListingMerge) -> Result<Listed, ApiError> {
+    let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
+    duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
+    let mut rules = listing_merge.rules.clone();
+    let real_folder = listing_merge.real_folder();
+    let (readers, outer_exports, files) = blocking(|| {
+        (listing_merge.readers(), listing_merge.outer_exports(), listing_merge.into_files())
+    })
+    .await;
+    // A search finds a single file as soon, and also the readers that a plain path was not put to.
+    if input::is_glob(&what.pattern) {
+        exports::share_readers(context, readers).await;
+    }
+    for (folder, host) in outer_exports {
+        let (question, own) = (HostQuery::Rules(folder.clone()), context.file_lister.rules(folder));
+        let outer = Box::pin(ask_any(context, &[host], question, own)).await?;
+        rules = outer.into_iter().fold(rules, Rules::and);
+    }
+    Ok(Listed { files: Box::new(files), rules, real_folder })
+}
+
+/// Only gateways read buckets.
+async fn in_bucket(context: &Context, what: &Inspection) -> Result<Listed, ApiError> {
+    let (files, rules) =
+        context.file_lister.find_in_bucket(what.pattern.clone(), &what.split).await?;
+    let mut found = Vec::new();
+    for file in files {
+        let other = Some(scanner_of(context, &file)).filter(|&peer| peer != context.fabric.peer());
+        found.push((file, vec![other.map(Machine::Gateway)]));
+        consume_budget().await;
+    }
+    Ok(Listed { files: Box::new(found.into_iter()), rules, real_folder: None })
+}
+
+/// An array is at the hosts that see its metadata. Copies on different disks must have the same cells.
+async fn in_array(context: &Context, what: &Inspection, axis: &str) -> Result<Listed, ApiError> {
+    for name in ZARR_METADATA {
+        let metadata = Inspection { pattern: what.pattern.join(name), ..what.clone() };
+        let listing_merge = find(context, &metadata).await?;
+        let copies = Vec::from_iter(listing_merge.duplicates().flat_map(|(_, copies)| copies));
+        let mut listed = on_disks(context, &metadata, listing_merge).await?;
+        let Some(taken) = listed.files.next() else { continue };
+        let slabs = slabs_beside(context, &taken, axis).await?;
+        for copy in copies.iter().filter(|(copy, _)| copy.stamp != taken.0.stamp) {
+            let others = slabs_beside(context, copy, axis).await?;
+            let place = |(slab, _): &Found| slab.path.file_name().map(ToOwned::to_owned);
+            if slabs.iter().map(place).ne(others.iter().map(place)) {
+                let why = "two hosts have different arrays of this name: rename one";
+                return Err(ApiError::Invalid(format!("{}: {why}", what.pattern.display())));
+            }
+            let pairs =
+                slabs.iter().cloned().zip(others).map(|(own, other)| Ok((own, vec![other])));
+            let pairs = stream::iter(Vec::from_iter(pairs));
+            pairs
+                .try_for_each_concurrent(SCANS_AT_ONCE, |pair| require_copies(context, pair))
+                .await?;
+        }
+        return Ok(Listed { files: Box::new(slabs.into_iter()), real_folder: None, ..listed });
+    }
+    Err(ApiError::Invalid(format!("{}: {NO_ARRAY}", what.pattern.display())))
+}
+
+/// The slabs of the array that has this file of metadata.
+async fn slabs_beside(
+    context: &Context,
+    (metadata, hosts): &Found,
+    axis: &str,
+) -> Result<Vec<Found>, ApiError> {
+    let array = metadata.path.parent().expect("it is a file").to_owned();
+    let question = HostQuery::Slabs(array.clone(), axis.into());
+    let slabs = ask_any(context, hosts, question, context.file_lister.slabs(array, axis.into()));
+    Ok(slabs.await?.into_iter().map(|slab| (slab, hosts.clone())).collect())
 }
 
 /// Refuses if a host that is down or silent, or a folder that has lost its files, could have had
@@ -268,6 +350,8 @@ async fn listing_merge(context: &Context, what: &Inspection) -> Result<ListingMe
             }
         }
         let could_differ = |host: &Host| match host {
+            // A host may mount a disk of its own inside an export, and half an array looks whole.
+            _ if matches!(what.split, Split::Zarr(_)) => true,
             Some(Machine::Node(address)) if let Some(exports) = node_exports.get(address) => {
                 listing_merge.could_differ(pattern, exports)
             }

@@ -185,7 +185,7 @@ impl<'a> Verifier<'a> {
     async fn require_same_chunks(self) -> Result<(), String> {
         let Self { context, job } = self;
         let split = &retry(|| job.manifest.selection(&context.fabric)).await?.split;
-        if matches!(split, Split::File | Split::Bytes(_)) {
+        if matches!(split, Split::File | Split::Bytes(_) | Split::Zarr(_)) {
             return Ok(());
         }
         let mut previous = None;

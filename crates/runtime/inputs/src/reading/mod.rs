@@ -3,6 +3,8 @@
 //! Bytes are used only if the file was still unchanged after they were read, so no byte of a changed
 //! file ever leaves. A site that has the range cached asks for its digest instead.
 
+mod assembled_range;
+mod exported_file;
 mod open_range;
 pub mod remote;
 

@@ -1,13 +1,6 @@
 //! The end of a read that has the file.
 
-use std::{
-    fs::File,
-    io::{self, ErrorKind},
-    ops::Range,
-    os::unix::fs::FileExt,
-    path::PathBuf,
-    sync::Arc,
-};
+use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
 use bytes::{BufMut, BytesMut};
 use gridspan_blob::append_from;
@@ -21,16 +14,22 @@ use gridspan_io::{
 };
 use gridspan_model::{Digest, Site, export::OnTouch};
 use gridspan_protocol::{
-    cache::{Export, Terms, Version},
+    cache::{Terms, Version},
     call::Read,
     recovery::TOUCHED,
 };
 use gridspan_site::gateway::SourceFault;
+use gridspan_sources::is_assembled;
 use gridspan_storage::exports;
 use gridspan_transport::{Home, Stream};
 use tokio::{io::AsyncWriteExt, sync::Semaphore};
 
-use super::{Hashed, fatal, fault_of, out_of_reach};
+use super::{
+    Hashed,
+    assembled_range::AssembledRange,
+    exported_file::{open_file, terms},
+    fatal, fault_of, out_of_reach,
+};
 
 /// Ranges that are hashed at once: several GB/s, with a thread left for a node's own work.
 static HASHING: Semaphore = Semaphore::const_new(3);
@@ -46,10 +45,15 @@ const LONG_READ_BYTES: u64 = 4 * STEP_BYTES;
 
 /// A range of an exported file that has been opened, and may be read.
 pub struct OpenRange {
-    file: File,
+    source: Source,
     request: Read,
     headers: Vec<u8>,
     pub terms: Terms,
+}
+
+enum Source {
+    File(File),
+    Assembled(AssembledRange),
 }
 
 impl OpenRange {
@@ -59,6 +63,14 @@ impl OpenRange {
         // A user wrote the site in the request, and the names in an export's rules depend on it.
         let here = home.credentials.peer().site;
         let request = request.clone();
+        if is_assembled(&request.file.path) && request.access.held.is_none() {
+            return blocking(move || {
+                let (range, headers, terms) =
+                    AssembledRange::open(exports, hidden, here, &request)?;
+                Ok(Self { source: Source::Assembled(range), request, headers, terms })
+            })
+            .await;
+        }
         blocking(move || Self::open_here(&exports, &hidden, here, request)).await
     }
 
@@ -69,23 +81,15 @@ impl OpenRange {
         request: Read,
     ) -> Result<Self, Refusal> {
         let named = &request.file;
-        let opened = exports::open_input(exports, hidden, &named.path);
-        let file = opened.map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Refusal::Missing,
-            // This host merely mounts what another exports, and must not speak for that one.
-            ErrorKind::PermissionDenied if !exports::names(exports, &named.path) => {
-                Refusal::Missing
-            }
-            ErrorKind::PermissionDenied | ErrorKind::InvalidInput => fault_of(named, error).into(),
-            _ => out_of_reach(named, error).into(),
-        })?;
+        let file = open_file(exports, hidden, &named.path, named)?;
         let terms = terms(exports, here, &file, &request)?;
         let headers = match request.header_bytes {
             0 => Ok(Vec::new()),
             bytes => gridspan_seismic::chunk_headers(&file, bytes, request.range.clone()),
         };
         require_unchanged(&file, &request)?;
-        Ok(Self { headers: headers.map_err(|error| fault_of(named, error))?, file, request, terms })
+        let headers = headers.map_err(|error| fault_of(named, error))?;
+        Ok(Self { source: Source::File(file), request, headers, terms })
     }
 
     pub async fn serve(self, mut is_packed: bool, stream: &mut Stream) -> io::Result<()> {
@@ -122,6 +126,10 @@ impl OpenRange {
 
     async fn digest(self, cached: Version) -> Result<Digest, SourceFault> {
         if cached.is_confirmed_by_stamp(self.request.file.stamp, self.terms.is_immutable) {
+            // Opening a file has checked its stamp.
+            if let Source::Assembled(range) = self.source {
+                blocking(move || range.require_unchanged()).await?;
+            }
             return Ok(cached.digest);
         }
         let permit = HASHING.acquire().await;
@@ -150,8 +158,13 @@ impl OpenRange {
                 (STEP_BYTES - self.place_in_step(range.start)).min(range.end - range.start);
             let mut frame = BytesMut::with_capacity(LENGTH_BYTES + length as usize);
             frame.put_u32_le(length as u32);
-            let read = append_from(&self.file, range.start..range.start + length, &mut frame);
-            self.check_read(read, range.start, length)?;
+            if let Source::File(file) = &self.source {
+                let read = append_from(file, range.start..range.start + length, &mut frame);
+                self.check_read(file, read, range.start, length)?;
+            } else {
+                frame.resize(LENGTH_BYTES + length as usize, 0);
+                self.read_at(&mut frame[LENGTH_BYTES..], range.start)?;
+            }
             if is_packed && let Ok(_permit) = PACKING.try_acquire() {
                 match packing::pack(&frame[LENGTH_BYTES..]) {
                     Some(packed) => frame = get::step_frame(&packed, Some(length as usize)),
@@ -175,34 +188,25 @@ impl OpenRange {
     }
 
     pub fn read_at(&self, bytes: &mut [u8], start: u64) -> Result<(), SourceFault> {
-        self.check_read(self.file.read_exact_at(bytes, start), start, bytes.len() as u64)
+        match &self.source {
+            Source::File(file) => {
+                self.check_read(file, file.read_exact_at(bytes, start), start, bytes.len() as u64)
+            }
+            Source::Assembled(range) => range.read_at(bytes, start),
+        }
     }
 
-    fn check_read(&self, read: io::Result<()>, start: u64, bytes: u64) -> Result<(), SourceFault> {
+    fn check_read(
+        &self,
+        file: &File,
+        read: io::Result<()>,
+        start: u64,
+        bytes: u64,
+    ) -> Result<(), SourceFault> {
         vitals::note_export_read(&self.request.file.path, start, bytes);
-        require_unchanged(&self.file, &self.request)?;
+        require_unchanged(file, &self.request)?;
         read.map_err(|error| out_of_reach(&self.request.file, error))
     }
-}
-
-/// Every read and every use of a cached copy comes through here, so new rules apply at once.
-fn terms(
-    exports: &[PathBuf],
-    here: Site,
-    file: &File,
-    request: &Read,
-) -> Result<Terms, SourceFault> {
-    let named = &request.file;
-    let rules = exports::rules_for(exports, file).map_err(|error| fault_of(named, error))?;
-    if let Some(why) = rules.refusal(&request.access, here) {
-        return Err(fatal(named, why));
-    }
-    let folder = exports::folder_of(file).map_err(|error| fault_of(named, error))?;
-    let export = Export { site: here, folder };
-    // A file that is open for writing, or lies in memory, is not immutable, whatever its export's rules say.
-    let is_immutable =
-        rules.immutable && exports::has_writer(file) != Some(true) && !exports::is_in_memory(file);
-    Ok(Terms { export, may_keep: rules.keep, is_immutable })
 }
 
 fn require_unchanged(file: &File, request: &Read) -> Result<(), SourceFault> {

@@ -18,7 +18,7 @@ pub fn divide_bytes(
     split: &Split,
 ) -> Result<Divided, String> {
     let (format, by) = match split {
-        Split::File | Split::Bytes(_) => {
+        Split::File | Split::Bytes(_) | Split::Zarr(_) => {
             return Ok(divide_by_size(&file, split).expect("it is by size").into());
         }
         Split::Traces(count) => (Format::Detect, Ok(By::Traces(*count))),

@@ -5,6 +5,7 @@ pub mod block_hashes;
 mod bytes;
 mod hashing;
 mod headers;
+mod keys;
 mod label;
 mod pattern;
 pub mod vouchers;
@@ -24,12 +25,17 @@ use gridspan_model::{
     Digest, Site,
     blocks::Blocks,
     export::Rules,
-    job::{Divided, Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling},
+    job::{
+        Divided, Input, Listing, ListingWriter, Run, Segment, SiteFile, Split, Tiling,
+        ZARR_METADATA, blocks_are_no_input,
+    },
     volume::MARKER,
 };
 
 pub use self::admission::{Asked, cut_gather};
 pub use self::bytes::{divide_bytes, hash_bytes};
+pub use self::headers::headers_of_bytes;
+pub use self::keys::KeyGlob;
 pub use self::label::Label;
 use self::pattern::expand;
 pub use self::pattern::{climbs, first_folder, is_glob, may_lead_into, no_match};
@@ -219,6 +225,13 @@ impl FileSource {
                 add(file);
             }
         }
+        let around =
+            Vec::from_iter(used.keys().copied().chain(&folders).filter(|_| is_glob(pattern)));
+        let as_array = |folder: &&PathBuf| Ok(is_zarr(folder).then(|| folder.to_path_buf()));
+        let arrays = map_on_threads(&around, around.len().div_ceil(FILES_A_THREAD), as_array)?;
+        if let Some(array) = arrays.into_iter().flatten().next() {
+            return Err(format!("{}: {}", pattern.display(), blocks_are_no_input(&array)));
+        }
         let exports = used.into_iter().map(|(export, it)| (export.clone(), it)).collect();
         Ok((Used { exports, folders }, walk))
     }
@@ -248,16 +261,7 @@ impl FileSource {
 
     /// The digest of each tile of the array that the file holds.
     pub fn hash_tiles(&self, file: &SiteFile, tiling: &Tiling) -> Result<Vec<Digest>, String> {
-        let failed = |why: &dyn std::fmt::Display| format!("{}: {why}", file.path.display());
-        if !tiling.is_sound() || tiling.bytes() != file.bytes {
-            return Err(failed(&"it does not have the shape of its --crop"));
-        }
-        let opened = self.open(file)?;
-        let hash = |&tile: &u64| {
-            let bytes = tiling.gather(tile, |buffer, at| opened.read_exact_at(buffer, at));
-            Ok(Digest(blake3::hash(&bytes.map_err(|error| failed(&error))?).into()))
-        };
-        let digests = map_on_threads(&Vec::from_iter(0..tiling.tiles()), MAX_THREADS, hash);
+        let digests = hash_tiles_of(file, &self.open(file)?, tiling);
         self.open(file).and(digests)
     }
 
@@ -335,13 +339,17 @@ impl FileSource {
         Ok(self.open_path(path)?.1)
     }
 
+    /// Whatever state the file is in.
+    pub fn open_exported(&self, path: &Path) -> io::Result<File> {
+        match &self.hidden {
+            Some(hidden) => exports::open_input(&self.exports, hidden, path),
+            None => exports::open(&self.exports, path),
+        }
+    }
+
     fn open_path(&self, path: PathBuf) -> Result<(File, SiteFile), String> {
         let failed = |error: io::Error| format!("{}: {error}", path.display());
-        let opened = match &self.hidden {
-            Some(hidden) => exports::open_input(&self.exports, hidden, &path),
-            None => exports::open(&self.exports, &path),
-        };
-        let opened = opened.map_err(failed)?;
+        let opened = self.open_exported(&path).map_err(failed)?;
         let metadata = opened.metadata().map_err(failed)?;
         Ok((opened, self.site_file(path, &metadata)))
     }
@@ -357,8 +365,30 @@ impl FileSource {
     }
 }
 
+/// Whether this folder is a Zarr array or group.
+pub fn is_zarr(folder: &Path) -> bool {
+    ZARR_METADATA.iter().any(|name| folder.join(name).is_file())
+}
+
 fn changed(file: &SiteFile) -> String {
     format!("{}: it has changed while it was being read", file.path.display())
+}
+
+/// As [`FileSource::hash_tiles`], where `opened` has the file's bytes.
+pub fn hash_tiles_of(
+    file: &SiteFile,
+    opened: &File,
+    tiling: &Tiling,
+) -> Result<Vec<Digest>, String> {
+    let failed = |why: &dyn std::fmt::Display| format!("{}: {why}", file.path.display());
+    if !tiling.is_sound() || tiling.bytes() != file.bytes {
+        return Err(failed(&"it does not have the shape of its --crop"));
+    }
+    let hash = |&tile: &u64| {
+        let bytes = tiling.gather(tile, |buffer, at| opened.read_exact_at(buffer, at));
+        Ok(Digest(blake3::hash(&bytes.map_err(|error| failed(&error))?).into()))
+    };
+    map_on_threads(&Vec::from_iter(0..tiling.tiles()), MAX_THREADS, hash)
 }
 
 /// Keeps the order, and reports the first error in it.
@@ -382,7 +412,7 @@ fn map_on_threads<T: Sync, U: Send>(
 /// The file's chunks, if they follow from its size alone.
 pub fn divide_by_size(file: &SiteFile, split: &Split) -> Option<Input> {
     let bytes = match split {
-        Split::File => file.bytes.max(1),
+        Split::File | Split::Zarr(_) => file.bytes.max(1),
         Split::Bytes(bytes) => bytes.get(),
         Split::Gathers(..) | Split::Traces(_) => return None,
     };

@@ -31,9 +31,9 @@ const MAX_FOLDERS: usize = 4_000_000;
 /// How many wildcards, and folders under `**`, a search may be within. Each takes room on its stack.
 const MAX_DEPTH: usize = 200;
 
-const ANY_DEPTH: &str = "**";
+pub(super) const ANY_DEPTH: &str = "**";
 
-const AS_A_SHELL: MatchOptions = MatchOptions {
+pub(super) const AS_A_SHELL: MatchOptions = MatchOptions {
     case_sensitive: true,
     require_literal_separator: true,
     require_literal_leading_dot: true,
@@ -66,7 +66,7 @@ pub fn may_lead_into(pattern: &Path, folder: &Path) -> bool {
 }
 
 /// A shell takes `[^a]` for `[!a]`, where the `glob` crate would match `^` and `a`.
-fn compile(part: &str) -> Result<Pattern, PatternError> {
+pub(super) fn compile(part: &str) -> Result<Pattern, PatternError> {
     let (mut text, mut rest) = (String::new(), part.chars().peekable());
     while let Some(next) = rest.next() {
         text.push(next);
