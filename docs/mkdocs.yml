@@ -31,6 +31,7 @@ nav:
           - docs/guide/combine-order.md
           - docs/guide/large-models.md
           - docs/guide/large-results.md
+          - docs/guide/results-that-open.md
           - docs/guide/watching.md
           - docs/guide/where-the-time-went.md
           - docs/guide/programming.md

@@ -110,6 +110,7 @@ pub fn work() -> Arc<Divisible> {
         files: Vec::new(),
         skip_failed: 1,
         max_failures: None,
+        shape: None,
         kernel: Kernel::installed("cat"),
         output: Output::Cells { operator: Operator::Sum, cell: Cell::U32, cells: 8, windows: true },
     })

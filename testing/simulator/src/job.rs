@@ -94,6 +94,7 @@ pub fn describe(
         output: Output::Concat,
         skip_failed: 0,
         max_failures: None,
+        shape: None,
     })
 }
 

@@ -49,6 +49,7 @@ pub struct Client {
     pub(crate) is_stopping: AtomicBool,
     /// The small result that came with the end of the job that was last waited for.
     pub(crate) last_result: Mutex<Carried>,
+    pub(crate) preparation: crate::preparation::Preparation,
 }
 
 impl Client {
@@ -67,6 +68,7 @@ impl Client {
                 proposal: <_>::default(),
                 is_stopping: <_>::default(),
                 last_result: <_>::default(),
+                preparation: <_>::default(),
             });
         }
         let advice = "set GRIDSPAN_HOME to the folder with your gridspan.toml and certificate";
@@ -103,6 +105,7 @@ impl Client {
             proposal: <_>::default(),
             is_stopping: <_>::default(),
             last_result: <_>::default(),
+            preparation: <_>::default(),
         })
     }
 

@@ -21,7 +21,7 @@ use crate::{
     globs::Matched,
     installations::{OwnPrograms, own_programs},
     survey::WantedInput,
-    upload::carrying_small_files,
+    upload::{NAME_IN_JOB, carrying_small_files},
 };
 
 /// Each inspection holds a connection, and a shell's glob can make thousands of `--input`s.
@@ -74,44 +74,52 @@ impl Client {
         self.require_ranks_view(&job.inputs).await?;
         let means_sites_programs = job.software.as_deref() == Some(Path::new(NO_SOFTWARE));
         let job = job.clone();
+        let doing = self
+            .preparation
+            .doing("looking through the job's software and folders, and packing them".into());
         let packing = tokio::task::spawn_blocking(|| {
             let job = job.with_users_environment()?;
             Ok::<_, Error>((job.own_files(), job.packed()?))
         });
         let (own_files, (job, _archives, warnings)) =
             &packing.await.expect("packing does not panic")?;
-        let files = job.files.iter().map(|(name, location)| async move {
-            let listed = job.crops.iter().find(|crop| Crop::boxes_file(&crop.name) == *name);
-            let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
-            let (origin, rules) = match listed {
-                // The nodes get the very boxes that were checked here.
-                Some(crop) => uploaded(self.upload_all(&crop.text).await?),
-                None if job.is_archive(name) && name == software::FILE_NAME => {
-                    // Hosts keep it, so it is not carried with every job.
-                    let upload = self.upload_known(&location.path, job.software_digest);
-                    uploaded(carrying_small_files(0, upload).await.0?)
-                }
-                None if job.is_archive(name) || job.temporary_files.contains(name) => {
-                    uploaded(self.upload_path(&location.path).await?)
-                }
-                None if let Some(earlier) = job.chain.files.get(name) => {
-                    let before = job
-                        .as_before
-                        .as_ref()
-                        .and_then(|own| Some(own.file(own.file_named(name)?)));
-                    match before {
-                        Some(file) => (file.origin.clone(), Rules::default()),
-                        None => uploaded(self.place_result(earlier, job.chain.is_waiting).await?),
+        drop(doing);
+        let files = job.files.iter().map(|(name, location)| {
+            NAME_IN_JOB.scope(name.clone(), async move {
+                let listed = job.crops.iter().find(|crop| Crop::boxes_file(&crop.name) == *name);
+                let uploaded = |blob| (Origin::Uploaded(blob), Rules::default());
+                let (origin, rules) = match listed {
+                    // The nodes get the very boxes that were checked here.
+                    Some(crop) => uploaded(self.upload_all(&crop.text).await?),
+                    None if job.is_archive(name) && name == software::FILE_NAME => {
+                        // Hosts keep it, so it is not carried with every job.
+                        let upload = self.upload_known(&location.path, job.software_digest);
+                        uploaded(carrying_small_files(0, upload).await.0?)
                     }
+                    None if job.is_archive(name) || job.temporary_files.contains(name) => {
+                        uploaded(self.upload_path(&location.path).await?)
+                    }
+                    None if let Some(earlier) = job.chain.files.get(name) => {
+                        let before = job
+                            .as_before
+                            .as_ref()
+                            .and_then(|own| Some(own.file(own.file_named(name)?)));
+                        match before {
+                            Some(file) => (file.origin.clone(), Rules::default()),
+                            None => {
+                                uploaded(self.place_result(earlier, job.chain.is_waiting).await?)
+                            }
+                        }
+                    }
+                    None => self.place(location).await?,
+                };
+                if let Origin::Exported(file) = &origin {
+                    wanted.replaced.spare_exported(file)?;
                 }
-                None => self.place(location).await?,
-            };
-            if let Origin::Exported(file) = &origin {
-                wanted.replaced.spare_exported(file)?;
-            }
-            let is_upload = matches!(origin, Origin::Uploaded(_));
-            let file_name = job.file_name(name, location).filter(|_| is_upload);
-            Ok((NamedFile { name: name.clone(), origin, file_name }, rules))
+                let is_upload = matches!(origin, Origin::Uploaded(_));
+                let file_name = job.file_name(name, location).filter(|_| is_upload);
+                Ok((NamedFile { name: name.clone(), origin, file_name }, rules))
+            })
         });
         let survey = async {
             if !job.chain.is_waiting || job.earlier.is_empty() {
@@ -379,6 +387,8 @@ impl Client {
 
     pub(crate) async fn inspect(&self, what: Inspection) -> Result<Inspected, Error> {
         let (site, pattern) = (what.site, what.pattern.clone());
+        let _doing =
+            self.preparation.doing(format!("{site} is listing and dividing {}", pattern.display()));
         let request = ApiRequest::Inspect(what);
         let found: Inspected =
             self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;

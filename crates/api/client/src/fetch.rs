@@ -113,9 +113,10 @@ impl Client {
         patience: Duration,
     ) -> Result<(), Error> {
         if bytes.end - bytes.start >= LEAST_STRIPED_BYTES {
-            if !files.is_special() {
+            if files.takes_any_order() {
                 return self.download_stripes(id, result, bytes, files, patience).await;
             }
+            files.expect(bytes.end - bytes.start)?;
             files.write_through()?;
         }
         self.download(id, result, bytes, files, patience).await

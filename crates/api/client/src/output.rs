@@ -150,6 +150,12 @@ impl OutputFile {
 
     /// Refuses `SITE:PATH`, which would otherwise make a file of that name on this machine.
     pub fn require_here(path: &Path) -> Result<(), Error> {
+        if gridspan_model::job::is_object(path) {
+            return Err(Error::in_file(
+                path,
+                "only a result of bytes or cells can go to a store: name a path on this machine",
+            ));
+        }
         let Some((site, _)) = path.to_str().and_then(site_prefix) else { return Ok(()) };
         let why = format!(
             "an output is written on this machine, and cannot be sent to {site}: run `gridspan \

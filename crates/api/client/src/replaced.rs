@@ -12,6 +12,7 @@ use gridspan_model::{
     Site,
     job::{
         Acceptance, Divisible, Kernel, Listing, Manifest, Origin, Output, SiteFile, Split, Work,
+        ZARR_METADATA, is_object,
     },
 };
 use gridspan_protocol::{
@@ -40,7 +41,12 @@ impl Replaced {
     /// `site` is this machine's.
     pub(crate) fn by(path: &Path, output: &Output, site: Site) -> Self {
         let named = output.named().into_iter().map(|(result, _)| path.join(&result.name));
-        let paths = named.chain([path.to_owned()]).flat_map(std::path::absolute);
+        // A Zarr group is replaced whole. Its metadata stands for it wherever a folder is read.
+        let group = path
+            .extension()
+            .is_some_and(|ending| ending == "zarr")
+            .then(|| path.join(ZARR_METADATA[0]));
+        let paths = named.chain(group).chain([path.to_owned()]).flat_map(std::path::absolute);
         let files = paths.filter_map(|path| {
             let metadata = path.metadata().ok().filter(Metadata::is_file)?;
             // A rank sees the files of its job's folder at any site.
@@ -199,6 +205,14 @@ impl Client {
     /// As [`check_output_path`](Self::check_output_path), for a file that is to get the result's bare bytes.
     pub async fn check_result_path(&self, status: &JobStatus, path: &Path) -> Result<(), Error> {
         Self::require_users_byte_order(status)?;
+        if is_object(path) && status.spec.work.divisible().is_some() {
+            return self
+                .spare_chain(
+                    vec![status.clone()],
+                    &Replaced::by(path, output_kind(status), self.site),
+                )
+                .await;
+        }
         self.check_output_path(status, path).await
     }
 

@@ -2,17 +2,18 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, Seek, SeekFrom, Write},
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use gridspan_model::job::{Output, Work};
+use gridspan_model::job::{Output, Work, is_object};
 use gridspan_storage::create_synced_folder;
 
 use crate::{
     Error, JobStatus, OutputFile, Progress,
+    formats::{Format, Target},
     overflow::{Carry, Overflow},
 };
 
@@ -27,7 +28,7 @@ pub struct Splitter<W> {
 
 /// What `--output PATH` writes: that file, or for named results a folder with a file for each.
 pub struct ResultFiles {
-    files: Splitter<OutputFile>,
+    files: Splitter<Target>,
     /// That of named results.
     folder: Option<PathBuf>,
     /// Dropped after the files' drafts.
@@ -95,24 +96,53 @@ impl<W: Write> Write for Splitter<W> {
 }
 
 impl ResultFiles {
-    /// A pipe, a device or standard output takes all the results, end to end.
+    /// For a result that has no `--shape`. A pipe, a device or standard output takes all the results, end to end.
     pub fn create(path: &Path, output: &Output) -> Result<Self, Error> {
-        OutputFile::require_here(path)?;
-        if output.named().is_empty() || OutputFile::is_stream(path) {
-            let files = Splitter::of(0..u64::MAX, OutputFile::create(path)?).searching(output);
+        Self::with_shape(path, output, None)
+    }
+
+    /// The same for a result that may have one. The path's ending then chooses a format.
+    pub fn with_shape(path: &Path, output: &Output, shape: Option<&[u64]>) -> Result<Self, Error> {
+        let format = Format::of(path, output, shape);
+        let is_one = output.named().is_empty() || OutputFile::is_stream(path);
+        if is_one || !matches!(format, Format::Bare) {
+            let files = Splitter::of(0..u64::MAX, Target::create(path, &format)?).searching(output);
             return Ok(Self { files, folder: None, _made: None });
         }
+        let file =
+            |name: Option<&str>| Target::create(&path.join(name.unwrap_or_default()), &format);
+        if is_object(path) {
+            return Ok(Self { files: Splitter::new(output, file)?, folder: None, _made: None });
+        }
+        OutputFile::require_here(path)?;
         let make = || fs::create_dir(path).map(|()| NewFolder(path.into()));
         let made = (!path.is_dir()).then(make).transpose().map_err(|error| {
             let advice = "the job writes a file for each of its results, so name a folder";
             Error::in_file(path, format!("{}: {advice}", error.kind()))
         })?;
-        let file = |name: Option<&str>| OutputFile::create(&path.join(name.unwrap_or_default()));
         Ok(Self { files: Splitter::new(output, file)?, folder: Some(path.into()), _made: made })
     }
 
     pub fn is_special(&self) -> bool {
-        self.files.parts.iter().any(|(_, file)| file.is_special())
+        self.files
+            .parts
+            .iter()
+            .any(|(_, target)| matches!(target, Target::File(file, _) if file.is_special()))
+    }
+
+    /// Whether all are ordinary files of the result's bare bytes, which may then come in any order.
+    pub(crate) fn takes_any_order(&self) -> bool {
+        self.files
+            .parts
+            .iter()
+            .all(|(_, target)| matches!(target, Target::File(file, 0) if !file.is_special()))
+    }
+
+    /// Says how many bytes will be written.
+    pub(crate) fn expect(&mut self, bytes: u64) -> Result<(), Error> {
+        self.files.parts.iter_mut().try_for_each(|(part, target)| {
+            target.expect(part.end.min(bytes).saturating_sub(part.start))
+        })
     }
 
     /// As [`overflow_warning`](crate::overflow_warning), once the whole result has been written.
@@ -127,7 +157,10 @@ impl ResultFiles {
 
     /// From now on a pipe gets each byte as it is written, and no draft is kept.
     pub(crate) fn write_through(&mut self) -> Result<(), Error> {
-        self.files.parts.iter_mut().try_for_each(|(_, output)| output.write_through())
+        self.files.parts.iter_mut().try_for_each(|(_, target)| match target {
+            Target::File(file, _) => file.write_through(),
+            _ => Ok(()),
+        })
     }
 
     /// The drafts, each with its part of the `wanted` bytes, and the first one's path.
@@ -136,17 +169,20 @@ impl ResultFiles {
         wanted: &Range<u64>,
     ) -> io::Result<(PathBuf, Drafts)> {
         let mut drafts = Vec::new();
-        for (part, output) in &mut self.files.parts {
+        let mut first_path = None;
+        for (part, target) in &mut self.files.parts {
+            let output = target.as_bare_file().expect("it takes any order");
             let [start, end] = [part.start, part.end].map(|at| wanted.start.saturating_add(at));
             output.make_resumable();
+            first_path.get_or_insert_with(|| output.draft().path().to_owned());
             drafts.push((start..end.min(wanted.end), output.draft().as_file().try_clone()?));
         }
-        Ok((self.files.parts[0].1.draft().path().into(), drafts))
+        Ok((first_path.expect("a result has a file"), drafts))
     }
 
     /// Syncs the files and gives them their names.
     pub fn keep(self) -> Result<(), Error> {
-        OutputFile::keep_together(self.files.into_sinks().collect())?;
+        Target::keep_together(self.files.into_sinks())?;
         // It may have been made just now, or by a command that was killed.
         self.folder.iter().try_for_each(|folder| {
             create_synced_folder(folder).map_err(|error| Error::in_file(folder, error))
@@ -155,12 +191,22 @@ impl ResultFiles {
 
     /// For a single result that is only to be read: opens it, and removes its draft's name.
     pub(crate) fn into_unnamed(self) -> io::Result<fs::File> {
-        self.files.into_sinks().next().expect("a result has a file").into_unnamed()
+        match self.files.into_sinks().next() {
+            Some(Target::File(file, _)) => file.into_unnamed(),
+            _ => Err(io::ErrorKind::Unsupported.into()),
+        }
     }
 
-    /// As [`keep`](Self::keep). Returns these very files for reading, whatever takes their names next.
+    /// As [`keep`](Self::keep). Returns these very files for reading, whatever takes their names next. Each
+    /// stands at its first cell. There is none for a Zarr group or an object.
     pub fn keep_and_open(self) -> Result<Vec<fs::File>, Error> {
-        let readers = self.files.parts.iter().map(|(_, output)| output.reader());
+        let open = |(_, target): &(_, Target)| match target {
+            Target::File(file, header_bytes) => Some(file.reader().and_then(|mut reader| {
+                reader.seek(SeekFrom::Start(*header_bytes)).map(|_| reader)
+            })),
+            _ => None,
+        };
+        let readers = self.files.parts.iter().filter_map(open);
         let readers = readers.collect::<io::Result<_>>().map_err(Error::unwritable)?;
         self.keep().map(|()| readers)
     }
@@ -188,6 +234,11 @@ pub fn output_kind(status: &JobStatus) -> &Output {
         Work::Divisible(work) => &work.output,
         Work::Mpi(_) => &Output::Concat,
     }
+}
+
+/// That of the job's single result, if it was given one.
+pub fn shape_of(status: &JobStatus) -> Option<&[u64]> {
+    status.spec.work.divisible()?.shape.as_deref()
 }
 
 /// Where the result of this name is in what the job saves.

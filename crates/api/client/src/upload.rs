@@ -1,6 +1,6 @@
 //! Sends files that no site exports to the replicas, where they are known by their digests.
 
-use std::{cell::RefCell, fs::File, path::Path, time::Duration};
+use std::{cell::RefCell, fs::File, path::Path, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use gridspan_model::{
     Digest,
@@ -29,6 +29,8 @@ tokio::task_local! {
     static CARRIED: RefCell<Carried>;
     /// The most that this may come to.
     static ROOM_BYTES: u64;
+    /// What the job calls the file that is being sent.
+    pub(crate) static NAME_IN_JOB: String;
 }
 
 /// Runs `work`, and returns its small uploads in place of sending them.
@@ -150,6 +152,9 @@ impl Client {
     async fn upload_once(&self, file: &SiteFile, blob: Blob) -> Result<(), Error> {
         let source = tokio::fs::File::open(&file.path).await;
         let mut source = source.map_err(|error| Error::in_file(&file.path, error))?;
+        let own_name = |_| file.path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let name = NAME_IN_JOB.try_with(String::clone).unwrap_or_else(own_name);
+        let (_doing, told_bytes) = self.preparation.sending(&name, blob.bytes);
         let mut sent = blake3::Hasher::new();
         let mut connection = self.gateways.open(&ApiRequest::Upload(blob)).await?;
         connection.answer::<()>().await?;
@@ -161,6 +166,7 @@ impl Client {
             sent.update(step);
             connection.send_bytes(step).await?;
             left -= step.len() as u64;
+            told_bytes.store(blob.bytes - left, Relaxed);
         }
         // Two readings that agree show one state of the file. Its stamp would move with a new link too.
         if Digest(sent.finalize().into()) != blob.digest {

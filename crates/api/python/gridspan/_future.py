@@ -117,8 +117,10 @@ class Future(concurrent.futures.Future[Any]):
         self._layout.require_dtype_s_order()
         if not isinstance(self._job, _native.LocalJob):
             return f"job:{self.id}"
-        if self._layout.output is None:
-            raise InvalidJob("a local job keeps nothing: give it an output=, so that another job can read it")
+        if self._layout.output is None or not self._layout.is_bare_file():
+            raise InvalidJob(
+                "a local job keeps nothing: give it an output= on a disk, and no .npy or .zarr, so that another job can read it"
+            )
         self.result()
         if _stamp(self._layout.output) != self._output_stamp:
             raise InvalidJob(f"{self._layout.output} has changed since this future wrote it: give its path instead")

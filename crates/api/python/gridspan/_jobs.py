@@ -444,7 +444,7 @@ def _outputs(results: Mapping[str, Any] | None, reduce: str, layout: Layout) -> 
             raise InvalidJob("dtype: give the result's dtype and shape, or name several with results=")
         if _takes_bytes(reduce):
             return [f"--reduce={reduce}"], {None: (layout.dtype, layout.shape or ())}
-        options = [f"--reduce={layout.reduced_by(reduce)}", f"--cells={layout.cells()}"]
+        options = [f"--reduce={layout.reduced_by(reduce)}", f"--shape={layout.sizes()}"]
         return options, {None: (layout.dtype, layout.shape or ())}
     if layout.dtype is not None or layout.shape is not None or reduce != "sum":
         raise InvalidJob("results: each has its own dtype, shape and reduce, so leave those out")

@@ -1,6 +1,5 @@
 """Describes a job's results, and turns their files into arrays."""
 
-import math
 import mmap
 import operator
 import os
@@ -23,6 +22,8 @@ MAPPED_FROM_BYTES = 64 << 20
 
 # Without this Linux refuses a private mapping that is larger than its memory.
 _MAP_NORESERVE = 0x4000
+
+_OBJECT_SCHEME = "s3://"
 
 _REDUCIBLE = ("f4", "f8", "i4", "i8", "u4", "u8", "c8", "c16")
 
@@ -58,9 +59,11 @@ class Layout:
             sizes = None if shape is None else tuple(map(operator.index, numpy.ravel(shape)))
         is_wrong, kind = (os.path.isfile, "folder") if cell is None else (os.path.isdir, "file")
         with argument("output", f"name a {kind} in a folder that you can write to"):
-            path = None if output is None else os.path.abspath(output)
-            if path and (is_wrong(path) or not os.access(os.path.dirname(path), os.W_OK)):
-                raise OSError(f"{path} cannot be written")
+            path = None if output is None else os.fsdecode(output)
+            if path is not None and not path.startswith(_OBJECT_SCHEME):
+                path = os.path.abspath(path)
+                if (is_wrong(path) and not path.endswith(".zarr")) or not os.access(os.path.dirname(path), os.W_OK):
+                    raise OSError(f"{path} cannot be written")
         with suppress(FileNotFoundError):
             return Layout(cell, sizes, path, folder=os.getcwd())
         return Layout(cell, sizes, path)
@@ -79,10 +82,15 @@ class Layout:
                 "give that job a little-endian dtype"
             )
 
-    def cells(self) -> int:
+    def sizes(self) -> str:
+        """Such as `401x101`."""
         if self.shape is None or min(self.shape, default=1) < 1:
             raise InvalidJob('shape: give the size of each axis of the result, or use reduce="concat"')
-        return math.prod(self.shape)
+        return "x".join(map(str, self.shape))
+
+    def is_bare_file(self) -> bool:
+        """Whether `output` is sure to be a file or folder of the result's bytes alone."""
+        return not str(self.output).startswith(_OBJECT_SCHEME) and not str(self.output).endswith((".npy", ".zarr"))
 
     def reduced_by(self, reduce: str) -> str:
         """Such as `sum:f32`."""
@@ -91,10 +99,11 @@ class Layout:
         return f"{reduce}:{self.dtype.kind}{self.dtype.itemsize * 8}"
 
     def whole(self, output: "_native.Output") -> Any:
-        """The result, or `IncompleteResult` if the job has skipped chunks. An intermediate job has none."""
-        if not output[0]:
-            return None
-        result = self.arrays(output)
+        """The result, or `IncompleteResult` if the job has skipped chunks.
+
+        An intermediate job has none. Nor is one read back that has gone to a store or to a Zarr group.
+        """
+        result = self.arrays(output) if output[0] else None
         if shortfall := output[1]:
             raise IncompleteResult(shortfall[0], result, shortfall[1])
         return result
@@ -116,7 +125,7 @@ class Layout:
         return self._array(data, _saved_dtype(cell), False)
 
     def _array(
-        self, data: bytes | bytearray | mmap.mmap, saved: numpy.dtype[Any] | None, shortfall: bool
+        self, data: bytes | bytearray | memoryview, saved: numpy.dtype[Any] | None, shortfall: bool
     ) -> NDArray[Any]:
         if self.dtype is None:
             raise InvalidJob("dtype: the job has a single result, with no name; give its dtype and shape")
@@ -136,17 +145,17 @@ class Layout:
                     return flat
                 raise
 
-    def _bytes(self, descriptor: int) -> bytearray | mmap.mmap:
+    def _bytes(self, descriptor: int) -> bytearray | memoryview:
         with open(descriptor, "rb") as file:
-            size = os.fstat(descriptor).st_size
+            start = file.tell()
+            size = os.fstat(descriptor).st_size - start
             if size >= MAPPED_FROM_BYTES:
                 # Changing the array must not change the file that the user has asked to keep.
                 if self.output:
-                    return mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ)
+                    return memoryview(mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ))[start:]
                 # A shared mapping would let a forked worker change its parent's array.
-                return mmap.mmap(descriptor, 0, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE)
+                return memoryview(mmap.mmap(descriptor, 0, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE))
             data = bytearray(size)
-            file.seek(0)
             file.readinto(data)
             return data
 

@@ -203,7 +203,11 @@ impl Client {
                     it.first_failure.as_ref().and_then(|first| first.trim_end().lines().last());
                 let failure = failure
                     .map(|line| format!("{} failed, first with: {line}", it.failed_attempts));
-                *latest = (it.computed, it.chunks, stall.or(it.waiting_for.clone()).or(failure));
+                *latest = (
+                    it.computed,
+                    it.chunks,
+                    stall.or(it.waiting_for.clone()).or(it.arrival()).or(failure),
+                );
             }
             Err(error) => latest.2 = Some(error.to_string()),
         }

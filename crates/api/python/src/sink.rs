@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, Write},
+    io::{self, Seek, Write},
     os::fd::{IntoRawFd, RawFd},
     path::PathBuf,
 };
@@ -13,7 +13,7 @@ use gridspan_client::{
 };
 use pyo3::FromPyObject;
 
-/// A result's file, which the caller must close; the type of its cells, if it has cells; and for a
+/// A result's file, which stands at its first cell, and which the caller must close; the type of its cells, if it has cells; and for a
 /// named result its name and shape.
 pub type ResultFile = (RawFd, Option<String>, Option<(String, Vec<u64>)>);
 
@@ -59,7 +59,10 @@ impl Sink {
         });
         let files = match (collected, path) {
             (Some(files), _) => Files::Collected(files?),
-            (None, Some(path)) => Files::Named(ResultFiles::create(path, output)?),
+            (None, Some(path)) => {
+                let shape = work.and_then(|work| work.shape.as_deref());
+                Files::Named(ResultFiles::with_shape(path, output, shape)?)
+            }
             (None, None) => Files::Temporary(Splitter::new(output, |_| temporary())?),
         };
         let is_special = match &files {
@@ -97,7 +100,7 @@ impl Sink {
     pub fn finish(self, id: &str) -> Result<(Vec<ResultFile>, Option<Delivered>), Error> {
         let files = match self.files {
             Files::Collected(files) => return deliver(files, id),
-            Files::Temporary(files) => files.into_sinks().collect(),
+            Files::Temporary(files) => files.into_sinks().map(rewound).collect::<Result<_, _>>()?,
             Files::Named(files) => files.keep_and_open()?,
         };
         let mut named = self.output.named().into_iter().map(|(result, _)| result);
@@ -115,7 +118,11 @@ fn deliver(files: CollectedFiles, id: &str) -> Result<(Vec<ResultFile>, Option<D
     let named = files.printed_reader().map_err(|error| Error::Failed(error.to_string()))?;
     let mut unnamed = temporary()?;
     let delivered = files.deliver(id, &mut unnamed)?;
-    Ok((vec![(named.unwrap_or(unnamed).into_raw_fd(), cell, None)], Some(delivered)))
+    Ok((vec![(rewound(named.unwrap_or(unnamed))?.into_raw_fd(), cell, None)], Some(delivered)))
+}
+
+fn rewound(mut file: File) -> Result<File, Error> {
+    file.rewind().map(|()| file).map_err(|error| Error::Failed(error.to_string()))
 }
 
 fn temporary() -> Result<File, Error> {

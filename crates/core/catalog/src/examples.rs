@@ -35,6 +35,7 @@ pub fn spec(name: &str, change: impl FnOnce(&mut Divisible)) -> Arc<JobSpec> {
         output: Output::Concat,
         skip_failed: 0,
         max_failures: None,
+        shape: None,
     };
     change(&mut work);
     let (owner, work) = (user("ada"), Work::Divisible(Arc::new(work)));

@@ -34,6 +34,7 @@ pub mod software;
 pub mod status;
 pub mod stores;
 pub mod tiles;
+pub mod transfer;
 mod tree;
 pub mod typed;
 mod units;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Chunk, ChunkSet, InputDigest, Site, cost::Measurements, job::Blob, mpi::MpiProgress,
-    planted::Bug,
+    planted::Bug, transfer::Transfer,
 };
 
 /// How a job ended. The log commits it once, and it never changes.
@@ -79,6 +79,9 @@ pub struct Progress {
     /// Which chunk failed first, where and why.
     #[serde(default)]
     pub first_failure: Option<String>,
+    /// For each site that has yet to begin for want of the job's files: the one that it waits for.
+    #[serde(default)]
+    pub arriving: Vec<(Site, Transfer)>,
 }
 
 /// Why a job fails when a chunk is condemned and may not be skipped.
@@ -108,6 +111,26 @@ impl Progress {
             self.waiting_for.is_some() || self.stall.as_ref().is_some_and(|stall| stall.is_alarm);
         Some(self.forecast_s? - self.elapsed_s)
             .filter(|&left_s| left_s >= LEAST_SHOWN_S && !is_stuck)
+    }
+
+    /// In words, for the site that is furthest from having the job's files.
+    pub fn arrival(&self) -> Option<String> {
+        let (site, transfer) = self
+            .arriving
+            .iter()
+            .max_by_key(|(_, transfer)| transfer.of_bytes.saturating_sub(transfer.bytes))?;
+        let others = match self.arriving.len() - 1 {
+            0 => String::new(),
+            1 => " (1 other site waits too)".into(),
+            count => format!(" ({count} other sites wait too)"),
+        };
+        let subject = transfer.subject();
+        Some(match transfer.bytes < transfer.of_bytes {
+            true => format!("{subject} is on its way to {site}: {}{others}", transfer.amounts()),
+            false => {
+                format!("{subject} has reached {site}, whose hosts are getting it ready{others}")
+            }
+        })
     }
 
     /// What a user should be told even though the job succeeds.

@@ -248,6 +248,9 @@ impl Driver {
                     let memory = self.site_memory();
                     for (&id, report) in &mut report.jobs {
                         report.memory = memory;
+                        let waiting = context.job(id).filter(|_| !report.has_files);
+                        report.arriving =
+                            waiting.and_then(|job| super::broadcast::awaited_file(&job));
                         report.left_out = context
                             .job(id)
                             .and_then(|it| it.left_out_hashed.lock().unwrap().clone());

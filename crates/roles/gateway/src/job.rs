@@ -69,6 +69,8 @@ pub struct GatewayJob {
     /// The files that this site has begun to fetch.
     pub files: watch::Sender<HashMap<FileId, SharedFile>>,
     pub allotments: Allotments,
+    /// Of the file that the site waits for.
+    pub speedometer: Mutex<gridspan_model::transfer::Speedometer>,
     /// What the site has of the job's view, once a node has asked.
     pub view: OnceLock<Arc<gridspan_view::Cache>>,
 }
@@ -107,6 +109,7 @@ impl GatewayJob {
         let time_left = Mutex::new(Duration::MAX);
         Self {
             time_left,
+            speedometer: Mutex::default(),
             allotments: Allotments::new(context, &work),
             id,
             work,

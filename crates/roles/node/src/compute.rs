@@ -144,6 +144,10 @@ async fn run(
         true => drop(input),
         false => job.inputs.recycle(input),
     }
+    let (output, bytes) = match job.work.kernel.boxes {
+        Some(_) => as_windows(job, output, &stderr).await?,
+        None => (output, bytes),
+    };
     let (output, bytes) = match harvest {
         Some(harvest) => pack(job, chunk, harvest, output).await?,
         None => (output, bytes),
@@ -157,6 +161,30 @@ async fn run(
         }
         Err(partial::Error::Disk(error)) => Err(own_fault(error)),
         Err(malformed) => Err(blame(job, with_stderr(malformed, &stderr))),
+    }
+}
+
+/// For a kernel that writes boxes.
+async fn as_windows(
+    job: &Arc<NodeJob>,
+    written: KernelOutput,
+    stderr: &str,
+) -> Result<(KernelOutput, u64), ChunkFault> {
+    let own = job.clone();
+    let converted = blocking(move || {
+        let boxes = partial::Boxes::read(
+            written.file(),
+            own.work.kernel.boxes.as_ref().expect("it writes boxes"),
+        )?;
+        own.partials.expect_output(boxes.window_bytes());
+        let windows = own.partials.kernel_output()?;
+        boxes.write_windows(windows.file())?;
+        Ok((own.partials.measure(&windows)?, windows))
+    });
+    match converted.await {
+        Ok((bytes, windows)) => Ok((windows, bytes.ok_or(ChunkFault::Input)?)),
+        Err(partial::Error::Disk(error)) => Err(own_fault(error)),
+        Err(malformed) => Err(blame(job, with_stderr(malformed, stderr))),
     }
 }
 

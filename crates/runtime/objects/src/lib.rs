@@ -8,6 +8,7 @@ mod account;
 mod bucket;
 mod listing;
 mod reader;
+mod upload;
 
 use std::{
     io::{self, ErrorKind},
@@ -18,7 +19,12 @@ use gridspan_model::job::bucket_and_key;
 use gridspan_storage::passing::STORE_IS_AWAY;
 use object_store::path::Path as Key;
 
-pub use self::{account::Account, bucket::Bucket, reader::Reader};
+pub use self::{
+    account::Account,
+    bucket::Bucket,
+    reader::Reader,
+    upload::{Puts, Upload},
+};
 
 /// One version of an object.
 #[derive(Clone, Debug, PartialEq)]

@@ -9,6 +9,7 @@
 
 mod dialect;
 mod metadata;
+pub mod writing;
 
 use std::{
     io::{self, ErrorKind},

@@ -63,8 +63,12 @@ impl Workstation {
         // It names sockets in /tmp after these ports, by which two servers would reach each other.
         let first_port = 10_000 + std::process::id() % 2000 * 4;
         let parts = ["master", "volume", "filer", "s3"].into_iter().zip(first_port..);
-        let ports = String::from_iter(parts.clone().map(|(part, port)| format!(" -{part}.port.grpc={port}")));
-        let sockets = String::from_iter(parts.map(|(part, port)| format!(" /tmp/seaweedfs-{part}-grpc-{port}.sock")));
+        let ports = String::from_iter(
+            parts.clone().map(|(part, port)| format!(" -{part}.port.grpc={port}")),
+        );
+        let sockets = String::from_iter(
+            parts.map(|(part, port)| format!(" /tmp/seaweedfs-{part}-grpc-{port}.sock")),
+        );
         let program = format!(
             "{weed} server -dir=store -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false {ports} \
              -master.electionTimeout=1s -master.volumeSizeLimitMB=64 -volume.max=40 -volume.minFreeSpace=0 \
@@ -116,6 +120,8 @@ fn objects_are_read_and_written() {
 
     the_guides_recipe_runs_and_each_byte_is_read_once(&workstation);
     inputs_come_through_a_store_that_throttles(&workstation);
+    results_go_to_the_store_and_replace_nothing(&workstation);
+    of_two_uploads_under_one_name_the_later_fails(&workstation);
     a_job_reads_one_version_and_outlasts_a_restart(&workstation, relay);
 }
 
@@ -231,4 +237,65 @@ fn a_job_reads_one_version_and_outlasts_a_restart(workstation: &Workstation, rel
     for (id, path) in [("changed", "s3://shots/marked/eight"), ("holed", "s3://shots/old.zarr")] {
         workstation.fails(&format!("timeout 200 gridspan wait {id}"), 1, &[path, "has changed"]);
     }
+}
+
+fn results_go_to_the_store_and_replace_nothing(workstation: &Workstation) {
+    // It has two parts as an object, and two blocks as an array.
+    let job = "--id cells -i large --split file --reduce max:u32 --shape 9x250000";
+    workstation.at_store(&format!(
+        "set -e; gridspan run {job} -o s3://shots/out/a.npy -- cat; gridspan run {job} -o s3://shots/out/a.npy -- cat
+         gridspan fetch cells -o a.npy; {CURL} {STORE}/shots/out/a.npy | cmp - a.npy; tail -c 9000000 a.npy | cmp - large
+         for again in 1 2; do gridspan fetch cells -o s3://shots/out/a.zarr; done
+         gridspan run -i s3://shots/out/a.zarr --split zarr:0 -o back {COPY}; cmp back large
+         gridspan run --id two -i eight --split file --result x=max:u32 --result y=max:u32 -o s3://shots/out -- cat"
+    ));
+    assert_eq!(workstation.at_store(&format!("{CURL} {STORE}/shots/out/y")), b"efgh");
+    let other = "gridspan run -i eight --split file --reduce max:u32 --shape 2";
+    for (script, words) in [
+        (format!("{other} -o s3://shots/out/a.npy -- cat"), "replaces nothing"),
+        (format!("{other} -o s3://shots/out/a.zarr -- cat"), "replaces nothing"),
+        (format!("{other} -o s3://shots -- cat"), "name an object"),
+        (
+            format!("AWS_SECRET_ACCESS_KEY=another {other} -o s3://shots/x -- cat"),
+            "refuses the credentials",
+        ),
+        (format!("AWS_ACCESS_KEY_ID= {other} -o s3://shots/x -- cat"), "set AWS_ACCESS_KEY_ID"),
+        ("gridspan fetch two --result x -o s3://shots/out/y".into(), "replaces nothing"),
+        ("gridspan fetch two -o s3://shots/out/a.zarr".into(), "replaces nothing"),
+        (
+            format!(
+                "gridspan run -i s3://shots/zstd.zarr --split zarr:0 -o s3://shots/zstd.zarr/c/1/0/0 {COPY}"
+            ),
+            "would write in it",
+        ),
+    ] {
+        let ran = workstation.try_beside_store(&script);
+        assert!(!ran.status.success(), "`{script}` has succeeded");
+        failure(&script, &ran, ran.status.code().unwrap(), &[words]);
+    }
+    workstation.at_store(&format!("{CURL} {STORE}/shots/out/a.npy | cmp - a.npy"));
+}
+
+/// A local job opens its output before its kernel runs, and this kernel waits until the name has been taken.
+fn of_two_uploads_under_one_name_the_later_fails(workstation: &Workstation) {
+    let [started, taken] =
+        ["started", "taken"].map(|name| workstation.outside(name).display().to_string());
+    for input in ["eight", "large"] {
+        let script = format!(
+            "rm -f {started} {taken}; mkfifo {started} {taken}
+             (cat {started}; {CURL} -T identities.json {STORE}/shots/raced/{input}; echo >{taken}) &
+             gridspan run --local -i {input} --split file -o s3://shots/raced/{input} --reduce concat \
+                 -- sh -c 'echo >{started}; read _ <{taken}; cat'"
+        );
+        let ran = workstation.try_beside_store(&script);
+        assert!(
+            !ran.status.success()
+                && String::from_utf8_lossy(&ran.stderr).contains("replaces nothing"),
+            "{ran:?}"
+        );
+        workstation
+            .at_store(&format!("{CURL} {STORE}/shots/raced/{input} | cmp - identities.json"));
+    }
+    let unfinished = workstation.at_store(&format!("{CURL} '{STORE}/shots?uploads='"));
+    assert!(!String::from_utf8_lossy(&unfinished).contains("<UploadId>"));
 }

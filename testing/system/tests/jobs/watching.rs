@@ -144,3 +144,31 @@ fn a_minute_without_progress_is_explained_and_only_a_hung_kernel_is_an_alarm() {
         output.status.success()
     });
 }
+
+#[test]
+fn progress_names_the_file_that_a_site_waits_for_with_its_bytes_and_its_rate() {
+    let workstation = Workstation::on(
+        r#"site = [{ name = "north", nodes = 1, replicas = 1 }, { name = "east", nodes = 1, replicas = 1 }, { name = "west", nodes = 1, replicas = 1 }]
+        link = [{ between = ["north", "east"], mbit = 100, rtt_ms = 4 }, { between = ["north", "west"], mbit = 4, rtt_ms = 4 }]"#,
+    );
+    // It would take longer to cross than the test may.
+    workstation.run("head -c 100000000 /dev/urandom >model");
+    workstation
+        .run(&format!("gridspan submit --id slow --sites west -b velocity=model {EIGHT} -- cat"));
+    wait_until("the model is on its way", || {
+        let arriving = &workstation.json("gridspan status slow --json")["arriving"][0];
+        let is_model = arriving["site"] == "west" && arriving["of_bytes"] == 100_000_000;
+        is_model
+            && arriving["bytes"].as_u64() > Some(0)
+            && arriving["bytes_per_second"].as_f64() > Some(0.0)
+    });
+    workstation.run("timeout 120 gridspan wait slow >said 2>&1 & until grep -q MB/s said; do kill -0 $! || exit 1; sleep .1; done; kill $!");
+    let said = String::from_utf8(workstation.read("said")).unwrap();
+    let line = said
+        .lines()
+        .find(|line| line.contains("waiting: the file `velocity` is on its way to west: "));
+    assert!(
+        line.is_some_and(|line| line.starts_with("0 of 8 chunks") && line.contains(" of 100.0 MB")),
+        "{said}"
+    );
+}

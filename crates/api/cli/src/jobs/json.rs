@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridspan_client::{ClusterStatus, Error, JobStatus, Submitted};
+use gridspan_model::transfer::Transfer;
 use gridspan_model::{
     ChunkSet, Cpus,
     job::{Blob, Divisible, Origin, Program},
@@ -29,6 +30,13 @@ pub fn job(status: &JobStatus) -> Value {
         json!({ "name": it.name, "reduce": reduce, "shape": it.shape, "bytes": bytes })
     });
     job["results"] = results.collect();
+    job["shape"] = json!(gridspan_client::shape_of(status));
+    let arriving = status.job_record.progress.arriving.iter().filter(|_| status.outcome.is_none());
+    let arriving = arriving.map(|(site, Transfer { file, bytes, of_bytes, rate })| {
+        let rate = rate.map(|rate| rate.bytes_per_second);
+        json!({ "site": site, "file": file, "bytes": bytes, "of_bytes": of_bytes, "bytes_per_second": rate })
+    });
+    job["arriving"] = arriving.collect();
     let left_out = status.exclusions.iter().map(|exclusion| {
         let path = exclusion.path.to_string_lossy();
         json!({ "site": exclusion.site, "hosts": exclusion.hosts, "file": path, "why": exclusion.why })

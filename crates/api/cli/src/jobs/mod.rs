@@ -16,7 +16,9 @@ mod text;
 
 use std::{io::Write, num::NonZeroU32, path::PathBuf, process::ExitCode, time::Duration};
 
-use gridspan_client::{Client, Error, JobOptions, ResultFiles, ResumeOptions, output_kind};
+use gridspan_client::{
+    Client, Error, JobOptions, ResultFiles, ResumeOptions, output_kind, shape_of,
+};
 use gridspan_model::job::Work;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -335,7 +337,7 @@ async fn fetch(job: &JobArguments, path: Option<PathBuf>) -> Result<(), Error> {
     if matches!(status.spec.work, Work::Mpi(_)) {
         client.fetch_folder(&job.id, &path).await?;
     } else {
-        let mut output = ResultFiles::create(&path, output_kind(&status))?;
+        let mut output = ResultFiles::with_shape(&path, output_kind(&status), shape_of(&status))?;
         client.fetch_files(&job.id, result, 0..result.bytes, &mut output).await?;
         run::keep_whole(output, &status.job_record.progress)?;
         run::warn_of_segy_headers(&path, output_kind(&status), status.job_record.progress.chunks);
@@ -361,7 +363,7 @@ async fn fetch_partial(job: &JobArguments, path: Option<PathBuf>) -> Result<(), 
     } else {
         let path = required(path)?;
         client.check_result_path(&status, &path).await?;
-        let create = || ResultFiles::create(&path, output_kind(&status));
+        let create = || ResultFiles::with_shape(&path, output_kind(&status), shape_of(&status));
         let (output, outcome) = preview(&client, &job.id, create).await?;
         output.keep()?;
         outcome

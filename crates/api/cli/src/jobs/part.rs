@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use gridspan_client::{Client, Error, Output, ResultFiles, find_range};
+use gridspan_client::{Client, Error, NamedResult, Output, ResultFiles, find_range, output_kind};
 
 use super::{JobArguments, json};
 
@@ -36,7 +36,16 @@ impl Part {
         let (start, end) = self.range.unwrap_or_default();
         let bytes = find_range(&status, self.result.as_deref(), start, end)?;
         let result = Client::output_of(&status)?;
-        let mut output = ResultFiles::create(path, &Output::Concat)?;
+        let named = output_kind(&status).named().into_iter().map(|(result, _)| result);
+        let mut whole = named
+            .filter(|result| self.range.is_none() && self.result.as_ref() == Some(&result.name));
+        let mut output = match whole.next() {
+            Some(array @ &NamedResult { operator, cell, .. }) => {
+                let cells = Output::Cells { operator, cell, cells: array.cells(), windows: false };
+                ResultFiles::with_shape(path, &cells, Some(&array.shape))?
+            }
+            None => ResultFiles::create(path, &Output::Concat)?,
+        };
         client.fetch_files(&job.id, result, bytes.clone(), &mut output).await?;
         output.keep()?;
         let mut report = json::fetched(&job.id, result, &status.job_record.progress.skipped);

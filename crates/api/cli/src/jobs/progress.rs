@@ -43,6 +43,15 @@ impl Display {
         Self::Lines(Lines { started: Instant::now(), due: Instant::now() + FIRST_LINE_GAP / 2 })
     }
 
+    /// For messages only.
+    pub fn without_bars() -> Self {
+        let display = Self::new();
+        if let Self::Bars(bars) = &display {
+            bars.all.remove(&bars.total);
+        }
+        display
+    }
+
     pub fn show(&mut self, progress: &Progress) {
         match self {
             Self::Bars(bars) => bars.show(progress),
@@ -107,8 +116,11 @@ fn line(progress: &Progress) -> String {
         Some(sites.join(", ")).filter(|sites| !sites.is_empty()),
         text::failed_attempts(progress),
         Some(text::finishing(progress)),
-        text::reason(progress)
-            .filter(|_| progress.waiting_for.is_some() || progress.stall.is_some()),
+        text::reason(progress).filter(|_| {
+            progress.waiting_for.is_some()
+                || progress.stall.is_some()
+                || !progress.arriving.is_empty()
+        }),
     ];
     parts.into_iter().flatten().collect::<Vec<_>>().join("; ")
 }

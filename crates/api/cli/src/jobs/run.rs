@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::{CommonOptions, collected, json, progress::Display, text};
 use crate::terminal;
 
+const QUICK_SUBMISSION: Duration = Duration::from_secs(1);
 const LOCAL_REFRESH: Duration = Duration::from_millis(250);
 
 pub async fn submit(job: ValidJob, common: &CommonOptions) -> Result<(), Error> {
@@ -124,7 +125,7 @@ async fn warning_in_time(client: &Client, status: &JobStatus) -> Option<String> 
 async fn write_output(client: &Client, job: &ValidJob, status: &JobStatus) -> Result<(), Error> {
     let Some(path) = &job.output_path else { return Ok(()) };
     client.check_output_against_reads(status, path).await?;
-    let mut output = ResultFiles::create(path, &job.output)?;
+    let mut output = ResultFiles::with_shape(path, &job.output, job.shape.as_deref())?;
     let result = Client::output_of(status)?;
     eprintln!("Fetching {}.", DecimalBytes(result.bytes));
     client.collect_files(&job.id, result, &mut output).await?;
@@ -220,7 +221,10 @@ pub async fn locally(
 }
 
 async fn submit_or_attach(client: &Client, job: &ValidJob) -> Result<Submitted, Error> {
-    let submitted = client.submit(job).await?;
+    let submitted = tokio::select! {
+        submitted = client.submit(job) => submitted?,
+        never = show_preparation(client) => match never {},
+    };
     if submitted.attached {
         eprintln!("Job {} exists already: attached to it.", job.id);
     }
@@ -258,6 +262,19 @@ async fn follow(client: &Client, id: &str) -> Result<(JobStatus, Result<Delivery
     Ok((status, delivery))
 }
 
+/// A quick submission shows nothing.
+async fn show_preparation(client: &Client) -> Infallible {
+    sleep(QUICK_SUBMISSION).await;
+    let mut display = Display::without_bars();
+    loop {
+        client
+            .preparing()
+            .into_iter()
+            .for_each(|step| display.explain(format!("preparing: {step}")));
+        sleep(LOCAL_REFRESH).await;
+    }
+}
+
 async fn show_forever(progress: impl Fn() -> Progress) -> Infallible {
     let mut display = Display::new();
     loop {
@@ -267,7 +284,10 @@ async fn show_forever(progress: impl Fn() -> Progress) -> Infallible {
 }
 
 fn open_output(job: &ValidJob) -> Result<Option<ResultFiles>, Error> {
-    job.output_path.as_deref().map(|path| ResultFiles::create(path, &job.output)).transpose()
+    job.output_path
+        .as_deref()
+        .map(|path| ResultFiles::with_shape(path, &job.output, job.shape.as_deref()))
+        .transpose()
 }
 
 fn report_end(status: &JobStatus, common: &CommonOptions) {

@@ -140,6 +140,8 @@ pub fn finishing(progress: &Progress) -> String {
 pub fn reason(progress: &Progress) -> Option<String> {
     let waiting = progress.waiting_for.as_ref().map(|what| format!("waiting: {what}"));
     let waiting = progress.stall.as_ref().map(stall).or(waiting);
+    let both = waiting.into_iter().chain(progress.arrival().map(|what| format!("waiting: {what}")));
+    let waiting = both.reduce(|first, second| format!("{first}; {second}"));
     waiting.or_else(|| progress.bottleneck.as_ref().map(|what| format!("bottleneck: {what}")))
 }
 

@@ -469,6 +469,16 @@ impl LocalJob {
                     continue;
                 }
             };
+            let output = match self.blocking(move |job| job.as_windows(output)).await {
+                Ok(Some(output)) => output,
+                Ok(None) => continue,
+                Err(partial::Error::Disk(error)) => return Err(scratch_failed(error)),
+                Err(malformed) => {
+                    fault = gridspan_executor::with_stderr(malformed, &stderr);
+                    failures += 1;
+                    continue;
+                }
+            };
             let output = match runner.take_harvest(&task) {
                 Some(harvest) => {
                     match self.blocking(move |job| job.pack(number, harvest, output)).await {
@@ -506,6 +516,16 @@ impl LocalJob {
             failures += 1;
         }
         Ok(Err(format!("chunk {number} failed {ATTEMPTS} times: {}", label.mark(fault.trim_end()))))
+    }
+
+    /// The output with its boxes turned into windows, unless a write of those may have failed.
+    fn as_windows(&self, written: KernelOutput) -> Result<Option<KernelOutput>, partial::Error> {
+        let Some(array) = &self.work.kernel.boxes else { return Ok(Some(written)) };
+        let boxes = partial::Boxes::read(written.file(), array)?;
+        self.outputs.expect(boxes.window_bytes());
+        let windows = self.outputs.create(&self.partials, &self.memory)?;
+        boxes.write_windows(windows.file())?;
+        Ok(self.outputs.measure(&windows)?.map(|_| windows))
     }
 
     /// The chunk's piece of the job's archive, unless a write to it may have failed.

@@ -13,6 +13,24 @@ use toml::Spanned;
 use super::{AllowanceOptions, JobOptions, NeedsOptions, values};
 use crate::{Error, environment::NO_SOFTWARE};
 
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "give a shape such as \"401x101\" or [401, 101]")]
+enum Shape {
+    Text(String),
+    Sizes(Vec<u64>),
+    Length(u64),
+}
+
+impl Shape {
+    fn text(self) -> String {
+        match self {
+            Self::Text(text) => text,
+            Self::Sizes(sizes) => Vec::from_iter(sizes.iter().map(u64::to_string)).join("x"),
+            Self::Length(length) => length.to_string(),
+        }
+    }
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 struct JobFile {
@@ -30,6 +48,8 @@ struct JobFile {
     reduce: Option<String>,
     regroup: Option<Words>,
     cells: Option<u64>,
+    shape: Option<Shape>,
+    boxes: bool,
     result: Option<Words>,
     windows: bool,
     place: Option<PathBuf>,
@@ -225,6 +245,8 @@ impl JobFile {
             reduce: self.reduce,
             regroup: self.regroup.map(|words| Words::list(Some(words)).join(",")),
             cells: self.cells,
+            shape: self.shape.map(Shape::text),
+            boxes: self.boxes,
             result: Words::list(self.result),
             windows: self.windows,
             intermediate: self.intermediate,

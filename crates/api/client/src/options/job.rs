@@ -14,7 +14,7 @@ use gridspan_model::{
     cost::Costs,
     job::{
         Acceptance, Chain, Divisible, Earlier, Kernel, NamedFile, NamedResult, Output, Program,
-        Selection, Split, Survey, blocks_are_no_input,
+        Selection, Split, Survey, blocks_are_no_input, is_object,
     },
 };
 use gridspan_storage::input::{is_glob, is_zarr};
@@ -25,8 +25,8 @@ use super::{
     crop::WantedCrop, task_array::wanted_array, values,
 };
 use crate::{
-    Error, FixedSoftware, IndexedSurvey, environment::NO_SOFTWARE, replaced::Replaced,
-    survey::WantedInput,
+    Error, FixedSoftware, IndexedSurvey, environment::NO_SOFTWARE, formats::require_room_in_store,
+    replaced::Replaced, survey::WantedInput,
 };
 
 const PRIORITIES: RangeInclusive<i8> = -8..=8;
@@ -65,6 +65,8 @@ pub struct ValidJob {
     pub has_view: bool,
     pub needs: Needs,
     pub output: Output,
+    /// Of its single result.
+    pub shape: Option<Vec<u64>>,
     pub skip_failed: u64,
     pub max_failures: Option<NonZeroU64>,
     pub acceptance: Acceptance,
@@ -124,6 +126,7 @@ impl ValidJob {
             None => inputs(&options)?,
             Some(tasks) => check_tasks(&options, tasks).map(|()| (Vec::new(), Split::File))?,
         };
+        let shape = super::shape::take_shape(&mut options)?;
         let keep = options.keep.as_deref().map(values::duration).transpose();
         let output = match (output(&options)?, options.regroup.as_deref()) {
             (output, Some(key)) => one("--regroup", key, |key| values::regrouped(&output, key))?,
@@ -151,6 +154,7 @@ impl ValidJob {
         let crops: Vec<_> = crops.collect::<Result<_, _>>()?;
         let series = options.incremental.as_deref();
         let mut kernel = Kernel { array, ..kernel(&options, &mut files)? };
+        kernel.boxes = super::shape::boxes(&options, &output, shape.as_deref())?;
         kernel.collecting = collecting(&options, &options.folder, &files)?;
         let keeping = super::intermediate::keeping(&options, &id, &output)?;
         // All that such a job combines is its outputs' receipts.
@@ -172,6 +176,7 @@ impl ValidJob {
             tasks: options.tasks,
             chosen,
             output,
+            shape,
             kernel,
             has_view: options.view,
             acceptance: acceptance(&options, &mut files)?,
@@ -236,6 +241,9 @@ impl ValidJob {
 
     /// Refuses an `--output` that is among the files that the job takes from this machine.
     pub(crate) fn spare_own_files(&self, site: Site) -> Result<(), Error> {
+        if let Some(path) = self.output_path.as_deref().filter(|path| is_object(path)) {
+            require_room_in_store(path, (&self.output, self.shape.as_deref()), self.is_named)?;
+        }
         let replaced = self.replaced(site);
         replaced.spare_named(&self.kernel, &self.acceptance)?;
         let own = self.own_files().into_iter().map(|(_, path)| path);
@@ -275,6 +283,7 @@ impl ValidJob {
             files,
             kernel: self.kernel.clone(),
             output: self.output.clone(),
+            shape: self.shape.clone(),
             needs: self.needs.clone(),
             skip_failed: self.skip_failed,
             max_failures: self.max_failures,
@@ -424,6 +433,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         expected: Vec::new(),
         array: None,
         collecting: None,
+        boxes: None,
         view: None,
         checkpointing: super::checkpointing::checkpointing(options)?,
     })

@@ -11,6 +11,7 @@ mod needs;
 mod order;
 mod packing;
 mod script;
+mod shape;
 mod task_array;
 mod values;
 
@@ -92,6 +93,10 @@ pub struct JobOptions {
     /// The result's length
     #[arg(long, value_name = "N")]
     pub cells: Option<u64>,
+    /// In place of --cells: the size of each axis, such as 401x101. An --output that ends in .npy or
+    /// .zarr then has that format
+    #[arg(long, value_name = "AxBxC")]
+    pub shape: Option<String>,
     /// In place of --reduce and --cells: one of several results, such as image=sum:f32:401x101 or
     /// misfit=sum:f64. The kernel writes them end to end, in this order
     #[arg(long, value_name = "NAME=OP:TYPE[:SHAPE]")]
@@ -99,6 +104,10 @@ pub struct JobOptions {
     /// The kernel writes windows (u64 first cell, u64 count, the cells) instead of a whole array
     #[arg(long)]
     pub windows: bool,
+    /// The kernel writes boxes of the --shape (u64 start and u64 end for each axis, the cells) instead
+    /// of a whole array
+    #[arg(long)]
+    pub boxes: bool,
     /// A text file with a line for each chunk: its one to three coordinates on the map
     #[arg(long, value_name = "FILE")]
     pub place: Option<PathBuf>,
@@ -109,7 +118,7 @@ pub struct JobOptions {
     /// With concat: leave the outputs at the sites that made them, for jobs with --input job:ID
     #[arg(long)]
     pub intermediate: bool,
-    /// Where to write the result; with --result, a folder that gets a file for each; with --collect
+    /// Where to write the result, which may be s3://BUCKET/KEY; with --result, a folder that gets a file for each; with --collect
     /// and no --reduce, the folder for the files
     #[arg(short, long, value_name = "PATH")]
     pub output: Option<PathBuf>,
@@ -225,12 +234,17 @@ impl JobOptions {
         }
         if !other.result.is_empty() {
             self.reduce = None;
+        }
+        if !other.result.is_empty() || other.cells.is_some() || other.shape.is_some() {
             self.cells = None;
+            self.shape = None;
         }
         if let Some(reduce) = &other.reduce {
             self.result.clear();
-            if values::output(reduce, other.cells.or(self.cells), self.windows).is_err() {
+            if values::output(reduce, None, false).is_ok() {
                 self.cells = None;
+                self.shape = None;
+                self.boxes = false;
                 self.windows = false;
             }
         }
@@ -261,6 +275,8 @@ impl JobOptions {
             reduce: other.reduce.or(self.reduce),
             regroup: other.regroup.or(self.regroup),
             cells: other.cells.or(self.cells),
+            shape: other.shape.or(self.shape),
+            boxes: other.boxes || self.boxes,
             result: either(self.result, other.result),
             windows: other.windows || self.windows,
             place: other.place.or(self.place),

@@ -58,7 +58,7 @@ impl WantedOrder {
             None if options.reduce.is_none() && options.result.is_empty() => {
                 options.place.is_some() || !crops.is_empty()
             }
-            None => options.windows,
+            None => options.windows || options.boxes,
         };
         let is_by_place = asked.unwrap_or(is_usual);
         let split = options.split.as_deref().and_then(|split| super::values::split(split).ok());

@@ -105,7 +105,9 @@ pub fn output(reduce: &str, cells: Option<u64>, windows: bool) -> Result<Output,
         }
     };
     match cells {
-        None | Some(0) => Err("it needs --cells, the result's length, above zero".into()),
+        None | Some(0) => {
+            Err("it needs --cells, the result's length, above zero, or its --shape".into())
+        }
         Some(cells) if cells > i64::MAX as u64 / cell.bytes() => {
             Err("no file holds so many --cells".into())
         }
@@ -130,14 +132,15 @@ pub fn named_result(text: &str) -> Result<NamedResult, String> {
         return Err("name it with 1 to 64 letters, digits or _".into());
     }
     let (reduce, shape) = match kind.match_indices(':').nth(1) {
-        Some((at, _)) => (&kind[..at], kind[at + 1..].split('x').map(str::parse).collect()),
-        None => (kind, Ok(Vec::<NonZeroU64>::new())),
+        Some((at, _)) if at + 1 < kind.len() => {
+            (&kind[..at], super::shape::sizes(&kind[at + 1..])?)
+        }
+        Some(_) => return Err("give the shape as sizes above zero, such as 401x101".into()),
+        None => (kind, Vec::new()),
     };
-    let shape = shape.map_err(|_| "give the shape as sizes above zero, such as 401x101")?;
     let Ok(Output::Cells { operator, cell, .. }) = output(reduce, Some(1), false) else {
         return Err(ADVICE.into());
     };
-    let shape = shape.into_iter().map(NonZeroU64::get).collect();
     Ok(NamedResult { name: name.into(), operator, cell, shape })
 }
 

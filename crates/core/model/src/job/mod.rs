@@ -120,6 +120,9 @@ pub struct Divisible {
     /// The job fails once so many attempts have.
     #[serde(default)]
     pub max_failures: Option<NonZeroU64>,
+    /// Of its single result, if the user has given one. It decides only how that is written to a file.
+    #[serde(default)]
+    pub shape: Option<Vec<u64>>,
 }
 
 /// Bytes in the replicas' blob store, named by their hash.
@@ -232,6 +235,9 @@ pub struct Kernel {
     pub view: Option<ViewedExports>,
     #[serde(default)]
     pub checkpointing: Option<Checkpointing>,
+    /// It writes boxes of this array, which its node turns into windows.
+    #[serde(default)]
+    pub boxes: Option<Boxed>,
 }
 
 /// How a kernel is asked to save its state within a chunk.
@@ -391,6 +397,7 @@ impl Kernel {
             collecting: None,
             view: None,
             checkpointing: None,
+            boxes: None,
         }
     }
 }

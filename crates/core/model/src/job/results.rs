@@ -19,6 +19,24 @@ pub struct NamedResult {
     pub shape: Vec<u64>,
 }
 
+/// An array of which a kernel writes boxes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Boxed {
+    pub cell: Cell,
+    pub shape: Vec<u64>,
+}
+
+impl Boxed {
+    /// As many as every release of NumPy takes.
+    pub const MOST_AXES: usize = 32;
+
+    pub fn is_sound(&self) -> bool {
+        let bytes =
+            self.shape.iter().try_fold(self.cell.bytes(), |bytes, &size| bytes.checked_mul(size));
+        (1..=Self::MOST_AXES).contains(&self.shape.len()) && bytes.is_some_and(|bytes| bytes > 0)
+    }
+}
+
 /// Consecutive cells of an output that have one type and one operator.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Section {

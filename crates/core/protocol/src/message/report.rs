@@ -105,6 +105,9 @@ pub struct JobReport {
     /// The nodes that fit the job are on more than one host, whether or not they can run it just now.
     #[serde(default)]
     pub has_second_host: bool,
+    /// Until a host has the job's files: the one that the site waits for.
+    #[serde(default)]
+    pub arriving: Option<gridspan_model::transfer::Transfer>,
 }
 
 /// The attempts at a job's chunks whose kernels have failed, since the site's leader began to lead.

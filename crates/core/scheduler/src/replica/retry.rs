@@ -133,6 +133,8 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
     for (own, known) in now.crops.iter_mut().zip(&earlier.crops) {
         own.step_bytes = known.step_bytes;
     }
+    // The same cells are saved, whatever their shape.
+    now.shape.clone_from(&earlier.shape);
     // It depends on who has the files open just now.
     now.needs.verifies_input = earlier.needs.verifies_input;
     // The earlier job's own files may have brought folders that its user did not have.

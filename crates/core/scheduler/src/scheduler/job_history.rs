@@ -277,6 +277,9 @@ impl ScheduledJob {
                 .map(|it| it.kept.differing_builds())
                 .unwrap_or_default(),
             sites: sites.collect(),
+            arriving: Vec::from_iter(self.present().filter_map(|(site, share)| {
+                Some((site, share.report.arriving.clone().filter(|_| share.report.slots > 0)?))
+            })),
         };
         self.job_history.record(view, progress);
     }

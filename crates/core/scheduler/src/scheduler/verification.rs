@@ -96,6 +96,7 @@ mod tests {
             output: Output::Concat,
             skip_failed: 0,
             max_failures: None,
+            shape: None,
             needs: Needs { verifies_input: true, ..Needs::default() },
             costs: None,
             crops: Vec::new(),

@@ -2,6 +2,7 @@
 //! all the site's gateways, and the site's hosts pull them from it.
 
 mod array;
+mod arrival;
 mod cached;
 mod carrier;
 mod providers;
@@ -25,6 +26,7 @@ use tokio::time::sleep;
 
 use self::{array::Array, providers::LeaderProviders, source::Source};
 pub use self::{
+    arrival::awaited_file,
     cached::{digest_here, run},
     carrier::Carried,
     room::Allotments,

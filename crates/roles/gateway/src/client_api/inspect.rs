@@ -173,7 +173,11 @@ pub async fn here(context: &Context, what: Inspection) -> Result<Inspected, ApiE
     })
 }
 
-async fn on_disks(context: &Context, what: &Inspection, listing_merge: ListingMerge) -> Result<Listed, ApiError> {
+async fn on_disks(
+    context: &Context,
+    what: &Inspection,
+    listing_merge: ListingMerge,
+) -> Result<Listed, ApiError> {
     let duplicates = stream::iter(listing_merge.duplicates()).boxed().map(Ok);
     duplicates.try_for_each_concurrent(SCANS_AT_ONCE, |it| require_copies(context, it)).await?;
     let mut rules = listing_merge.rules.clone();

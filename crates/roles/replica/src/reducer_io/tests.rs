@@ -45,6 +45,7 @@ fn collect(jobs: &[u64]) -> ReducerCommand {
         output: Output::Concat,
         skip_failed: 0,
         max_failures: None,
+        shape: None,
         needs: Default::default(),
     });
     let open = jobs.iter().map(|&job| (JobId(job), work.clone())).collect();

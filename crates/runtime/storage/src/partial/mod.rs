@@ -3,6 +3,7 @@
 //! Everything here blocks, streams in bounded memory, and checks each byte that it reads. Nothing
 //! is synced, since a lost partial is recomputed.
 
+mod boxes;
 mod cursor;
 mod draft;
 mod finish;
@@ -38,14 +39,8 @@ use gridspan_model::{
 use tempfile::NamedTempFile;
 
 pub use self::largest::Largest;
-use self::{
-    format::{Contents, Partial},
-    merge::Merge,
-    nan::NanScan,
-    source::Source,
-    writer::Writer,
-};
 pub use self::{
+    boxes::Boxes,
     guard::Guard,
     nan::spoils,
     output::{KernelOutput, Outputs},
@@ -54,6 +49,13 @@ pub use self::{
     set::{Fetched, Outgoing, PartialSet},
     source::{Elsewhere, RemoteFile},
     tiled::{TileWriter, TiledResult},
+};
+use self::{
+    format::{Contents, Partial},
+    merge::Merge,
+    nan::NanScan,
+    source::Source,
+    writer::Writer,
 };
 use crate::room::{Claim, Room};
 
