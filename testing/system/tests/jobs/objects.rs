@@ -17,7 +17,8 @@ const GUIDE: &str = include_str!("../../../../docs/guide/object-stores.md");
 const STORE: &str = "http://127.0.0.1:8333";
 const IDENTITIES: &str = r#"{"identities": [{"name": "ada", "actions": ["Admin", "Read", "Write", "List"],
     "credentials": [{"accessKey": "ada", "secretKey": "a-long-secret"}]}]}"#;
-const CURL: &str = "curl -sSf --noproxy '*' --aws-sigv4 aws:amz:us-east-1:s3 -u ada:a-long-secret \
+/// A store may answer 500 to any request, and a client then asks again.
+const CURL: &str = "curl -sSf --retry 5 --noproxy '*' --aws-sigv4 aws:amz:us-east-1:s3 -u ada:a-long-secret \
                     -H x-amz-content-sha256:UNSIGNED-PAYLOAD";
 const COPY: &str = "--reduce concat -- cat";
 
@@ -48,7 +49,9 @@ impl Workstation {
     #[track_caller]
     fn at_store(&self, script: &str) -> Vec<u8> {
         let output = self.try_beside_store(script);
-        failure(script, &output, 0, &[]);
+        let log = String::from_utf8_lossy(&self.read("servers.log")).into_owned();
+        let errors = Vec::from_iter(log.lines().filter(|line| line.starts_with(['E', 'W'])));
+        assert!(output.status.success(), "`{script}`: {output:?}\nThe store's errors: {errors:#?}");
         output.stdout
     }
 

@@ -199,7 +199,8 @@ impl CommonOptions {
         self.home.as_deref().map_or_else(Client::from_environment, Client::from_home)
     }
 
-    fn report(&self, json: serde_json::Value, text: impl FnOnce() -> String) {
+    fn report(&self, mut json: serde_json::Value, text: impl FnOnce() -> String) {
+        json.sort_all_objects();
         terminal::print(&if self.json { format!("{json}\n") } else { text() });
     }
 }

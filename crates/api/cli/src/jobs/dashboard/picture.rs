@@ -49,7 +49,7 @@ pub async fn of(client: &Client, id: &str, choice: &Choice) -> Result<Value, Err
             return Ok(Value::Null);
         }
         Output::Traces { format, .. } => return of_traces(client, id, *format).await,
-        Output::Cells { cell, cells, .. } => (0, *cell, vec![*cells]),
+        Output::Cells { cell, cells, .. } => (0, *cell, work.shape.clone().unwrap_or(vec![*cells])),
         Output::Named { results, .. } => {
             let is_chosen = |name: &String| choice.result.as_ref().is_none_or(|it| it == name);
             let chosen = results.iter().filter(|it| is_chosen(&it.name)).rev();
@@ -73,6 +73,7 @@ pub async fn of(client: &Client, id: &str, choice: &Choice) -> Result<Value, Err
     picture["shape"] = json!(shape);
     picture["is_guessed"] = json!(is_guessed);
     (picture["names"], picture["name"]) = (json!(names), json!(name));
+    picture.sort_all_objects();
     Ok(picture)
 }
 
@@ -176,6 +177,7 @@ async fn of_traces(client: &Client, id: &str, format: TraceFormat) -> Result<Val
     let values = Vec::from_iter(rows.flat_map(|row| row.iter().step_by(across as usize).copied()));
     let mut picture = paint([traces.div_ceil(down), samples.div_ceil(across)], &values);
     (picture["shape"], picture["is_traces"]) = (json!([traces, samples]), json!(true));
+    picture.sort_all_objects();
     Ok(picture)
 }
 
