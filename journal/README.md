@@ -225,6 +225,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Every gateway reads the model](every-gateway-reads-the-model.md)
 - [Computing only what has changed](computing-only-what-changed.md)
 - [Following one shot](following-one-shot.md)
+- [Objects and slabs are listed as files](objects-and-slabs-are-files.md)
+- [Saying what a job waits for](saying-what-a-job-waits-for.md)
 
 ## Running a consortium
 

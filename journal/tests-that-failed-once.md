@@ -86,3 +86,8 @@ The simulator's time for tidying and the repeated submission in `only_the_output
 
 `a_browser_shows_a_running_job_and_then_its_report` holds one chunk at a gate, and expects the report to name the last chunks. In one whole run every spare slot had taken a second attempt at the two slow chunks, so none was idle.
 The report then called "work that was done again" the bottleneck, which would have sent a user looking for faults. Attempts in vain now count as the last chunks once every chunk has started. The test is unchanged.
+
+## SeaweedFS answered 500
+
+In its first whole run, at a load of 350 on 32 cores, `objects_are_read_and_written` failed as `curl` filled the store: one write got a 500. The server's log was not kept, so its reason is not known, and the same writes by hand succeeded.
+No daemon had been asked anything yet. The test's `curl` now asks again after a 500, as S3 tells every client to, and a failure prints the server's errors.
