@@ -72,7 +72,10 @@ impl Client {
         };
         if purpose == Purpose::Attach {
             for table in reads.sites.values_mut() {
-                Arc::make_mut(table).retain(|_, (_, rule)| *rule != Rule::Mark);
+                // The loader's index changes with any package that is installed.
+                Arc::make_mut(table).retain(|used, (_, rule)| {
+                    *rule != Rule::Mark && used.path() != Path::new("/etc/ld.so.cache")
+                });
             }
         }
         let kernel = match &earlier.spec.work {
