@@ -23,7 +23,7 @@ use gridspan_model::{
 };
 pub use league::random_league;
 pub use limit::{Run, limit};
-pub use random::random_workload;
+pub use random::{dense_workload, random_workload};
 use schedule::{Routes, Schedules};
 use serde::{Deserialize, Serialize};
 pub use stored::StoredFloor;

@@ -28,6 +28,14 @@ pub fn random_workload(seed: u64) -> Result<Workload, Error> {
     Ok(workload)
 }
 
+/// A random night in which every chunk writes all of a result of 1, 2 or 4% of the survey.
+pub fn dense_workload(seed: u64) -> Result<Workload, Error> {
+    let mut workload = random_workload(seed)?;
+    workload.image.gb = workload.survey.gb * [0.01, 0.02, 0.04][(seed % 3) as usize];
+    workload.image.aperture = 1.0;
+    Ok(workload)
+}
+
 /// With no spread, the floor would count hundreds of rounds of whole chunks, which takes minutes.
 fn fluid_floor_s(workload: &Workload) -> Result<f64, Error> {
     let compute = Compute { spread: 0.5, ..workload.compute.clone() };

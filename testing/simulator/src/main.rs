@@ -34,7 +34,7 @@ enum Command {
     },
     /// Time workloads against their floors
     Night {
-        /// Workload files, numbers of random workloads, of uneven ones such as u7, or of leagues such as l7
+        /// Workload files, numbers of random workloads, of uneven ones such as u7, of dense ones such as d7, or of leagues such as l7
         #[arg(required = true)]
         workloads: Vec<String>,
         #[command(flatten)]
@@ -192,13 +192,13 @@ fn main() -> anyhow::Result<()> {
 
 impl Scale {
     fn workload(&self, name: &str) -> anyhow::Result<Workload> {
-        let workload = match (name.parse(), name.strip_prefix('u').map(str::parse)) {
-            (Ok(number), _) => gridspan_floor::random_workload(number)?,
-            (_, Some(Ok(number))) => gridspan_floor::uneven_workload(number)?,
-            _ => match name.strip_prefix('l').map(str::parse) {
-                Some(Ok(number)) => gridspan_floor::random_league(number),
-                _ => load_workload(Path::new(name))?,
-            },
+        let digits = name.trim_start_matches(['u', 'l', 'd']);
+        let workload = match (&name[..name.len() - digits.len()], digits.parse()) {
+            ("", Ok(number)) => gridspan_floor::random_workload(number)?,
+            ("u", Ok(number)) => gridspan_floor::uneven_workload(number)?,
+            ("l", Ok(number)) => gridspan_floor::random_league(number),
+            ("d", Ok(number)) => gridspan_floor::dense_workload(number)?,
+            _ => load_workload(Path::new(name))?,
         };
         let knobs = [self.shrink, self.thin.into(), self.scale];
         let are_sound = knobs.iter().all(|knob| knob.is_finite() && *knob > 0.0);

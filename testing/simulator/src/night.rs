@@ -96,6 +96,8 @@ pub struct SiteNight {
     pub utilisation: f64,
     /// The most work that losing the site would ever have cost, as time at its mean rate.
     pub most_unsaved_s: f64,
+    /// What left it for replicas, whether made there or relayed.
+    pub result_bytes_out: f64,
 }
 
 impl Night {
@@ -258,6 +260,10 @@ impl Night {
                 ideal_chunks: (share * workload.survey.chunks_of_a_run() as f64).round() as u64,
                 first_s: since_submit(first_start.unwrap_or_default()),
                 last_s: since_submit(last_end),
+                result_bytes_out: (world.net.lanes.iter())
+                    .filter(|lane| lane.spec.from == spec.name)
+                    .map(|lane| lane.result_bytes)
+                    .sum(),
                 most_unsaved_s: makespan_s * most_unsaved as f64 / chunks.max(1) as f64,
                 utilisation: busy.as_secs_f64() / (makespan_s * spec.total_slots().max(1) as f64),
             }
@@ -484,7 +490,10 @@ impl fmt::Display for Night {
         if self.surveys_in_pause > 0.0 {
             writeln!(f, "{:.3} surveys crossed in the pause before", self.surveys_in_pause)?;
         }
-        writeln!(f, "site           chunks    ideal repeated  first_s   last_s  busy unsaved_s")?;
+        writeln!(
+            f,
+            "site           chunks    ideal repeated  first_s   last_s  busy unsaved_s results_out_gb"
+        )?;
         self.sites.iter().try_for_each(|site| writeln!(f, "{site}"))?;
         if let Some(seconds) = self.longest_takeover_s {
             writeln!(f, "a site was without a leader for {seconds:.2} s at most")?;
@@ -527,6 +536,7 @@ impl fmt::Display for SiteNight {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { site, chunks, ideal_chunks, repeated, first_s, last_s, .. } = self;
         write!(f, "{site:12}{chunks:9}{ideal_chunks:9}{repeated:9}{first_s:9.2}{last_s:9.2}")?;
-        write!(f, "{:5.0}%{:10.2}", 100.0 * self.utilisation, self.most_unsaved_s)
+        write!(f, "{:5.0}%{:10.2}", 100.0 * self.utilisation, self.most_unsaved_s)?;
+        write!(f, "{:15.2}", self.result_bytes_out / 1e9)
     }
 }

@@ -56,3 +56,31 @@ fn nodes_that_leave_with_notice_first_send_their_partials_to_a_second_replica() 
         assert!(repeated(&night) < night.sites[1].chunks / 10, "{night}");
     });
 }
+
+/// `offsets` on links that carry 85% of their nominal rates, as real ones do. Its floor is 216 s.
+fn heavy_night(events: &[&str]) -> Night {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/offsets.toml");
+    let mut workload = load_workload(&file).unwrap().thin(25);
+    workload.topology.links.iter_mut().for_each(|link| link.mbit *= 0.85);
+    let events = events.iter().map(|text| Event::parse(text, &workload.topology).unwrap());
+    workload.events = events.collect();
+    Night::simulate(&workload, 0, Trace::Off, false).unwrap()
+}
+
+#[test]
+fn a_heavy_result_keeps_off_the_surveys_links_and_still_leaves_its_sites() {
+    let night = heavy_night(&[]);
+    let [bergen, others @ ..] = &night.sites[..] else { panic!("there are six sites") };
+    assert!(bergen.result_bytes_out < 7e9 && night.ratio() < 1.18, "{night}");
+    assert!(others.iter().all(|site| site.most_unsaved_s < 75.0), "{night}");
+}
+
+#[test]
+fn a_site_that_is_lost_late_in_a_heavy_job_has_a_third_of_its_chunks_repeated_at_most() {
+    [(1, "oslo"), (3, "delft")].into_par_iter().for_each(|(place, site)| {
+        let night = heavy_night(&[&format!(
+            "{{ at_s = 190, do = 'kill', what = 'site', site = '{site}' }}"
+        )]);
+        assert!(repeated(&night) < night.sites[place].chunks / 3, "{night}");
+    });
+}

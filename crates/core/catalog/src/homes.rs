@@ -16,6 +16,8 @@ const PARTS_OF_SURVEY: u64 = 16;
 pub struct Homes {
     /// `None` if none of the job's partials has a home.
     result_bytes: Option<u64>,
+    /// The result is heavy, so its partials go to their own site's replica.
+    pub are_local: bool,
 }
 
 impl Homes {
@@ -23,8 +25,12 @@ impl Homes {
     /// result stay at their own site, since one more crossing would delay the job's chunks.
     pub fn of(work: &Divisible) -> Self {
         let result_bytes = work.output.sections().map(|sections| sections.bytes());
-        let has_homes = work.series.is_none() && !is_heavy(work);
-        Self { result_bytes: result_bytes.filter(|&bytes| has_homes && bytes >= LARGE_BYTES) }
+        let result_bytes =
+            result_bytes.filter(|&bytes| work.series.is_none() && bytes >= LARGE_BYTES);
+        Self {
+            result_bytes: result_bytes.filter(|_| !is_heavy(work)),
+            are_local: result_bytes.is_some() && is_heavy(work),
+        }
     }
 
     /// Whether any of the job's partials can have a home.

@@ -51,6 +51,8 @@ pub struct Net {
 pub struct Lane {
     pub spec: workload::DirectedLink,
     pub carried_bytes: f64,
+    /// Of that, what was on its way to a replica in the present run.
+    pub result_bytes: f64,
     /// What it had carried when the present run began.
     pub counted_from: f64,
     from: SiteIndex,
@@ -100,6 +102,7 @@ impl Net {
         let lanes = topology.directed_links().enumerate().map(|(place, spec)| Lane {
             spec,
             carried_bytes: 0.0,
+            result_bytes: 0.0,
             counted_from: 0.0,
             from: index(spec.from),
             to: index(spec.to),
@@ -127,7 +130,10 @@ impl Net {
 
     /// Starts counting the lanes' bytes afresh.
     pub fn reset_counters(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| lane.counted_from = lane.carried_bytes);
+        for lane in &mut self.lanes {
+            lane.counted_from = lane.carried_bytes;
+            lane.result_bytes = 0.0;
+        }
     }
 
     pub fn view(&self, site: SiteIndex) -> Arc<Network> {

@@ -252,6 +252,9 @@ impl World {
                 flow.advance(self.now, &mut ended) / flow.allotment.bytes_per_second.max(1.0);
             for &(lane, rate) in &flow.allotment.lanes {
                 self.net.lanes[lane].carried_bytes += rate * share;
+                if self.processes[transfer.to.pid].peer.role == Role::Replica {
+                    self.net.lanes[lane].result_bytes += rate * share;
+                }
                 *self.totals.wide_bytes.entry(transfer.priority).or_default() += rate * share;
             }
         }

@@ -30,6 +30,32 @@ pub struct Pulls {
     checkpoint: Option<(ChunkSet, Time)>,
 }
 
+/// Who has second copies of a tiled job's partials, and how often it takes them.
+pub(super) struct Keeping {
+    keeper: Peer,
+    first_after: Duration,
+    interval: Duration,
+}
+
+impl Keeping {
+    /// For copies that add to the traffic. A short job loses little with a site, and dense partials are
+    /// so large that they are copied seldom.
+    pub fn extra(context: Context, is_dense: bool) -> Option<Self> {
+        let keeper = context.reducers.keeper?;
+        let interval =
+            if is_dense { Duration::from_secs_f64(LONGEST_UNSAVED_S) } else { BACKUP_DELAY };
+        let bytes = context.least_bytes().filter(|&bytes| bytes >= LARGE_BYTES);
+        let copying = bytes.map(|bytes| context.network.inbound(keeper.site).time_for(bytes));
+        let grace = copying.unwrap_or_default().saturating_mul(RUN_PER_COPY).min(LONGEST_GRACE);
+        Some(Self { keeper, first_after: interval.max(grace), interval })
+    }
+
+    /// For copies that cross in the place of their tiles.
+    pub fn by_guard(keeper: Peer) -> Self {
+        Self { keeper, first_after: BACKUP_DELAY, interval: BACKUP_DELAY }
+    }
+}
+
 impl Pulls {
     pub fn new(me: Peer, job: JobId, tree: Tree) -> Self {
         let (under_way, avoided_until, checkpoint) = Default::default();
@@ -92,16 +118,15 @@ impl Pulls {
 
     /// The keeper now and then copies a tiled job's partials, and a reducer at another site those that
     /// only the keeper's site has. That bounds the work that the loss of a site would cost, and the
-    /// partials that nodes must keep. Dense ones are so large that it is done seldom.
+    /// partials that nodes must keep.
     pub(super) fn back_up(
         &mut self,
         context: Context,
-        is_dense: bool,
+        Keeping { keeper, first_after, interval }: Keeping,
         held: ChunkSet,
         hosts: usize,
     ) -> Vec<Effect> {
         let Context { now, reducers, inventories, .. } = context;
-        let Some(keeper) = reducers.keeper else { return Vec::new() };
         let elsewhere = reducers.needed.iter().filter(|reducer| reducer.site != keeper.site);
         if self.me != keeper && elsewhere.min() != Some(&self.me) {
             return Vec::new();
@@ -110,13 +135,11 @@ impl Pulls {
             let counted = inventories.iter().filter(|(peer, _)| counts(*peer));
             counted.flat_map(|(_, inventory)| inventory.chunks.ranges()).collect()
         };
-        let interval =
-            if is_dense { Duration::from_secs_f64(LONGEST_UNSAVED_S) } else { BACKUP_DELAY };
         let anywhere = chunks_of(&|_| true);
         if anywhere.count() == self.tree.chunks() {
             return Vec::new();
         }
-        let first = || (ChunkSet::default(), now + interval.max(grace(context, keeper)));
+        let first = || (ChunkSet::default(), now + first_after);
         let (due, next) = self.checkpoint.get_or_insert_with(first);
         if now > *next {
             (*due, *next) = (anywhere, now + interval);
@@ -172,14 +195,6 @@ impl Pulls {
     fn is_congested(&self, network: &Network, peer: Peer) -> bool {
         peer.site != self.me.site && is_sending_much(network, peer.site)
     }
-}
-
-/// For how long a job's partials get no second copies. A short job loses little with a site, and the
-/// copies of large partials would double its bytes.
-fn grace(context: Context, keeper: Peer) -> Duration {
-    let bytes = context.least_bytes().filter(|&bytes| bytes >= LARGE_BYTES);
-    let copying = bytes.map(|bytes| context.network.inbound(keeper.site).time_for(bytes));
-    copying.unwrap_or_default().saturating_mul(RUN_PER_COPY).min(LONGEST_GRACE)
 }
 
 /// Whether the site's outgoing links are busy, as those of a survey's site are.

@@ -385,7 +385,7 @@ impl Partials {
     fn destination(&self, held: &Held) -> Destination {
         if self.homes.takes(held.bytes) {
             Destination::Home
-        } else if is_tiled(self.output_size.bytes(), self.result_bytes) {
+        } else if self.homes.are_local || is_tiled(self.output_size.bytes(), self.result_bytes) {
             Destination::Nearest
         } else {
             Destination::Reducer

@@ -13,17 +13,18 @@ use gridspan_catalog::{
     },
 };
 use gridspan_model::{
-    ChunkSet, PartialId, Site, Time,
+    ChunkSet, PartialId, Peer, Site, Time,
     job::{Divisible, Growth},
     tiles::{BLOCK_BYTES, Ingredient, ResultTiles, Tile},
 };
 use gridspan_protocol::message::{
-    HeldPartial, HeldTiles, LARGE_BYTES, is_dense, priority_of_partial,
+    HeldPartial, HeldTiles, LARGE_BYTES, is_dense, is_tiled, priority_of_partial,
 };
 
 use super::PartialSet;
 use crate::reducer::{
     Context, Effect, TileFault, TileOrder, Wanted,
+    pulls::Keeping,
     tiles::{Standing, Tiles},
 };
 
@@ -242,6 +243,18 @@ impl PartialSet {
         Some(Effect::Tiles { job: self.job, order: TileOrder::DiscardAll })
     }
 
+    /// The reducer that copies a heavy result's narrow partials as they come, and makes its own tiles from
+    /// them. So work is soon at two sites, for few more bytes than the tiles would have had. It is at a
+    /// site of the survey if it can be, since the links into that are idle and those out of it are not.
+    fn guard(&self, context: Context) -> Option<Peer> {
+        let are_narrow = !is_tiled(context.least_bytes()?, self.result_bytes);
+        let keeper =
+            context.reducers.keeper.filter(|_| self.tiling.homes.are_local && are_narrow)?;
+        let needed = context.reducers.needed.iter().copied();
+        let at_source = needed.filter(|reducer| self.tiling.sources.contains(&reducer.site));
+        Some(at_source.max_by_key(|&reducer| (reducer == keeper, reducer)).unwrap_or(keeper))
+    }
+
     /// `held` has the chunks of the partials that are here.
     pub(super) fn advance_tiles(&mut self, context: Context, held: &ChunkSet) -> Vec<Effect> {
         let is_sharing = self.tiling.is_sharing();
@@ -250,7 +263,9 @@ impl PartialSet {
         let is_reviewed = self.tiling.is_under_way()
             && self.tiling.take_review(context, self.partials.len(), has_all);
         let own = is_reviewed.then(|| self.described());
+        let guard = self.guard(context);
         let Some(tiles) = &mut self.tiling.tiles else { return Vec::new() };
+        tiles.is_guard = guard == Some(self.me);
         let mut orders = Vec::new();
         let standing = own.map(|own| match is_sharing {
             true => tiles.review(context, &own, &self.skipped, &mut orders),
@@ -267,8 +282,12 @@ impl PartialSet {
         match standing {
             Some(Standing::Collecting) if is_sharing => {
                 let is_dense = self.result_bytes.is_some_and(|bytes| context.is_dense(bytes));
-                // Second copies of a heavy result would cost every night more than a lost site costs one.
-                if !(self.tiling.is_heavy && tiles.has_busy_source(context.network)) {
+                // Further copies of a heavy result would cost every night more than a lost site costs one.
+                let must_yield = self.tiling.is_heavy
+                    && !tiles.is_guard
+                    && tiles.has_busy_source(context.network);
+                let keeping = guard.map(Keeping::by_guard).or(Keeping::extra(context, is_dense));
+                if let Some(keeping) = keeping.filter(|_| !must_yield) {
                     // Nodes keep the second copies of these.
                     let at_home = context
                         .inventories
@@ -277,7 +296,7 @@ impl PartialSet {
                         .collect();
                     effects.extend(self.pulls.back_up(
                         context,
-                        is_dense,
+                        keeping,
                         accounted.with(&at_home),
                         self.tiling.hosts,
                     ));

@@ -21,7 +21,7 @@ use gridspan_protocol::message::{HeldPartial, HeldTiles};
 pub use self::transfers::Wanted;
 use self::{
     recipe::{Part, Recipe},
-    transfers::Transfers,
+    transfers::{Transfers, Ways},
 };
 use super::{Context, TileOrder, pulls::is_sending_much};
 
@@ -49,6 +49,8 @@ pub struct Tiles {
     transfers: Transfers,
     /// The sites that hold the survey.
     sources: Vec<Site>,
+    /// This replica copies all partials while the job runs, so it need not copy their tiles too.
+    pub is_guard: bool,
     /// The part of the chunks that the replicas had at the last review.
     part_in: f64,
     /// How many chunks were missing then, and when each tile was last begun.
@@ -95,6 +97,7 @@ impl Tiles {
             slices: BTreeMap::new(),
             transfers: Transfers::new(layout.tile_bytes()),
             sources,
+            is_guard: false,
             part_in: 0.0,
             missing: tree.chunks(),
             missing_when_made: BTreeMap::new(),
@@ -270,12 +273,18 @@ impl Tiles {
 
     /// Whether chunks are still to come, and the links out of some site of the survey are busy.
     pub fn has_busy_source(&self, network: &Network) -> bool {
-        !self.is_saving() && self.sources.iter().any(|&site| is_sending_much(network, site))
+        self.busy_sources(network).next().is_some()
+    }
+
+    fn busy_sources(&self, network: &Network) -> impl Iterator<Item = Site> {
+        let sources = self.sources.iter().copied();
+        sources.filter(|&site| !self.is_saving() && is_sending_much(network, site))
     }
 
     /// Queues the slices and the making of this replica's own tiles, and the copying of the others'.
     fn take_share(&mut self, context: Context, recipe: &Recipe) {
         let Context { network, reducers, inventories, .. } = context;
+        let ways = &Ways { network, busy_sources: self.busy_sources(network).collect() };
         let own = self.held.clone();
         let makers = Vec::from_iter(inventories.iter().filter_map(|&(peer, inventory)| {
             let held = if peer == self.me { &own } else { inventory.holding.tiles.as_ref()? };
@@ -302,27 +311,29 @@ impl Tiles {
                 && owners::owner(tile, recipe, able, is_dense, result_bytes) == Some(self.me);
             let has_all = recipe.parts_of(tile).all(|part| self.has(part, tile));
             if is_owner && !has_all {
-                self.want_slices(network, recipe, tile);
+                self.want_slices(ways, recipe, tile);
             } else if wanted.may_change || having.is_empty() && !self.is_due(recipe, tile) {
                 continue;
             } else if is_owner {
                 self.make(recipe, tile);
-            } else if is_needed && has_all && self.is_quicker_to_make(wanted.parts.len()) {
+            } else if is_needed && has_all && self.would_rather_make(wanted.parts.len()) {
                 others_tiles.push(tile);
-            } else if is_needed && !owners::has_better_way(network, self.me, &having, &takers) {
+            } else if self.is_guard && !recipe.is_complete {
+                continue;
+            } else if is_needed && !owners::has_better_way(ways, self.me, &having, &takers) {
                 copies.push((Wanted::Tile(tile, wanted.name), having));
             }
         }
         // Others wait for this replica's own tiles, so those come first.
         for (wanted, having) in copies {
-            self.transfers.want(wanted, &having, network, self.me.site);
+            self.transfers.want(wanted, &having, ways, self.me.site);
         }
         others_tiles.into_iter().for_each(|tile| self.make(recipe, tile));
     }
 
-    /// Whether adding up so many parts takes less time than copying their sum.
-    fn is_quicker_to_make(&self, parts: usize) -> bool {
-        parts as f64 * f64::from(self.held.inbound_mbit) < ADDING_MBIT
+    /// Whether adding up so many parts costs less than copying their sum.
+    fn would_rather_make(&self, parts: usize) -> bool {
+        self.is_guard || parts as f64 * f64::from(self.held.inbound_mbit) < ADDING_MBIT
     }
 
     fn has(&self, part: &Part, tile: Tile) -> bool {
@@ -330,11 +341,11 @@ impl Tiles {
             || self.slices.get(&part.partial.version()).is_some_and(|tiles| tiles.contains(tile))
     }
 
-    fn want_slices(&mut self, network: &Network, recipe: &Recipe, tile: Tile) {
+    fn want_slices(&mut self, ways: &Ways, recipe: &Recipe, tile: Tile) {
         for part in recipe.parts_of(tile) {
             let wanted = Wanted::Slice(slice_of(part, tile));
             if !self.has(part, tile) && !self.transfers.is_under_way(wanted) {
-                self.transfers.want(wanted, &part.holders, network, self.me.site);
+                self.transfers.want(wanted, &part.holders, ways, self.me.site);
             }
         }
     }

@@ -3,10 +3,10 @@
 //! Each replica works this out from what all have said, so they soon agree. Until then a tile may have
 //! two owners or none, which costs only bytes or time.
 
-use gridspan_model::{Network, Peer, tiles::Tile};
+use gridspan_model::{Peer, tiles::Tile};
 use gridspan_protocol::message::{HeldTiles, is_tiled};
 
-use super::{recipe::Recipe, transfers::width};
+use super::{recipe::Recipe, transfers::Ways};
 
 /// Its multiples are spread evenly over any stretch of tiles.
 const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
@@ -46,10 +46,10 @@ pub fn owner(
 
 /// Whether one of the `takers` can get a tile from those `having` it, and pass it to `me`, over links
 /// that are plainly wider than those from there to here. The tile then crosses a thin link only once.
-pub fn has_better_way(network: &Network, me: Peer, having: &[Peer], takers: &[Peer]) -> bool {
+pub fn has_better_way(ways: &Ways, me: Peer, having: &[Peer], takers: &[Peer]) -> bool {
     let widest =
-        |to: Peer| having.iter().map(|from| width(network, from.site, to.site)).fold(0.0, f64::max);
-    let through = |relay: Peer| widest(relay).min(width(network, relay.site, me.site));
+        |to: Peer| having.iter().map(|from| ways.width(from.site, to.site)).fold(0.0, f64::max);
+    let through = |relay: Peer| widest(relay).min(ways.width(relay.site, me.site));
     let mut relays = takers.iter().filter(|&taker| *taker != me && !having.contains(taker));
     relays.any(|&relay| through(relay) / PLAINLY_WIDER > widest(me))
 }

@@ -15,6 +15,9 @@ const WINDOW_BYTES: u64 = 64 << 20;
 /// Each takes a stream, and a thread at either end.
 const MOST_PER_SOURCE: usize = 16;
 
+/// The part of a busy source's links that tiles count on. So they come from there only if they must.
+const LEFT_BY_CHUNKS: f64 = 0.01;
+
 /// What one transfer brings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Wanted {
@@ -70,13 +73,13 @@ impl Transfers {
     }
 
     /// Queues it at the source whose link to `here` would deliver it soonest.
-    pub fn want(&mut self, wanted: Wanted, sources: &[Peer], network: &Network, here: Site) {
+    pub fn want(&mut self, wanted: Wanted, sources: &[Peer], ways: &Ways, here: Site) {
         if self.resting_until.contains_key(&wanted) {
             return;
         }
         let time = |source: &Peer| {
             let ahead = self.waiting.get(source).map_or(0, VecDeque::len) + self.asked_of(*source);
-            (ahead + 1) as f64 / width(network, source.site, here)
+            (ahead + 1) as f64 / ways.width(source.site, here)
         };
         let usable = sources.iter().filter(|source| !self.avoided_until.contains_key(source));
         if let Some(&source) = usable.min_by(|one, other| time(one).total_cmp(&time(other))) {
@@ -110,10 +113,20 @@ impl Transfers {
     }
 }
 
-/// The bytes a second of the direct link, or next to nothing if there is none.
-pub fn width(network: &Network, from: Site, to: Site) -> f64 {
-    match network.link(from, to) {
-        _ if from == to => f64::MAX,
-        link => link.map_or(0.0, |link| link.capacity.bytes_per_second).max(1.0),
+/// The links between the replicas, as a result finds them.
+pub struct Ways<'a> {
+    pub network: &'a Network,
+    /// The sites whose links out are busy with the job's chunks.
+    pub busy_sources: Vec<Site>,
+}
+
+impl Ways<'_> {
+    /// The bytes a second that the direct link has for tiles, or next to nothing if there is none.
+    pub fn width(&self, from: Site, to: Site) -> f64 {
+        let part = if self.busy_sources.contains(&from) { LEFT_BY_CHUNKS } else { 1.0 };
+        match self.network.link(from, to) {
+            _ if from == to => f64::MAX,
+            link => link.map_or(0.0, |link| part * link.capacity.bytes_per_second).max(1.0),
+        }
     }
 }
