@@ -76,6 +76,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Results in tiles](results-in-tiles.md)
 - [Who makes a tile, and when it crosses](who-makes-a-tile.md)
 - [One home for a partial](one-home-for-a-partial.md)
+- [A guard on the way back](a-guard-on-the-way-back.md)
 - [Copies of stragglers leave pieces](copies-of-stragglers-leave-pieces.md)
 - [Store hosts](store-hosts.md)
 - [Fetching in stripes](fetching-in-stripes.md)
