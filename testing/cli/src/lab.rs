@@ -144,6 +144,9 @@ pub struct HostOptions {
     /// A folder that programs may read at every site, as they may its modules; repeatable
     #[arg(long, value_name = "DIR")]
     readable: Vec<PathBuf>,
+    /// As --readable, for a folder that each site has by itself, and that so never crosses a link
+    #[arg(long, value_name = "DIR")]
+    per_site: Vec<PathBuf>,
 }
 
 impl HostOptions {
@@ -164,7 +167,13 @@ impl HostOptions {
             stores: self.stores.or(stated_stores),
             cache_on_nodes: self.cache_on_nodes,
             sick_disks: self.sick_disks,
-            readable: self.readable.iter().map(std::path::absolute).collect::<Result<_, _>>()?,
+            readable: self
+                .readable
+                .iter()
+                .chain(&self.per_site)
+                .map(std::path::absolute)
+                .collect::<Result<_, _>>()?,
+            per_site: self.per_site.iter().map(std::path::absolute).collect::<Result<_, _>>()?,
             ..Options::new(crate::product()?, topology)
         })
     }

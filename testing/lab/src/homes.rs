@@ -72,6 +72,8 @@ fn node_config(folder: &Folder, options: &Options, host: &Host) -> Result<NodeCo
     config.readable.extend(options.readable.iter().cloned());
     config.per_site.extend(options.per_site.iter().cloned());
     config.writable.extend(config.wrapper.is_empty().then(|| folder.shared()));
+    // It holds gates and counters, on which no reused work depends.
+    config.per_site.push(folder.shared());
     // Whoever starts a lab has all its keys.
     config.users_log_in.get_or_insert(false);
     Ok(config)

@@ -55,7 +55,9 @@ impl TestLab {
         let topology = Topology::parse("the test's topology", topology).unwrap();
         let mut options = Options { hosts: 2, stores: Some(0), ..Options::new(binary, topology) };
         // Every site has the MPIs that `scripts/install-mpis` installs.
-        options.readable.push(std::path::Path::new(binary).with_file_name("../mpis"));
+        let mpis = std::path::Path::new(binary).with_file_name("../mpis");
+        options.readable.push(mpis.clone());
+        options.per_site.push(mpis);
         adjust(&mut options);
         let root = options.temporary_root("gridspan-test-").unwrap();
         let lab = Lab::start(Folder::new(root.path()).unwrap(), options).unwrap();

@@ -8,7 +8,7 @@ use gridspan_model::{
     export::Rules,
     job::{
         Blob, Crop, Divisible, Earlier, Listing, ListingWriter, NamedFile, OrderedBy, Origin,
-        Selection, SiteFile, Split, Survey, ViewedExports, Work,
+        Selection, SiteFile, Split, Survey, Work,
     },
     software,
 };
@@ -133,19 +133,7 @@ impl Client {
         self.record_essences(job, &files, own_files);
         let mut work = job.divisible(survey, files)?;
         work.chain.keeping.iter_mut().for_each(|keeping| keeping.split = Some(job.split.clone()));
-        if job.has_view {
-            if work.kernel.software.is_some_and(|kind| kind != software::Software::Folder) {
-                let why = "--view does not go with a root file system or an image as --software";
-                return Err(Error::Invalid(why.into()));
-            }
-            // A chunk that goes on elsewhere would leave the pins of its first part behind.
-            if work.kernel.checkpointing.is_some() {
-                return Err(Error::Invalid("--view does not go with kernels' checkpoints".into()));
-            }
-            let folders =
-                self.retry_from_start(|| self.gateways.call(&ApiRequest::Exports)).await?;
-            work.kernel.view = Some(ViewedExports { site: self.site, folders });
-        }
+        work.choose_view(self.site);
         let rules = of_files.into_iter().fold(rules, Rules::and);
         work.obey(&rules).map_err(Error::Forbidden)?;
         // `--software none` is the user's word that the nodes' programs are meant, and not their own.

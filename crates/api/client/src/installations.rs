@@ -30,8 +30,8 @@ use crate::{
 /// The digests of programs on this machine, by name or by absolute path.
 pub(crate) type OwnPrograms = BTreeMap<RawPath, Digest>;
 
-const UNVOUCHED: &str = "its kernels have read from a writable folder or the network, or more than \
-                         a node could tell";
+const UNVOUCHED: &str = "its kernels could read a writable folder, the network or their sites' own \
+                         files, or have read more than a node could tell";
 
 /// How what the nodes have now compares with what a job has used. A later kind overrules an earlier.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -93,14 +93,7 @@ impl Client {
             return Ok(compare_reads(&reads, programs, &PresentEverywhere::new()));
         }
         let now = self.present(kernel, reads.inputs()).await?;
-        let comparison = compare_reads(&reads, programs, &now);
-        if purpose == Purpose::Attach
-            && comparison == Comparison::Same
-            && let Some(used) = self.changed_here(&earlier.spec, reads).await
-        {
-            return Ok(Comparison::Changed(format!("{used} on this machine")));
-        }
-        Ok(comparison)
+        Ok(compare_reads(&reads, programs, &now))
     }
 
     /// `None` if the job's view would serve all that it has served, or if it has none.
@@ -196,7 +189,7 @@ fn as_nodes_name_it(word: &Path) -> Option<PathBuf> {
     })
 }
 
-pub(crate) fn may_be_built(path: &Path) -> bool {
+fn may_be_built(path: &Path) -> bool {
     is_software(path) || digest_of(path).is_some()
 }
 

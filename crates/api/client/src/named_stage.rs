@@ -46,7 +46,7 @@ impl Client {
             software: Some(NO_SOFTWARE.into()),
             allowed: AllowanceOptions {
                 site_builds: true,
-                allow_untraced: true,
+                site_files: true,
                 ..AllowanceOptions::default()
             },
             kernel: vec!["cat".into()],

@@ -163,6 +163,7 @@ impl Client {
         let survey = self.save_survey(&now, &wanted).await?;
         let mut work =
             Divisible { survey, files, skip_failed, acceptance, ..Divisible::clone(earlier) };
+        work.choose_view(self.site);
         let rules = rules.clone().and(now.rules);
         if work.chain.is_waiting {
             return self.wait_again(&status, &rules, work).await;
@@ -204,6 +205,7 @@ impl Client {
         mut work: Divisible,
     ) -> Result<Submitted, Error> {
         work.wait_again();
+        work.choose_view(self.site);
         work.obey(rules).map_err(Error::Forbidden)?;
         for earlier in work.earlier().filter(|earlier| earlier.made.is_none()) {
             self.made_now(earlier).await?;

@@ -1,4 +1,4 @@
-//! Holds what a job's kernels have read against this machine's files, and a preview's against the sites'.
+//! Holds the hosts' files that a job has read against this machine's.
 
 use std::{
     collections::BTreeMap,
@@ -13,20 +13,16 @@ use std::{
 use gridspan_model::{
     Digest,
     folder::RawPath,
-    job::{JobSpec, Kernel, Work},
+    job::{JobSpec, Work},
 };
 use gridspan_protocol::{
-    reads::{Depth, Present, Reads, Use},
+    reads::{Depth, Reads, Use},
     request::{JobStatus, Request, Response},
 };
 use gridspan_software::Stamp;
 use gridspan_storage::input::vouchers::{has_settled, stamp_will_show_writes};
 
-use crate::{
-    Client, Error,
-    client::unexpected,
-    installations::{digest_of_data, may_be_built},
-};
+use crate::{Client, Error, client::unexpected, installations::digest_of_data};
 
 /// The earlier jobs of a loop have been compared as it went.
 const MOST_JOBS: usize = 32;
@@ -87,12 +83,6 @@ impl Client {
             }
     }
 
-    /// A file that this job's kernels have read, and of which this machine has another version now.
-    pub(crate) async fn changed_here(&self, spec: &JobSpec, reads: Reads) -> Option<Use> {
-        (spec.work.divisible().is_some() && self.is_for_here(spec)).then_some(())?;
-        blocking(move || first_that_differs_here(&reads, Duration::MAX, true)).await
-    }
-
     /// Whether this machine has another version of one of the `files` that a lease's step has read.
     pub(crate) async fn has_other_version(
         &self,
@@ -115,89 +105,16 @@ impl Client {
         }
         let reads = self.reads_of(status).await?;
         let submitted_at = spec.submitted_at;
-        let search = move || {
-            let missed = if is_for_here { only_here(&reads, submitted_at) } else { Vec::new() };
-            (first_that_differs_here(&reads, submitted_at, is_for_here), missed)
-        };
-        let (differing, missed) = blocking(search).await;
-        let missed = match spec.work.divisible() {
-            Some(work) => self.first_in_a_folder_of_the_nodes(&work.kernel, missed).await?,
-            None => None,
-        };
-        let found = match (differing, missed) {
-            (Some(used), _) => {
-                format!(
-                    "has read {used} on the nodes, and this machine has another version of that file"
-                )
-            }
-            (_, Some(used)) => {
-                format!("has missed {used} on the nodes, and this machine has that file")
-            }
-            _ => return Ok(()),
-        };
+        let search = move || first_that_differs_here(&reads, submitted_at, is_for_here);
+        let Some(used) = blocking(search).await else { return Ok(()) };
+        let found = format!(
+            "has read {used} on the nodes, and this machine has another version of that file"
+        );
         Err(Error::Failed(format!(
             "job {0} {found}. Make them the same, or send yours with the job, and run the job under \
              another id. If the nodes are right, `gridspan fetch {0}` gives the result",
             spec.name
         )))
-    }
-
-    /// A folder that the nodes lack altogether is this machine's own, such as the one in which the kernel was built.
-    async fn first_in_a_folder_of_the_nodes(
-        &self,
-        kernel: &Kernel,
-        missed: Vec<Use>,
-    ) -> Result<Option<Use>, Error> {
-        if missed.is_empty() {
-            return Ok(None);
-        }
-        let folder_of = |used: &Use| {
-            let folder = used.path().parent().unwrap_or(used.path());
-            Use { path: RawPath::new(folder), depth: Depth::Looked }
-        };
-        let now = self.present(kernel.clone(), missed.iter().map(folder_of).collect()).await?;
-        let is_shown = |place: usize| {
-            let has_it = |node: &Present| node.get(place).is_some_and(|it| it.contents.is_some());
-            now.is_empty() || now.values().flatten().any(has_it)
-        };
-        Ok(missed.into_iter().enumerate().find(|&(place, _)| is_shown(place)).map(|(_, used)| used))
-    }
-
-    /// For a job that has had no closing check. Fails if each site has another version of a file that
-    /// some other site's chunks have read, and that this other site still has.
-    pub(crate) async fn require_one_version(&self, status: &JobStatus) -> Result<(), Error> {
-        // Only its owner may see what it has read.
-        let may_mix = status.has_compared_reads && !status.spec.name.contains('/');
-        let Some(work) = status.spec.work.divisible().filter(|_| may_mix) else { return Ok(()) };
-        let reads = self.reads_of(status).await?;
-        let is_open = |used: &Use| (1..reads.sites.len()).contains(&reads.compared(used).count());
-        let uses = Vec::from_iter(reads.inputs().into_iter().filter(is_open));
-        if uses.is_empty() {
-            return Ok(());
-        }
-        let now = self.present(work.kernel.clone(), uses.clone()).await?;
-        let versions = |site, place: usize| {
-            let nodes = now.get(&site).into_iter().flatten();
-            Vec::from_iter(nodes.filter_map(|node| Some(node.get(place)?.contents)))
-        };
-        let dispute = |&site| {
-            uses.iter().enumerate().find_map(|(place, used)| {
-                let (reader, read) = reads.compared(used).next()?;
-                let own = versions(site, place);
-                let is_rival = !own.contains(&read) && own.iter().any(Option::is_some);
-                (is_rival && versions(reader, place).contains(&read))
-                    .then_some((used, site, reader))
-            })
-        };
-        let answering = reads.sites.keys().filter(|site| now.contains_key(site));
-        match answering.map(dispute).collect::<Option<Vec<_>>>().unwrap_or_default().first() {
-            None => Ok(()),
-            Some((used, site, reader)) => Err(Error::Failed(format!(
-                "a preview of job {} would mix two sites' files: {used} differs between {reader} and \
-                 {site}. Make them the same, and run the job again",
-                status.spec.name
-            ))),
-        }
     }
 
     async fn reads_of(&self, status: &JobStatus) -> Result<Reads, Error> {
@@ -235,14 +152,6 @@ fn was_here(path: &Path, submitted_at: Duration) -> bool {
         file.is_file()
             && Duration::new(file.ctime() as u64, file.ctime_nsec() as u32) < submitted_at
     })
-}
-
-/// The files of data that kernels have looked for in vain, and that this machine has. It blocks.
-fn only_here(reads: &Reads, submitted_at: Duration) -> Vec<Use> {
-    let is_only_here = |used: &Use| {
-        reads.has_missed(used) && was_here(used.path(), submitted_at) && !may_be_built(used.path())
-    };
-    reads.inputs().into_iter().filter(is_only_here).collect()
 }
 
 /// Unless the job `is_for_here`, only the calling rank's folder is compared. It blocks.

@@ -101,11 +101,11 @@ class Future(concurrent.futures.Future[Any]):
         allow_empty: bool = False,
         allow_missing_programs: bool = False,
         site_builds: bool = False,
-        allow_untraced: bool = False,
+        site_files: bool = False,
     ) -> "Future":
         """Carries on the job after a failure or a cancellation, and returns its new future."""
         client = self._client("resumed")
-        allowed = allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced)
+        allowed = allowances(allow_empty, allow_missing_programs, site_builds, site_files)
         return resume(client, self.id, self._layout, self._progress_bar, skip_failed, max_failures, allowed)
 
     def remove(self) -> None:
@@ -193,10 +193,10 @@ def preview(client: _native.Client, id: str, layout: Layout) -> tuple[Any, list[
     return array, output[1][1] if output[1] else []
 
 
-def allowances(empty: bool, missing_programs: bool, site_builds: bool, untraced: bool) -> list[str]:
+def allowances(empty: bool, missing_programs: bool, site_builds: bool, site_files: bool) -> list[str]:
     """The command line's options for what the user allows."""
     options = {"--allow-empty": empty, "--allow-missing-programs": missing_programs, "--site-builds": site_builds}
-    options["--allow-untraced"] = untraced
+    options["--site-files"] = site_files
     return [option for option, is_given in options.items() if is_given]
 
 

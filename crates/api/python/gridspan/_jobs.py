@@ -97,7 +97,7 @@ def submit(
     allow_empty: bool = False,
     allow_missing_programs: bool = False,
     site_builds: bool = False,
-    allow_untraced: bool = False,
+    site_files: bool = False,
     check: str | None = None,
     verify: float | Literal["all"] | None = None,
     expect_chunks: int | None = None,
@@ -105,7 +105,6 @@ def submit(
     nodes: int = 1,
     software: PathName | bool | None = None,
     warm: bool = False,
-    view: bool = False,
     costs: Iterable[float] | None = None,
     place: PathName | Iterable[float] | Iterable[Iterable[float]] | None = None,
     order: Literal["place", "survey"] | None = None,
@@ -212,11 +211,10 @@ def submit(
         *(["--windows"] if windows else []),
         *(["--intermediate"] if intermediate else []),
         f"--skip-failed={skip_failed}",
-        *_future.allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced),
+        *_future.allowances(allow_empty, allow_missing_programs, site_builds, site_files),
         *(["--accept-lost-files"] if accept_lost_files else []),
         *(["--long-lived"] if nodes == 1 else []),
         *(["--warm"] if warm else []),
-        *(["--view"] if view else []),
     ]
     options += [f"--env={name}={value}" for name, value in env.items()]
 
@@ -288,7 +286,7 @@ def resume(
     allow_empty: bool = False,
     allow_missing_programs: bool = False,
     site_builds: bool = False,
-    allow_untraced: bool = False,
+    site_files: bool = False,
     output: PathName | None = None,
     progress_bar: bool | None = None,
     home: PathName | Lab | None = None,
@@ -298,7 +296,7 @@ def resume(
     Chunks that were finished are not computed again, unless their input has changed.
     """
     layout = Layout.of(dtype, shape, output)
-    allowed = _future.allowances(allow_empty, allow_missing_programs, site_builds, allow_untraced)
+    allowed = _future.allowances(allow_empty, allow_missing_programs, site_builds, site_files)
     return _future.resume(connect(home), _id(id), layout, progress_bar, skip_failed, max_failures, allowed)
 
 

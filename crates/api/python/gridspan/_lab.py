@@ -53,7 +53,7 @@ class Lab:
         (folder / "topology.toml").write_text(uniform)
         self._environment = {**os.environ, "GRIDSPAN_LAB": str(folder)}
         options = [f"--thin={thin}", "--hosts=1", f"--export={exported}"]
-        options += [f"--readable={prefix}" for prefix in {sys.prefix, sys.base_prefix}]
+        options += [f"--per-site={prefix}" for prefix in {sys.prefix, sys.base_prefix}]
         with open(folder / "errors", "w") as errors:
             server = subprocess.Popen(
                 [self._program, "lab", "serve", *options, str(topology or folder / "topology.toml")],

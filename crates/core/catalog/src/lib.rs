@@ -596,6 +596,12 @@ impl Catalog {
         if !spec.globs.all.is_empty() {
             self.remember_globs(Arc::make_mut(&mut spec));
         }
+        if spec.work.divisible().is_some_and(|work| work.kernel.view.is_some())
+            && let Work::Divisible(work) = &mut Arc::make_mut(&mut spec).work
+            && let Some(view) = &mut Arc::make_mut(work).kernel.view
+        {
+            view.folders = self.exports().viewed_at(view.site);
+        }
         let is_queued = spec.work.divisible().is_some_and(|work| work.chain.is_waiting);
         let (gang, credits) = Default::default();
         let entry = Entry {

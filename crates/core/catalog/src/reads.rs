@@ -71,9 +71,6 @@ impl Catalog {
         if is_whole && kept.keys.is_none() && !is_kept {
             kept.reads.listings.clear();
         }
-        if kept.reads.is_partial && is_whole && !is_kept {
-            kept.reads.pins.clear();
-        }
         if let Some(work) = spec.work.divisible() {
             summarise(kept, &work.kernel);
         }

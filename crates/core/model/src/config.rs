@@ -67,7 +67,8 @@ pub struct NodeConfig {
     pub scratch_limit_mib: Option<u64>,
     /// How many processes and threads they may have.
     pub task_limit: Option<u64>,
-    /// Folders that programs may read besides the system's, such as a tree of modules.
+    /// Folders that programs may read besides the system's, such as a tree of modules. The kernels
+    /// of jobs that are submitted here see them at every site, unless they are `per_site`.
     pub readable: Vec<PathBuf>,
     /// What they may not read although it lies in one of those.
     pub hidden: Vec<PathBuf>,

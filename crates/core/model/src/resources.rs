@@ -153,9 +153,9 @@ impl Resources {
             lacks.push(format!("has room for {fit} of the {ranks} ranks that -N asks for"));
         }
         if needs.fuse && !self.has_fuse {
-            let advice =
-                "`gridspan doctor` says why, and ranks do without under --no-shared-folder";
-            lacks.push(format!("cannot mount a --view or the ranks' shared folder ({advice})"));
+            let advice = "`gridspan doctor` says why. Kernels do without under --site-files, and \
+                          ranks under --no-shared-folder";
+            lacks.push(format!("cannot mount your site's files ({advice})"));
         }
         let tags = needs.tags.difference(&self.tags);
         lacks.extend(tags.map(|tag| format!("lacks the tag {tag} that --require asks for")));

@@ -20,6 +20,26 @@ pub struct HostFolder {
     pub folder: PathBuf,
 }
 
+impl HostFolder {
+    /// For a `readable` folder. It is the site's and no host's: any host that lists it may serve it
+    /// to a view, and no input lies in it.
+    pub fn readable(folder: PathBuf) -> Self {
+        Self { host: String::new(), address: String::new(), folder }
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.host.is_empty() && self.address.is_empty()
+    }
+}
+
+/// Those of the `folders` that lie in no other, in order.
+pub fn outermost(folders: impl IntoIterator<Item = PathBuf>) -> Vec<PathBuf> {
+    let mut all = Vec::from_iter(folders);
+    all.sort();
+    all.dedup_by(|inner, outer| inner.starts_with(outer));
+    all
+}
+
 /// Exported folders, and the storage behind each.
 pub type Exports = BTreeMap<HostFolder, Volume>;
 
@@ -100,6 +120,11 @@ impl ExportTable {
     pub fn of(&self, site: Site) -> &Exports {
         static NONE: Exports = Exports::new();
         self.0.get(&site).unwrap_or(&NONE)
+    }
+
+    /// What a view of the site shows.
+    pub fn viewed_at(&self, site: Site) -> Vec<PathBuf> {
+        outermost(self.of(site).keys().map(|place| place.folder.clone()))
     }
 
     /// Those of the changes that would change something.

@@ -14,7 +14,10 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::reads::{Depth, Modules, Reads, Use};
+use crate::{
+    pins::{self, Pins},
+    reads::{Depth, Modules, Reads, Use},
+};
 
 /// A lease ends once it has not been renewed for this long, which outlasts a change of every leader.
 /// A site takes no step for one that the scheduler has not named in this time.
@@ -60,6 +63,7 @@ pub struct Compared {
     lone: BTreeSet<u128>,
     /// Every file of data, for the client to hold against its own.
     pub data: BTreeMap<RawPath, Digest>,
+    pins: Pins,
 }
 
 pub fn is_step(job: JobId) -> bool {
@@ -70,7 +74,6 @@ pub fn is_step(job: JobId) -> bool {
 pub fn can_be_step(work: &Divisible) -> bool {
     work.crops.is_empty()
         && work.series.is_none()
-        && work.kernel.view.is_none()
         && work.chain == Chain::default()
         && work.survey.earlier.is_empty()
         && work.acceptance.verify.is_none()
@@ -100,7 +103,8 @@ impl Compared {
         let lone = uses.clone().filter(is_data).map(short_hash).collect();
         let version = |used: &Use| Some((used.path.clone(), reads.compared(used).next()?.1?));
         let data = uses.clone().filter(is_data).filter_map(version).collect();
-        Self { uses: uses.filter_map(entry).collect(), modules: Modules::of(reads), lone, data }
+        let uses = uses.filter_map(entry).collect();
+        Self { uses, modules: Modules::of(reads), lone, data, pins: reads.pins.clone() }
     }
 
     /// What no second site has confirmed, as hashes of each use and of what was there.
@@ -117,10 +121,15 @@ impl Compared {
     pub fn has_opened(&self, path: &std::path::Path) -> bool {
         let used = Use { path: RawPath::new(path), depth: Depth::Opened };
         self.uses.contains_key(&short_hash(&used))
+            || pins::files(&self.pins).any(|file| file == path)
     }
 
     /// Adds another site's. Returns whether the two agree.
     pub fn merge(&mut self, other: Self) -> bool {
+        if pins::objection(&self.pins, &other.pins).is_some() {
+            return false;
+        }
+        self.pins.extend(other.pins);
         self.data.extend(other.data);
         self.lone.retain(|used| !other.uses.contains_key(used));
         self.lone.extend(other.lone.iter().filter(|used| !self.uses.contains_key(used)));

@@ -24,7 +24,7 @@ pub enum Aspect {
     /// Whether anything has that name, its kind and its mode. For a file or a link, also its
     /// length, date, stamp and target.
     Entry,
-    /// The names in a folder, and their kinds.
+    /// The names in a folder and their kinds, and the order of the dates of the folders among them.
     Names,
     /// The bytes of a file's extent of this number.
     Extent(u64),
@@ -32,6 +32,11 @@ pub enum Aspect {
 
 /// The digest of what was served for each pin.
 pub type Pins = BTreeMap<Pin, Digest>;
+
+/// The files of which some bytes have been served. One may come several times.
+pub fn files(pins: &Pins) -> impl Iterator<Item = &Path> {
+    pins.keys().filter(|pin| matches!(pin.aspect, Aspect::Extent(_))).map(|pin| &*pin.path)
+}
 
 /// Why a job that holds some pins fails if it is told of the `new` ones.
 pub fn objection(held: &Pins, new: &Pins) -> Option<String> {

@@ -1,9 +1,10 @@
-//! The register: what a job's kernels have read outside the job, or have looked for and not found.
+//! The register: what a job's programs have used outside the job. For kernels that is the
+//! [pins](crate::pins) of their view, and the host's files that their command names. For MPI ranks it
+//! is all that they were seen to read, or to look for in vain.
 //!
-//! No output counts before the log has all that its kernel used. So a job cannot mix two versions
-//! of a file, and its work is the same as a new job's if the nodes still have what the log says.
+//! No output counts before the log has all that. So a job cannot mix two versions of a file, and its
+//! work is the same as a new job's if all is still as the log says.
 
-mod closing;
 mod listings;
 mod ruling;
 
@@ -19,7 +20,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::pins::Pins;
 
-pub use closing::{Comparison, Differences, Expected, Finding, MOST_REPORT_BYTES};
 pub use listings::{Listing, Listings, Modules};
 pub use ruling::{Ruling, is_exclusion};
 
@@ -36,9 +36,8 @@ pub const UNTRACEABLE: &str = "cannot be traced, so what it reads cannot be comp
     it is a 32-bit program, or a signal has interrupted its call. Give its handlers SA_RESTART, or \
     choose one site with --sites. If all sites have the same programs and data, give --site-builds";
 
-/// Follows the reason why a job's kernel cannot be traced.
-pub const UNTRACED_REMEDY: &str = "Nobody can then tell whether what it reads differs between hosts or \
-    changes. If you know that it does not, give --allow-untraced";
+/// Keeps a message and an entry of the log small.
+pub const MOST_REPORT_BYTES: usize = 512 << 10;
 
 /// A site has about one version of its system for each kind of node.
 const MOST_STATES: usize = 8;
@@ -142,7 +141,7 @@ pub struct Report {
     /// For those of the uses that are searches for modules.
     #[serde(default)]
     pub listings: BTreeMap<Use, Listing>,
-    /// It is the finding of a closing check.
+    /// Only in the logs of release 0.6, which are replayed: a site has compared all of the register.
     #[serde(default)]
     pub is_closing: bool,
     /// What the node has newly served through the job's view.
@@ -261,11 +260,6 @@ impl Reads {
         all.into_iter().cloned().collect()
     }
 
-    /// Whether the work has found nothing at this path, and it may be one of data.
-    pub fn has_missed(&self, used: &Use) -> bool {
-        used.may_be_data() && self.compared(used).any(|(_, contents)| contents.is_none())
-    }
-
     /// The files and folders that the work has opened, and the programs that it has run.
     pub fn opened(&self) -> impl Iterator<Item = &Path> {
         let uses = self.sites.values().flat_map(|table| table.iter());
@@ -274,7 +268,7 @@ impl Reads {
                 && used.path.is_absolute()
                 && states.iter().any(|state| *state != State::default())
         });
-        opened.map(|(used, _)| used.path())
+        opened.map(|(used, _)| used.path()).chain(crate::pins::files(&self.pins))
     }
 
     /// The sites whose work has used this on condition that it is the same everywhere, with what

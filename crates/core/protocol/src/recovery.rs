@@ -191,8 +191,11 @@ impl Inheritance {
             Vec::from_iter(work.files.iter().map(|it| (it.name.clone(), it.origin.bytes())))
         };
         let numbering = |work: &Divisible| (work.chunks(), work.survey.subset.clone());
-        (&work.kernel, &work.output, &work.crops, files(work))
-            == (&earlier.kernel, &earlier.output, &earlier.crops, files(earlier))
+        // A job may give up its view, and one of an earlier release gets one.
+        let kernel =
+            |work: &Divisible| gridspan_model::job::Kernel { view: None, ..work.kernel.clone() };
+        (kernel(work), &work.output, &work.crops, files(work))
+            == (kernel(earlier), &earlier.output, &earlier.crops, files(earlier))
             && self.partials.len() <= Self::MAX_PARTIALS
             && (self.partials.is_empty()
                 || numbering(earlier) == numbering(work)

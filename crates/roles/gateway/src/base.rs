@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -18,7 +18,7 @@ use gridspan_model::{
 use gridspan_protocol::{
     call::Machine,
     client_api::{ApiError, HostQuery},
-    exports::Exports,
+    exports::{Exports, HostFolder, outermost},
     gang::BaseReader,
 };
 use gridspan_transport::{
@@ -51,13 +51,12 @@ pub struct Session {
     context: Arc<Context>,
     reader: BaseReader,
     registered: OnceCell<Exports>,
+    /// The copy that is served of each `readable` folder. Another has other stamps.
+    chosen: Mutex<BTreeMap<HostFolder, Digest>>,
 }
 
 pub async fn exports(context: &Context) -> Result<Vec<PathBuf>, ApiError> {
-    let mut all = Vec::from_iter(hosts::registered(context).await?.into_keys().map(|it| it.folder));
-    all.sort();
-    all.dedup_by(|inner, outer| inner.starts_with(outer));
-    Ok(all)
+    Ok(outermost(hosts::registered(context).await?.into_keys().map(|place| place.folder)))
 }
 
 /// A job is served only by its owner: another user's offer is filed under a name that nobody asks for.
@@ -84,7 +83,7 @@ pub async fn serve(context: Arc<Context>, reader: BaseReader, stream: Stream) ->
 
 impl Session {
     pub fn new(context: Arc<Context>, reader: BaseReader) -> Arc<Self> {
-        Arc::new(Self { context, reader, registered: OnceCell::new() })
+        Arc::new(Self { context, reader, registered: OnceCell::new(), chosen: Mutex::default() })
     }
 
     async fn answer(self: Arc<Self>, query: Query) -> Reply {
@@ -113,14 +112,24 @@ impl Session {
     /// `None` if the path is not exported.
     pub async fn ask_hosts(&self, query: &Query) -> Option<Reply> {
         self.reader.folder.exports.iter().find(|it| query.path.starts_with(it))?;
-        let Ok(registered) =
-            self.registered.get_or_try_init(|| hosts::registered(&self.context)).await
+        let Ok(registered) = self
+            .registered
+            .get_or_try_init(|| hosts::registered_with_readable(&self.context))
+            .await
         else {
             return Some(Err(Refusal::Unavailable(
                 "no majority says which hosts have exports".into(),
             )));
         };
-        let asking = volumes(registered, &query.path).map(|volume| self.ask_volume(volume, query));
+        let mut volumes = Vec::from_iter(volumes(registered, &query.path));
+        if volumes.is_empty() {
+            let above = |place: &&HostFolder| query.path.starts_with(&place.folder);
+            match self.copy_of(registered.keys().filter(above))? {
+                Ok(volume) => volumes.push(volume),
+                Err(refusal) => return Some(Err(refusal)),
+            }
+        }
+        let asking = volumes.into_iter().map(|volume| self.ask_volume(volume, query));
         let mut replies = join_all(asking).await;
         replies.sort_by_key(|reply| match reply {
             Err(Refusal::Unavailable(_)) if matches!(query.what, Question::List) => 0,
@@ -138,14 +147,36 @@ impl Session {
         })
     }
 
+    /// The storage that serves the outermost of these `readable` folders that any running host lists.
+    fn copy_of<'a>(
+        &self,
+        places: impl Iterator<Item = &'a HostFolder>,
+    ) -> Option<Result<Digest, Refusal>> {
+        let (offers, mut places) = (self.context.hosts.offers(), places.peekable());
+        let folder = places.peek()?.folder.display();
+        let why = format!("no running node of {} lists {folder}", self.reader.folder.site);
+        let chosen = &mut *self.chosen.lock().unwrap();
+        let choose = |place: &HostFolder| {
+            let copies =
+                offers.iter().filter_map(|(_, offered)| Some(offered.get(place)?.identity));
+            let kept = chosen.get(place).filter(|&&kept| copies.clone().any(|copy| copy == kept));
+            let volume = kept.copied().or(copies.min())?;
+            chosen.insert(place.clone(), volume);
+            Some(volume)
+        };
+        Some(places.find_map(choose).ok_or(Refusal::Unavailable(why)))
+    }
+
     async fn ask_volume(&self, volume: Digest, query: &Query) -> Reply {
         let (context, reader) = (&*self.context, &self.reader);
-        let has_it = |exports: &Exports| exports.values().any(|it| it.identity == volume);
-        if has_it(context.hosts.own()) {
-            return context.file_lister.base(reader.clone(), query.clone()).await;
+        let mut machines = Vec::new();
+        for (node, offered) in context.hosts.offers() {
+            match node {
+                _ if offered.values().all(|known| known.identity != volume) => {}
+                None => return context.file_lister.base(reader.clone(), query.clone()).await,
+                Some(address) => machines.push(Machine::Node(address)),
+            }
         }
-        let nodes = context.hosts.exports().into_iter().filter(|(_, exports)| has_it(exports));
-        let mut machines = Vec::from_iter(nodes.map(|(address, _)| Machine::Node(address)));
         machines.shuffle(&mut rand::rng());
         for machine in
             machines.into_iter().chain(context.partners().into_iter().map(Machine::Gateway))
@@ -164,7 +195,9 @@ impl Session {
 
 /// On each host, the storage of the innermost folder that holds `path`.
 fn volumes(registered: &Exports, path: &Path) -> impl Iterator<Item = Digest> + use<> {
-    let above = registered.iter().filter(|(place, _)| path.starts_with(&place.folder));
+    let above = registered
+        .iter()
+        .filter(|(place, _)| !place.is_readable() && path.starts_with(&place.folder));
     let by_host =
         BTreeMap::from_iter(above.map(|(it, volume)| ((&it.host, &it.address), volume.identity)));
     std::collections::BTreeSet::from_iter(by_host.into_values()).into_iter()

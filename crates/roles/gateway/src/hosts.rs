@@ -9,7 +9,10 @@ use std::{
 };
 
 use futures::future::join_all;
-use gridspan_model::{HostId, volume::Volume};
+use gridspan_model::{
+    Digest, HostId,
+    volume::{MountState, Volume},
+};
 use gridspan_protocol::{
     call::Machine,
     client_api::{ApiError, HostQuery},
@@ -51,6 +54,8 @@ type ExportUpdate = (Changes, oneshot::Sender<()>);
 pub struct Hosts {
     /// This gateway's exports.
     own: Exports,
+    /// The same with its `readable` folders. Nodes' greetings have theirs too.
+    offered: Exports,
     present: Mutex<HashMap<SessionId, (Hello, Exports)>>,
     /// Decides which node of each host is its delegate.
     draw: Mutex<RandomState>,
@@ -59,9 +64,10 @@ pub struct Hosts {
 }
 
 impl Hosts {
-    pub fn new(own: Exports) -> (Self, mpsc::Receiver<ExportUpdate>) {
+    pub fn new(offered: Exports) -> (Self, mpsc::Receiver<ExportUpdate>) {
         let (updates, queue) = mpsc::channel(UPDATES_AT_ONCE);
-        (Self { own, present: Mutex::default(), draw: Mutex::default(), updates }, queue)
+        let own = only_exports(&offered);
+        (Self { own, offered, present: Mutex::default(), draw: Mutex::default(), updates }, queue)
     }
 
     pub fn addresses(&self) -> Vec<SocketAddr> {
@@ -109,7 +115,14 @@ impl Hosts {
     /// What the node at each address exported when it joined.
     pub fn exports(&self) -> HashMap<SocketAddr, Exports> {
         let present = self.present.lock().unwrap();
-        present.values().map(|(hello, exports)| (hello.address, exports.clone())).collect()
+        present.values().map(|(hello, exports)| (hello.address, only_exports(exports))).collect()
+    }
+
+    /// Who can serve what now. `None` stands for this gateway.
+    pub fn offers(&self) -> Vec<(Option<SocketAddr>, Exports)> {
+        let present = self.present.lock().unwrap();
+        let nodes = present.values().map(|(hello, offered)| (Some(hello.address), offered.clone()));
+        [(None, self.offered.clone())].into_iter().chain(nodes).collect()
     }
 
     pub fn arrive(&self, id: SessionId, greeting: &SessionRequest) {
@@ -167,8 +180,25 @@ impl Hosts {
     }
 }
 
+fn only_exports(offered: &Exports) -> Exports {
+    let mut exports = offered.clone();
+    exports.retain(|place, _| !place.is_readable());
+    exports
+}
+
 fn announcement(exports: &Exports) -> Changes {
-    exports.iter().map(|(place, &volume)| (place.clone(), Change::Announce(volume))).collect()
+    // Each host may have its own copy of a `readable` folder, and the log need not hear of each.
+    const ANY: Volume = Volume {
+        identity: Digest([0; 32]),
+        mount_state: MountState::Plain,
+        has_files: true,
+        stamp: 0,
+        mount_depth: 0,
+    };
+    let change = |(place, &volume): (&HostFolder, &Volume)| {
+        (place.clone(), Change::Announce(if place.is_readable() { ANY } else { volume }))
+    };
+    exports.iter().map(change).collect()
 }
 
 pub async fn maintain_export_table(context: Arc<Context>, queue: mpsc::Receiver<ExportUpdate>) {
@@ -200,7 +230,7 @@ async fn announce_again(context: &Context) {
 
 async fn commit_updates(context: &Context, mut queue: mpsc::Receiver<ExportUpdate>) {
     let (hosts, mut batch) = (&context.hosts, Vec::new());
-    commit(context, announcement(&hosts.own)).await;
+    commit(context, announcement(&hosts.offered)).await;
     while queue.recv_many(&mut batch, UPDATES_AT_ONCE).await > 0 {
         let (changes, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         let due = changes.into_iter().flatten().filter(|(place, change)| {
@@ -219,6 +249,11 @@ async fn commit(context: &Context, changes: Changes) {
 
 /// What the site's hosts export, whether or not they are up.
 pub async fn registered(context: &Context) -> Result<Exports, ApiError> {
+    Ok(only_exports(&registered_with_readable(context).await?))
+}
+
+/// The same, with the `readable` folders that any of them has listed.
+pub async fn registered_with_readable(context: &Context) -> Result<Exports, ApiError> {
     let why = match ask(context, Request::Exports).await {
         Response::Exports(exports) => return Ok(exports),
         Response::Unavailable { why, .. } => why,

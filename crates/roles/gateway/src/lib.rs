@@ -138,7 +138,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     gateway.remember(last_seen::read(&folder));
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
     let file_lister = FileLister::new(&home, &fabric);
-    let (hosts, updates) = Hosts::new(file_lister.exports().await?);
+    let (hosts, updates) = Hosts::new(file_lister.offered().await?);
     let accounts = accounts::Accounts::open(&folder)?;
     let usage = accounts::UsageMetrics::new(accounts.clone(), fabric.peer().site)?;
     let context = Arc::new(Context {

@@ -9,18 +9,18 @@ use std::{
 
 use gridspan_executor::{
     Error, Harvest, Printed, Runner, Setup, Task, is_disk_full,
-    sandbox::{Policy, Sightings},
+    sandbox::{Policy, Sightings, can_follow_calls},
     with_stderr,
 };
 use gridspan_io::tasks::{SMALL_BYTES, blocking};
 use gridspan_model::{Chunk, Digest, Extent, PartialId};
 use gridspan_protocol::{
     message::{ChunkFault, Computed, NodeSet},
-    reads::UNTRACED_REMEDY,
     usage::Attempt,
 };
 use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
+use gridspan_view::Bounds;
 
 use super::{
     Context,
@@ -292,23 +292,11 @@ async fn ready(
         true => own_fault(error),
         false => ChunkFault::Unprepared,
     })?;
-    if let Some(exports) = job.work.kernel.view.clone() {
-        let context = context.clone();
-        blocking(move || context.require_room_for(&exports)).await?;
-    }
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
-    if !runner.is_traced() {
-        if !job.work.acceptance.allowed.untraced && job.work.kernel.view.is_none() {
-            let why = format!(
-                "the kernel cannot be traced, since its host is `uncontained`. {UNTRACED_REMEDY}"
-            );
-            return Err(ChunkFault::Kernel(why));
-        }
-        let mut named = job.reads.untraced(context).await;
-        named.is_complete = job.work.kernel.view.is_some() && context.shows_nothing_unpinned();
-        *task.sightings.lock().unwrap() = named;
-    }
+    let mut named = job.reads.named(context, files.contents.files.clone()).await;
+    named.is_complete = context.shows_nothing_unpinned(job, runner.is_traced());
+    *task.sightings.lock().unwrap() = named;
     Ok((files, runner))
 }
 
@@ -327,10 +315,6 @@ pub async fn judge(
         // A warm kernel would carry the damaged bytes that it has read into the next job.
         runner.stop_idle_kernels();
         return Err(damaged_files(context));
-    }
-    if (seen.is_disturbed || seen.is_unreadable) && !job.work.acceptance.allowed.untraced {
-        runner.stop_idle_kernels();
-        return Err(job.reads.disturb());
     }
     if job.reads.tracing.lock().unwrap().spoils(runner, &seen, &ran) {
         tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
@@ -402,7 +386,7 @@ async fn runner(
     if let Some(runner) = in_use(&job.runner.lock().unwrap()) {
         return Ok(runner);
     }
-    let (covered, mut policy) = {
+    let (covered, mut policy, bounds) = {
         let (context, job) = (context.clone(), job.clone());
         blocking(move || confinement(&context, &job)).await
     };
@@ -416,27 +400,25 @@ async fn runner(
         false => None,
     };
     let mut mounts = None;
-    if let Some(view) = job.view(context) {
-        if let Some(key) = &mut key {
-            // No trace will tell that a waiting kernel has loaded a program that has since been replaced.
-            let programs = job.reads.untraced(context).await.paths;
-            *key = blake3::keyed_hash(key.as_bytes(), format!("{programs:?}").as_bytes());
-        }
-        policy.folder_server = Some(mounts.insert(view.mounts(context, key).await).clone());
+    if let Some(key) = &mut key {
+        // A waiting kernel may have loaded a program that has since been replaced.
+        let programs = job.reads.named(context, files.contents.files.clone()).await.paths;
+        *key = blake3::keyed_hash(key.as_bytes(), format!("{programs:?}").as_bytes());
+    }
+    if let Some((view, bounds)) = job.view(context).zip(bounds) {
+        policy.folder_server = Some(mounts.insert(view.mounts(context, key, bounds).await).clone());
     }
     let mut slot = job.runner.lock().unwrap();
     context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
-    let (idle, classes) = key
+    let idle = key
         .map(|key| context.warm.share(context, key, (job.owner, &covered), files, mounts))
-        .transpose()?
-        .unzip();
-    classes.map(|classes| job.reads.classes.set(classes));
+        .transpose()?;
     let compiled = context.compiled_code_of(job.owner);
     let runner =
         Runner::sharing(setup(context, job, files, policy), idle.unwrap_or_default(), compiled);
     // The node does not hear which outputs `--verify` rejects, so such a job shares its cache with no other.
-    // Nor does one with a view, since nothing tells which of its files a cached entry was made from.
-    let is_private = job.work.acceptance.verify.is_some() || job.work.kernel.view.is_some();
+    // Nor does one that sees this site's files, since nothing tells which a cached entry was made from.
+    let is_private = job.work.acceptance.verify.is_some() || job.work.acceptance.allowed.site_files;
     let salt = is_private.then(rand::random);
     let own_files =
         salt.map_or(files.digest, |salt| blake3::keyed_hash(&salt, files.digest.as_bytes()));
@@ -448,14 +430,16 @@ async fn runner(
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
 /// next run another user's work.
 fn stays_warm(context: &Context, job: &NodeJob) -> bool {
-    let is_pinned = job.work.kernel.view.is_some() && context.shows_nothing_unpinned();
     job.work.kernel.warm
         && context.isolation.isolates_users()
-        && (job.reads.is_traced() || is_pinned)
+        && context.shows_nothing_unpinned(
+            job,
+            job.reads.is_traced() && can_follow_calls(context.isolation),
+        )
 }
 
 /// It blocks.
-fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
+fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy, Option<Bounds>) {
     context.search_for_a_sandbox();
     let covered = context.covered_for(job.owner);
     let demand = job.work.needs.on(context.slots.capacity());
@@ -464,17 +448,18 @@ fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
         1 => context.policy(job.owner, scratch.to_owned(), demand),
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
-    if let Some(exports) = &job.work.kernel.view {
-        context.show_only(exports, &mut policy);
-    }
-    (covered, policy)
+    // A job of an earlier release has an empty view, so it fails if it would use this site's files.
+    let viewed = job.work.kernel.view.as_ref().map_or(&[][..], |view| &view.folders);
+    let has_view = !job.work.acceptance.allowed.site_files;
+    let bounds = has_view.then(|| context.show_view(viewed, &mut policy));
+    (covered, policy, bounds)
 }
 
 fn setup(context: &Context, job: &NodeJob, files: &Unpacked, mut policy: Policy) -> Setup {
     // Not the node's folder for a warm kernel, since that has other users' jobs too.
     policy.streams = Some(job.folder.path().to_owned());
     policy.output_memory_bytes = job.output_memory_bytes;
-    policy.traced_outside = job.reads.is_traced().then(|| context.jobs_folders());
+    policy.traces_only_signals = job.reads.is_traced();
     policy.sorts_names = job.reads.mode() == gridspan_executor::tracing_mode::Mode::Sorted;
     if !context.isolation.isolates_users() {
         // Landlock judges `/dev/stdin` and `/dev/stdout` by the folder that their files are in.

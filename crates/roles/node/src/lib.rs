@@ -44,7 +44,6 @@ mod tiles;
 mod unpacked;
 mod view;
 mod warm;
-mod writable;
 
 use std::{
     cell::Cell,
@@ -238,7 +237,7 @@ async fn run(
         isolation,
         cgroups,
         is_cordoned: watch::Sender::new(false),
-        exports: file_lister.exports().await?,
+        exports: file_lister.offered().await?,
         file_lister,
         notice,
         end: end.clone(),

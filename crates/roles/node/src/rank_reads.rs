@@ -34,7 +34,7 @@ pub struct RankReads {
 
 impl Register for RankReads {
     fn named(&self) -> BoxFuture<'_, Sightings> {
-        self.watcher.untraced(&self.context).boxed()
+        self.watcher.named(&self.context, Vec::new()).boxed()
     }
 
     fn admit(&self, sightings: Sightings) -> BoxFuture<'_, Result<(), Misread>> {

@@ -1,16 +1,13 @@
-//! Keeps a job from mixing two versions of anything that its kernels read outside it.
+//! Keeps a job from mixing two versions of the host's files that it uses: those that a kernel's
+//! command names, and all that ranks are seen to read.
 //!
-//! The sandbox notes each path that a kernel uses, and its stamp. An output counts if no stamp has
-//! moved while the kernel ran, and the log has admitted what is at each path. Only a path that is new,
-//! or has another stamp than for the last chunk, is hashed and reported.
+//! An output counts if no path's stamp has moved while its program ran, and the log has admitted what
+//! is at each. Only a path that is new, or has another stamp than last time, is hashed and reported.
 
 use std::{
     collections::HashMap,
-    io::Read,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    path::PathBuf,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -21,25 +18,16 @@ use gridspan_executor::{
 };
 use gridspan_gang::rank_launcher::Misread;
 use gridspan_io::tasks::blocking;
-use gridspan_model::{Digest, JobId, Peer, User, job::Kernel};
+use gridspan_model::{JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
-    reads::{
-        Comparison, Differences, Expected, FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report,
-        Rule, State, UNTRACED_REMEDY, Use, Verdict,
-    },
+    reads::{FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report, Rule, State, Use, Verdict},
 };
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
 
-use super::{
-    Context,
-    classes::{Class, Classes},
-    scope::Scope,
-    states,
-    writable::Writings,
-};
+use super::{Context, classes::Class, scope::Scope, states};
 
 /// A file that is touched once costs the running attempts. If that happens so often in a row, the
 /// attempts fail, or they would be repeated for ever.
@@ -65,15 +53,10 @@ pub struct Watcher {
     site_variables: State,
     /// Once tracing has disturbed a kernel, the others run without.
     pub tracing: Mutex<Tracing>,
-    /// How many attempts in a row it has disturbed, in a job that may not run without.
-    disturbances: AtomicUsize,
-    /// What earlier jobs have worked out, if this one shares their warm kernels.
-    pub classes: OnceCell<Arc<Classes>>,
     scope: OnceCell<Arc<Scope>>,
-    /// What stands for the reads of an untraced kernel.
+    /// What the command names.
     named: OnceCell<Arc<[Sighted]>>,
     admitted: Mutex<Admitted>,
-    writings: Writings,
     /// The stamps that have moved under attempts since one last counted.
     upsets: Mutex<Vec<Found>>,
     exclusion: Mutex<Option<Exclusion>>,
@@ -117,18 +100,13 @@ struct Findings {
 
 impl Watcher {
     pub fn new(context: &Context, reader: Reader) -> Arc<Self> {
-        let tracing =
-            if reader.kernel.view.is_some() { Tracing::off() } else { Tracing::default() };
         Arc::new(Self {
             reader,
             site_variables: states::of_site_variables(context),
-            tracing: Mutex::new(tracing),
-            disturbances: AtomicUsize::default(),
-            classes: OnceCell::new(),
+            tracing: Mutex::default(),
             scope: OnceCell::new(),
             named: OnceCell::new(),
             admitted: Mutex::default(),
-            writings: Writings::from_now(),
             upsets: Mutex::default(),
             exclusion: Mutex::default(),
             reporting: tokio::sync::Mutex::default(),
@@ -143,17 +121,6 @@ impl Watcher {
         self.mode() == Mode::Traced
     }
 
-    /// The fault of an attempt that could not be traced, if the next must be traced too.
-    pub fn disturb(&self) -> ChunkFault {
-        if self.disturbances.fetch_add(1, Relaxed) < MOST_UPSETS {
-            return ChunkFault::Input;
-        }
-        ChunkFault::Kernel(format!(
-            "the kernel cannot be traced: it has a 32-bit program, or one that may be run and not read, \
-             or a handler without SA_RESTART whose signal interrupts its calls. {UNTRACED_REMEDY}"
-        ))
-    }
-
     /// Fails if the node still has what it was left out for. One that has been mended takes part again.
     pub async fn require_included(&self) -> Result<(), ChunkFault> {
         let Some(exclusion) = self.exclusion.lock().unwrap().clone() else { return Ok(()) };
@@ -164,10 +131,14 @@ impl Watcher {
         }
     }
 
-    /// For a kernel that is about to run without being traced.
-    pub async fn untraced(self: &Arc<Self>, context: &Arc<Context>) -> Sightings {
+    /// For a program that is about to run, and whose paths are not traced. `files` are its job's.
+    pub async fn named(
+        self: &Arc<Self>,
+        context: &Arc<Context>,
+        files: Vec<(String, PathBuf)>,
+    ) -> Sightings {
         let (scope, own) = (self.scope(context).await, self.clone());
-        let list = || blocking(move || scope.named_by(&own.reader.kernel).into());
+        let list = || blocking(move || scope.named_by(&own.reader.kernel, &files).into());
         let named = self.named.get_or_init(list).await.clone();
         let stamp = move || named.iter().map(|path| (path.clone(), path.find())).collect();
         Sightings::untraced(blocking(stamp).await)
@@ -204,7 +175,6 @@ impl Watcher {
     ) -> Result<(), Misread> {
         let (own, shared) = (self.clone(), context.clone());
         let sift = move || {
-            own.writings.add(std::mem::take(&mut sightings.written));
             let doubtful = own.doubtful(std::mem::take(&mut sightings.paths));
             let are_steady = doubtful.iter().all(|(sighted, then)| sighted.find() == *then);
             (!sightings.are_outdated())
@@ -237,12 +207,7 @@ impl Watcher {
             findings.is_partial |= !sightings.is_complete;
             self.report(context, findings).await?;
         }
-        let change = self.classes.get().and_then(|classes| classes.last_unstamped_change());
-        if change.is_some_and(|change| sightings.are_outdated_by(change)) {
-            return Err(Misread::Unsteady("a file has changed since the kernel read it".into()));
-        }
         self.upsets.lock().unwrap().clear();
-        self.disturbances.store(0, Relaxed);
         sightings.settle();
         Ok(())
     }
@@ -269,34 +234,10 @@ impl Watcher {
                 let admitted = self.admitted.lock().unwrap();
                 (admitted.paths.get(sighted).map(|&(found, _)| found), admitted.is_partial)
             };
-            let is_moot = is_partial
-                && sighted.reach == Reach::Writable
-                && !self.may_be_input(sighted, *then);
+            let is_moot = is_partial && sighted.reach == Reach::Writable;
             !is_moot && (known != Some(*then) || sighted.find() != *then)
         });
         paths
-    }
-
-    /// For a file in a `writable` folder. Ranks on other nodes write what this one's read.
-    fn may_be_input(&self, sighted: &Sighted, found: Found) -> bool {
-        let known = self.admitted.lock().unwrap().paths.get(sighted).map(|&(found, _)| found);
-        let was_input = known.is_some_and(|found| sighted.is_unvouched(found));
-        self.reader.ranks_view.is_none() && self.writings.may_be_input(sighted, found, was_input)
-    }
-
-    /// Such a file is a list to which a kernel on another node has added. It blocks.
-    fn has_only_grown(&self, sighted: &Sighted, scope: &Scope) -> bool {
-        let known = self.admitted.lock().unwrap().paths.get(sighted).copied();
-        let Some((Found::File { bytes: bytes @ 1.., .. }, state)) = known else { return false };
-        let start = || {
-            let file = scope.view.open(&sighted.path).ok()?;
-            (file.metadata().ok()?.len() > bytes).then_some(())?;
-            Some(Digest(
-                blake3::Hasher::new().update_reader(file.take(bytes)).ok()?.finalize().into(),
-            ))
-        };
-        self.may_be_input(sighted, sighted.find())
-            && start().is_some_and(|start| state.contents == Some(start))
     }
 
     /// It blocks.
@@ -309,19 +250,8 @@ impl Watcher {
         let mut findings = Findings { news: Vec::new(), is_partial: false };
         let paths = self.doubtful(paths);
         scope.note_programs(&paths);
-        let classes = match self.classes.get() {
-            Some(classes) => classes.of(scope, &paths),
-            None => Vec::from_iter(paths.iter().map(|path| Class::of(scope, path))),
-        };
+        let classes = Vec::from_iter(paths.iter().map(|path| Class::of(scope, path)));
         for ((sighted, then), Class { rule, uses }) in paths.into_iter().zip(classes) {
-            if sighted.reach == Reach::Writable && self.has_only_grown(&sighted, scope) {
-                self.writings.add(vec![sighted.path.clone()]);
-            }
-            let of_input =
-                self.may_be_input(&sighted, then).then(|| self.writings.rule_for(&sighted, scope));
-            let is_input = of_input.flatten().is_some();
-            let rule = of_input.flatten().unwrap_or(rule);
-            findings.is_partial |= is_input;
             if rule == Rule::Everywhere && states::is_sampled(&sighted, then, scope) {
                 return Err(Misread::Refused(format!(
                     "{} has over 16 GiB, and every node would have to read it whole to compare it \
@@ -334,12 +264,11 @@ impl Watcher {
             // Profilers and backups give the system's libraries further names, which moves their
             // stamps. Their bytes are then held against the register.
             let is_only_linked = |now: &Found| {
-                (is_input || earlier.is_some() && is_systems(&sighted.path))
-                    && now.is_unwritten_since(then)
+                earlier.is_some() && is_systems(&sighted.path) && now.is_unwritten_since(then)
             };
             let then = Some(sighted.find()).filter(is_only_linked).unwrap_or(then);
             // That it is found to be as it was does not say that it was so all the while.
-            let is_steady = || sighted.find() == then && (is_input || !sighted.is_unvouched(then));
+            let is_steady = || sighted.find() == then && !sighted.is_unvouched(then);
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
             let unread = |error| {
                 Misread::Refused(format!(
@@ -348,9 +277,6 @@ impl Watcher {
                 ))
             };
             let state = state.filter(|_| is_steady()).transpose().map_err(unread)?;
-            if let Some((classes, state)) = self.classes.get().zip(state) {
-                classes.note(&sighted, then, state);
-            }
             let is_only_a_mark = || {
                 rule == Rule::Mark
                     && ![then, sighted.find()].iter().any(|&found| sighted.is_unvouched(found))
@@ -512,33 +438,6 @@ pub async fn present(
             false => context.digests.state_of(used, &scope),
         };
         uses.iter().map(|used| state_of(used).ok()).collect()
-    })
-    .await
-}
-
-/// Where this user's kernel would now find something else than a job's work has.
-pub async fn differences(context: Arc<Context>, comparison: Comparison) -> Option<Differences> {
-    blocking(move || {
-        let Comparison { user, kernel, allows_site_builds, expected } = comparison;
-        context.search_for_a_sandbox();
-        let scope = Scope::new(&context, user.user(), &kernel, allows_site_builds);
-        // What is expected in a `writable` folder is an input.
-        let is_compared = |sighted: Sighted| {
-            matches!(scope.rule_for(&sighted, sighted.find()), Rule::Everywhere | Rule::Mark)
-        };
-        let mut differences = Differences::new();
-        for Expected { used, contents, is_own } in expected {
-            let state = context.digests.state_of(&used, &scope).ok()?;
-            if state.contents == contents {
-                continue;
-            } else if states::sighted_by(&used, &scope).is_none_or(is_compared) {
-                differences.insert(used, state);
-            } else if !is_own && contents.is_some() {
-                // A site cannot speak for others where it has a file of its own, any more than if it had none.
-                differences.insert(used, State::default());
-            }
-        }
-        Some(differences)
     })
     .await
 }

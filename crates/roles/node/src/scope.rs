@@ -6,7 +6,7 @@ use std::{
     env,
     ffi::{OsStr, OsString},
     fs,
-    io::Read,
+    io::{self, Read},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
     sync::Mutex,
@@ -58,6 +58,10 @@ const NAMESAKE: &str = "+";
 /// Bounds the search for an untraced kernel whose argument is a long script.
 const MOST_WORDS: usize = 256;
 
+/// The same for the scripts that it runs.
+const MOST_SCRIPT_WORDS: usize = 4096;
+const MOST_SCRIPT_BYTES: u64 = 64 << 10;
+
 /// Linux reads no more of a script's first line.
 const SHEBANG_BYTES: u64 = 256;
 
@@ -102,8 +106,8 @@ impl Scope {
         );
         let listed = &context.home.config.node.per_site;
         let mut policy = context.policy(user, context.scratch.clone(), <_>::default());
-        if let Some(exports) = &kernel.view {
-            context.show_only(exports, &mut policy);
+        if let Some(view) = &kernel.view {
+            context.show_view(&view.folders, &mut policy);
         }
         Self {
             view: policy.view(),
@@ -326,9 +330,9 @@ impl Scope {
             || real.ancestors().filter(is_part).filter_map(Path::parent).any(is_prefix)
     }
 
-    /// What stands for a kernel's reads where it cannot be traced: the files and programs that its
-    /// command names, with their interpreters and libraries. It blocks.
-    pub fn named_by(&self, kernel: &Kernel) -> Vec<Sighted> {
+    /// The host's files and programs that a kernel's command and its shell scripts name, with their
+    /// interpreters and libraries. `own_files` are its job's. It blocks.
+    pub fn named_by(&self, kernel: &Kernel, own_files: &[(String, PathBuf)]) -> Vec<Sighted> {
         let locate = |word: &str| match Path::new(word) {
             path if path.is_absolute() => Some(path.to_owned()),
             // Software that the job brings may have any program.
@@ -341,24 +345,53 @@ impl Scope {
         let words = installed.into_iter().chain(texts_of(kernel).flat_map(words_in));
         let mut pending = Vec::from_iter(words.take(MOST_WORDS).filter_map(locate));
         pending.extend(self.named.iter().cloned());
+        let programs_in = |script: io::Result<fs::File>| {
+            let text = script.and_then(shell_script).unwrap_or_default();
+            let words = BTreeSet::from_iter(words_in(&text).take(MOST_SCRIPT_WORDS));
+            let is_program =
+                |path: &PathBuf| !is_systems(path) && path.is_file() && is_executable(path);
+            Vec::from_iter(words.into_iter().filter_map(locate).filter(is_program))
+        };
+        let is_run = |name: &String| {
+            kernel.program == Program::Sent(name.clone())
+                || kernel.arguments.contains(&format!("{{{name}}}"))
+        };
+        for (_, script) in own_files.iter().filter(|(name, _)| is_run(name)) {
+            pending.extend(programs_in(fs::File::open(script)));
+        }
         let mut files = BTreeSet::new();
         while let Some(path) = pending.pop() {
-            let is_live = ["/dev", "/sys"].iter().any(|folder| path.starts_with(folder));
+            let is_live = ["/dev", "/proc", "/sys"].iter().any(|folder| path.starts_with(folder));
             if is_live || path.is_dir() || !files.insert(path.clone()) {
                 continue;
             }
             let start = self.start_of(&path);
             if let Some(line) = String::from_utf8_lossy(&start).strip_prefix("#!") {
                 pending.extend(line.lines().take(1).flat_map(words_in).filter_map(locate));
-            } else if start.starts_with(ELF) {
+                if !is_systems(&path) {
+                    pending.extend(programs_in(self.view.open(&path)));
+                }
+            } else if start.starts_with(ELF)
+                && !(is_systems(&path) && self.library_folders.is_empty())
+            {
                 let analyzer = DependencyAnalyzer::new("/".into());
                 let tree = analyzer.library_paths(self.library_folders.clone()).analyze(&path);
                 let libraries = tree.into_iter().flat_map(|tree| tree.libraries.into_values());
                 files.extend(libraries.filter(|library| library.found()).map(|found| found.path));
             }
         }
+        // The submitting machine may have a file that is hidden here, and the kernel would miss it.
+        let is_withheld = |path: &Path| {
+            self.named.contains(path)
+                && self
+                    .view
+                    .resolve(path)
+                    .is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
+        };
         let sighted = files.iter().map(|path| self.sighted(path, Sight::Opened));
-        sighted.filter(|sighted| sighted.reach == Reach::Readable).collect()
+        sighted
+            .filter(|sighted| sighted.reach == Reach::Readable || is_withheld(&sighted.path))
+            .collect()
     }
 
     /// Whether it is a program, a library or a module. It blocks.
@@ -452,6 +485,15 @@ fn packages_beside(programs: &Path) -> BTreeSet<PathBuf> {
     let versions = programs.with_file_name("lib").read_dir().into_iter().flatten().flatten();
     let versions = versions.filter(|entry| entry.file_name().as_bytes().starts_with(b"python"));
     versions.map(|entry| entry.path().join("site-packages")).collect()
+}
+
+/// Empty unless the file's first line names a shell.
+fn shell_script(file: fs::File) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    file.take(MOST_SCRIPT_BYTES).read_to_end(&mut bytes)?;
+    let text = String::from_utf8_lossy(&bytes);
+    let first = text.strip_prefix("#!").and_then(|rest| rest.lines().next()).unwrap_or_default();
+    Ok(if words_in(first).any(|word| word.ends_with("sh")) { text.into() } else { String::new() })
 }
 
 fn texts_of(kernel: &Kernel) -> impl Iterator<Item = &str> {
@@ -574,7 +616,7 @@ mod tests {
         scope.view = Policy { readable, isolation, ..Policy::default() }.view();
         let has_library = |(program, word): (&str, &str)| {
             let kernel = Kernel { arguments: vec![word.into()], ..Kernel::installed(program) };
-            scope.named_by(&kernel).iter().any(|sighted| sighted.path.ends_with("libf.so"))
+            scope.named_by(&kernel, &[]).iter().any(|sighted| sighted.path.ends_with("libf.so"))
         };
         let kernels = [("solve", ""), ("script", ""), ("sh", "cat|solve"), ("sh", "cat")];
         assert_eq!(kernels.map(has_library), [true, true, true, false]);

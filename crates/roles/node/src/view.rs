@@ -1,4 +1,4 @@
-//! Under `--view`, kernels see the submitter's site's exports in place of this site's folders.
+//! Kernels see the submitter's site's exports and `readable` folders in place of this site's.
 
 use std::{
     fs,
@@ -7,20 +7,21 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use gridspan_executor::sandbox::{Policy, TEMPORARY_FOLDERS};
+use gridspan_executor::sandbox::Policy;
 use gridspan_gang::Redial;
 use gridspan_model::{
     JobId,
     base::{Query, Refusal, Reply},
-    job::ViewedExports,
 };
 use gridspan_protocol::{
     call::Call,
+    exports::outermost,
     message::ChunkFault,
     pins::{Pin, Pins},
     reads::{MOST_REPORT_BYTES, Report, Verdict},
 };
-use gridspan_view::{Cache, Mounts, Upstream, View};
+use gridspan_storage::exports::lies_in;
+use gridspan_view::{Bounds, Cache, Mounts, Upstream, View};
 use tokio::sync::OnceCell;
 
 use super::{Context, job::NodeJob};
@@ -59,9 +60,9 @@ impl Upstream for Leader {
 }
 
 impl NodeJob {
-    /// `None` unless the job has one. Nothing is asked of anybody until a kernel looks into it.
+    /// `None` for kernels that see this site's own files. Nothing is asked of anybody until a kernel looks into it.
     pub fn view(&self, context: &Arc<Context>) -> Option<&JobView> {
-        self.work.kernel.view.as_ref()?;
+        (!self.work.acceptance.allowed.site_files).then_some(())?;
         Some(self.view.get_or_init(|| {
             let context = Arc::downgrade(context);
             let leader = Leader { context, job: self.id, stream: Redial::default() };
@@ -79,7 +80,12 @@ impl Drop for JobView {
 
 impl JobView {
     /// Those of the kernels that wait under the `warm_key`, if what they were served still holds.
-    pub async fn mounts(&self, context: &Context, warm_key: Option<blake3::Hash>) -> Arc<Mounts> {
+    pub async fn mounts(
+        &self,
+        context: &Context,
+        warm_key: Option<blake3::Hash>,
+        bounds: Bounds,
+    ) -> Arc<Mounts> {
         let find = || async {
             while let Some((mounts, served)) = warm_key.and_then(|key| context.warm.claim(key)) {
                 if mounts.resume(served, self.view.clone()).await {
@@ -87,7 +93,7 @@ impl JobView {
                 }
                 context.warm.stop_users_of(&mounts);
             }
-            Mounts::new(self.view.clone())
+            Mounts::new(self.view.clone(), bounds)
         };
         self.mounts.get_or_init(find).await.clone()
     }
@@ -128,56 +134,55 @@ impl JobView {
 }
 
 impl Context {
-    /// Puts the submitter's site's `exports` in a sandbox, and takes this site's folders out. Nothing
-    /// would compare those with other sites' copies. It blocks.
-    pub fn show_only(&self, exports: &ViewedExports, policy: &mut Policy) {
+    /// Puts the `viewed` folders of the submitter's site in a sandbox, and takes this site's out, since
+    /// nothing would compare those with other sites' copies. It blocks.
+    pub fn show_view(&self, viewed: &[PathBuf], policy: &mut Policy) -> Bounds {
+        let host = policy.view();
         let config = &self.home.config;
-        let is_in = |path: &Path, folders: &[PathBuf]| {
-            let real = path.canonicalize().unwrap_or_else(|_| path.into());
-            folders.iter().flat_map(fs::canonicalize).any(|folder| real.starts_with(folder))
-        };
         let per_site = &config.node.per_site;
-        let listed = config.exports.iter().chain(&config.node.readable);
-        let listed = Vec::from_iter(listed.filter(|folder| !is_in(folder, per_site)).cloned());
-        let shown = |path: &&PathBuf| {
-            is_in(path, &policy.readable) && is_in(path, &listed) && !is_in(path, &policy.hidden)
+        let real = |path: &PathBuf| path.canonicalize().unwrap_or_else(|_| path.clone());
+        let is_own = |folder: &PathBuf| {
+            lies_in(per_site, folder)
+                || config.node.writable.iter().any(|own| real(own) == real(folder))
         };
-        let own = Vec::from_iter(per_site.iter().filter(shown).cloned());
-        // A folder that is also on the operator's search paths is named twice, and stays.
+        let viewed = Vec::from_iter(viewed.iter().filter(|folder| !is_own(folder)).cloned());
+        let listed = config.exports.iter().chain(&config.node.readable);
+        let listed = Vec::from_iter(listed.filter(|path| path.is_dir() && !is_own(path)).cloned());
+        let is_shown = |path: &&PathBuf| lies_in(&listed, path) && host.resolve(path).is_ok();
+        let own = Vec::from_iter(per_site.iter().filter(is_shown).cloned());
+        let mut covered = Vec::new();
         for folder in &listed {
             if let Some(place) = policy.readable.iter().position(|shown| shown == folder) {
                 policy.readable.remove(place);
             }
-        }
-        policy.readable.extend(own);
-        // Without its own rule, such a folder would be as writable as the one around it.
-        policy
-            .hidden
-            .extend(listed.into_iter().filter(|folder| is_in(folder, &config.node.writable)));
-        policy.served.clone_from(&exports.folders);
-    }
-
-    /// Whether a kernel with a view can read nothing else here but its job's files and the host's
-    /// software. Only then do its pins stand for all that its work depends on.
-    pub fn shows_nothing_unpinned(&self) -> bool {
-        let config = &self.home.config.node;
-        config.writable.is_empty() && config.network.is_empty()
-    }
-
-    /// Fails if a view of these `exports` would cover a folder that kernels need here. It blocks.
-    pub fn require_room_for(&self, exports: &ViewedExports) -> Result<(), ChunkFault> {
-        let needed = self.jobs_folders().into_iter().chain(self.home.config.node.writable.clone());
-        let needed = needed.chain(TEMPORARY_FOLDERS.map(PathBuf::from));
-        for folder in needed.flat_map(fs::canonicalize) {
-            if let Some(export) = exports.folders.iter().find(|export| folder.starts_with(export)) {
-                return Err(ChunkFault::Kernel(format!(
-                    "your site's export {} would cover {}, which kernels need on this node. Leave \
-                     --view out, or choose other --sites",
-                    export.display(),
-                    folder.display()
-                )));
+            // One that is also on the operator's search paths is named twice, and stays.
+            if !policy.readable.contains(folder) {
+                covered.extend([folder.clone(), real(folder)]);
             }
         }
-        Ok(())
+        let is_viewed = |path: &PathBuf| viewed.iter().any(|folder| path.starts_with(folder));
+        policy.readable.retain(|path| !is_viewed(path) || is_hosts_own(path));
+        policy.readable.extend(own);
+        policy.served = outermost(viewed.iter().cloned().chain(covered));
+        Bounds { viewed, host }
     }
+
+    /// Whether this job's kernels can read nothing here but their view, their job's files and the
+    /// host's own. Only then may their work be reused. Where their signals are `followed`, so is
+    /// their use of the network.
+    pub fn shows_nothing_unpinned(&self, job: &NodeJob, is_followed: bool) -> bool {
+        let config = &self.home.config.node;
+        let is_stage = job.work.chain.keeping.as_ref().is_some_and(|kept| kept.stage.is_some());
+        is_stage
+            || !job.work.acceptance.allowed.site_files
+                && config.writable.iter().all(|folder| lies_in(&config.per_site, folder))
+                && (is_followed || config.network.is_empty())
+    }
+}
+
+/// Whether this part of the node's search paths must stay as the host has it even within the view: it
+/// is Gridspan's own, or part of an MPI.
+fn is_hosts_own(path: &Path) -> bool {
+    let has = |name| fs::exists(path.with_file_name(name)).unwrap_or(false);
+    !path.is_dir() || has("bin/mpiexec") && !has("conda-meta") && !has("pyvenv.cfg")
 }

@@ -27,8 +27,8 @@ use gridspan_view::Mounts;
 use tokio::time::sleep;
 
 use super::{
-    Context, classes::Classes, covers::Covered, host::SharedFolder, job::NodeJob, scope::ELF,
-    session::host_usage, unpacked::Unpacked,
+    Context, covers::Covered, host::SharedFolder, job::NodeJob, scope::ELF, session::host_usage,
+    unpacked::Unpacked,
 };
 
 /// Long enough for an optimiser's step between two jobs, or for a user to look at a result.
@@ -57,7 +57,6 @@ struct Pool {
     mounts: Option<Arc<Mounts>>,
     /// The runners of those jobs that are open hold it too.
     kernels: Arc<IdleKernels>,
-    classes: Arc<Classes>,
     used: Instant,
     /// What its kernels held when they were last weighed.
     memory_bytes: Option<u64>,
@@ -74,7 +73,7 @@ impl WarmKernels {
         (owner, covered): (User, &Covered),
         files: &Arc<Unpacked>,
         mounts: Option<Arc<Mounts>>,
-    ) -> io::Result<(Arc<IdleKernels>, Arc<Classes>)> {
+    ) -> io::Result<Arc<IdleKernels>> {
         let mut pools = self.0.lock().unwrap();
         let fits = |pool: &&mut Pool| {
             pool.key == key
@@ -85,14 +84,12 @@ impl WarmKernels {
         if let Some(pool) = pools.iter_mut().find(fits) {
             pool.used = Instant::now();
             pool.memory_bytes = None;
-            return Ok((pool.kernels.clone(), pool.classes.clone()));
+            return Ok(pool.kernels.clone());
         }
         let links = context.host.folder_beside(&files.copy)?;
         let kernels = Arc::new(IdleKernels::warm(links.path.clone()));
         let (used, _unpacked) = (Instant::now(), files.clone());
-        let classes = Arc::<Classes>::default();
         pools.push(Pool {
-            classes: classes.clone(),
             key,
             owner,
             covered: covered.clone(),
@@ -103,7 +100,7 @@ impl WarmKernels {
             _unpacked,
             links,
         });
-        Ok((kernels, classes))
+        Ok(kernels)
     }
 
     /// The mounts of kernels whose job has ended, and all that those have been served.

@@ -7,6 +7,7 @@
 //! remembers the reads of the attempts that filled it, and they count for that command's later ones,
 //! and for any other command that uses a file which they have made. A job's own files are not traced,
 //! so a job with other files finds only the compilers' caches, which know their entries' sources.
+//! So does any job that follows one whose kernels have used their view.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
@@ -20,7 +21,7 @@ use gridspan_model::{job::Kernel, software::Software};
 
 use crate::{
     ScratchFolder, Standing, Task, remove_tree,
-    sandbox::{Command, Found, Policy, Reach, Sighted, Sightings},
+    sandbox::{Command, FolderServer, Found, Policy, Reach, Sighted, Sightings},
 };
 
 /// A fuller folder is thrown away, since it is read before and after each chunk.
@@ -45,6 +46,8 @@ type Sources = Vec<Source>;
 struct Makers {
     /// The digest of the last job's own files.
     own_files: Option<blake3::Hash>,
+    /// The [mark](FolderServer::mark) of a server from whose files it may have been filled.
+    served: Option<u64>,
     /// Of the last attempt that wrote to it.
     standing: Standing,
 }
@@ -87,6 +90,8 @@ pub(crate) struct Lease {
     opened_with: Option<Contents>,
     sources: Sources,
     makers: Makers,
+    /// Of the sandbox that has it.
+    server: Option<Arc<dyn FolderServer>>,
     /// Of the attempt that has it.
     standing: Standing,
 }
@@ -115,6 +120,7 @@ impl CompiledCode {
             opened_with: None,
             sources,
             makers,
+            server: None,
             standing: Standing::default(),
         })
     }
@@ -126,10 +132,15 @@ impl Lease {
     }
 
     /// Gives the folder to the sandbox that will be made from this policy.
-    pub(crate) fn add_to(&self, policy: &mut Policy) {
+    pub(crate) fn add_to(&mut self, policy: &mut Policy) {
+        self.server.clone_from(&policy.folder_server);
         policy.writable.push(self.path().into());
         policy.counted.push(self.path().into());
         policy.temporary_links.extend(self.linked_folders());
+    }
+
+    fn mark(&self) -> Option<u64> {
+        self.server.as_ref()?.mark()
     }
 
     fn linked_folders(&self) -> [PathBuf; 2] {
@@ -169,7 +180,11 @@ impl Lease {
                 remove_tree(&entry.path())?;
             }
         }
-        if std::mem::replace(&mut self.makers.own_files, own_files) != own_files {
+        let is_of_another_view =
+            self.makers.served.take().is_some_and(|mark| Some(mark) != self.mark());
+        if std::mem::replace(&mut self.makers.own_files, own_files) != own_files
+            || is_of_another_view
+        {
             self.keep_only_compilers_caches()?;
         }
         self.standing = task.standing.clone();
@@ -258,6 +273,7 @@ impl Lease {
     /// Its kernel has succeeded, having `seen` these. Returns whether the folder can serve another.
     pub(crate) async fn close(&mut self, kernel: &Kernel, seen: &Mutex<Sightings>) -> bool {
         self.digest = digest(self.path()).await;
+        self.makers.served = self.mark();
         let before = self.opened_with.take().unwrap_or_default();
         let made =
             self.digest.iter().flatten().filter(|&(path, now)| before.get(path) != Some(now));

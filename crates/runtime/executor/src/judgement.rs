@@ -216,7 +216,7 @@ mod tests {
                 ..Mishaps::default()
             };
             let allowed =
-                Allowances { empty, missing_programs: may_miss, site_builds, untraced: true };
+                Allowances { empty, missing_programs: may_miss, site_builds, site_files: true };
             let expected = [
                 (crashed, "SIGSEGV"),
                 (is_missing && !may_miss, "--allow-missing-programs"),

@@ -232,7 +232,7 @@ impl Runner {
     }
 
     async fn new_sandbox(&self, mut policy: Policy) -> io::Result<(Sandbox, Lease)> {
-        let compiled = self.compiled.lease()?;
+        let mut compiled = self.compiled.lease()?;
         compiled.add_to(&mut policy);
         Ok((Sandbox::start(&policy).await?, compiled))
     }
@@ -273,13 +273,22 @@ impl Runner {
         let stderr = self.observe(&task, &sandbox, stderr).await;
         drop(lap);
         if let Some(seen) = self.sightings(&sandbox, &mut compiled).await {
-            *task.sightings.lock().unwrap() = seen;
+            self.note_sightings(&task, seen);
         }
         let stderr = self.judge_processes(&sandbox, stderr);
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
         self.harvest(&task, (&sandbox, Default::default()), [input, output], &stderr).await?;
         self.recycle(sandbox, compiled, &mut process, &task.sightings).await.map(|()| stderr)
+    }
+
+    /// Where no paths are traced, the task has come with those that its command names.
+    fn note_sightings(&self, task: &Task, seen: Sightings) {
+        let known = &mut *task.sightings.lock().unwrap();
+        match self.setup.policy.traces_only_signals {
+            true => known.add(seen),
+            false => *known = seen,
+        }
     }
 
     /// What a program that has just ended has used, itself or by way of the entries of its cache.

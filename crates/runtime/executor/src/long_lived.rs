@@ -160,7 +160,7 @@ impl Runner {
             trace.inherit(kernel.compiled.sources_of(&self.setup.kernel));
         }
         if let Some(seen) = kernel.sandbox.sightings().await {
-            *task.sightings.lock().unwrap() = seen;
+            self.note_sightings(task, seen);
         }
         let done = self.judge_processes(&kernel.sandbox, done);
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
@@ -227,9 +227,8 @@ impl Runner {
     async fn take_over(&self, kernel: &mut LongLived) -> Result<(), Error> {
         let outdated = || io::Error::other("it may have read what has changed since");
         kernel.compiled.pass_to(self.own_files).then_some(()).ok_or_else(outdated)?;
-        // Runners with a view share kernels only once all that it has served them is confirmed.
-        if self.setup.policy.folder_server.is_none() {
-            let trace = kernel.sandbox.trace.clone().ok_or_else(outdated)?;
+        // Runners share kernels only once all that a view has served them is confirmed.
+        if let Some(trace) = kernel.sandbox.trace.clone() {
             let pass_on = move || trace.is_current().then(|| trace.pass_on());
             tokio::task::spawn_blocking(pass_on).await.ok().flatten().ok_or_else(outdated)?;
         }

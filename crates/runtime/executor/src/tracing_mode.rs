@@ -28,11 +28,6 @@ pub struct Tracing {
 }
 
 impl Tracing {
-    /// For a job whose kernels are never traced.
-    pub fn off() -> Self {
-        Self { mode: Mode::Sorted, ..Self::default() }
-    }
-
     pub fn mode(&self) -> Mode {
         self.mode
     }

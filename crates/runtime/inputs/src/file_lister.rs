@@ -9,6 +9,7 @@ use gridspan_model::{
     Digest,
     base::{Query, Refusal, Reply},
     blocks::Blocks,
+    config::NodeConfig,
     export::{ListedFolder, Rules},
     job::{Segment, SiteFile, Tiling},
 };
@@ -36,6 +37,8 @@ pub struct FileLister {
     pub file_source: FileSource,
     scanner: Arc<Scanner>,
     server: Arc<Server>,
+    /// The `readable` folders that are not `per_site`.
+    readable: Vec<PathBuf>,
     /// As they were when a job first asked.
     volumes: Arc<tokio::sync::OnceCell<Exports>>,
     host: String,
@@ -51,7 +54,11 @@ impl FileLister {
         };
         let listening = fabric.local_address();
         let address = listening.rsplit_once(':').map_or("", |(address, _port)| address).into();
-        let exports = home.config.exports.clone();
+        let NodeConfig { readable, per_site, .. } = &home.config.node;
+        let is_shared = |folder: &&PathBuf| !exports::lies_in(per_site, folder);
+        let readable = Vec::from_iter(readable.iter().filter(is_shared).cloned());
+        let own = per_site.iter().filter(|path| exports::lies_in(&readable, path)).cloned();
+        let exports = [&home.config.exports[..], &readable].concat();
         let roots =
             exports.iter().cloned().chain(exports.iter().flat_map(fs::canonicalize)).collect();
         let hidden =
@@ -60,13 +67,14 @@ impl FileLister {
             roots,
             exports,
             site: file_source.site,
-            secrets: Secrets::with(hidden),
+            secrets: Secrets::with(hidden.chain(own)),
         });
         let scanner = Arc::new(Scanner::new(file_source.clone()));
         Self {
             file_source,
             scanner,
             server,
+            readable,
             volumes: Arc::default(),
             host: health::host_name(),
             address,
@@ -83,6 +91,22 @@ impl FileLister {
             Ok(volumes.map(|(folder, volume)| (place(folder), volume)).collect())
         };
         tokio::task::spawn_blocking(identify).await?
+    }
+
+    /// The exports, and the `readable` folders that this host can serve to a view.
+    pub async fn offered(&self) -> io::Result<Exports> {
+        let (host, mut listed) = (self.host.clone(), self.readable.clone());
+        let identify = move || {
+            listed.retain(|folder| folder.is_dir());
+            let real = Vec::from_iter(listed.iter().flat_map(fs::canonicalize));
+            let mut volumes = volumes::identify(&host, &listed)?;
+            volumes.retain(|folder, _| listed.contains(folder) || real.contains(folder));
+            io::Result::Ok(volumes)
+        };
+        let readable = blocking(identify).await?.into_iter();
+        let mut all = self.exports().await?;
+        all.extend(readable.map(|(folder, volume)| (HostFolder::readable(folder), volume)));
+        Ok(all)
     }
 
     pub async fn serve(
@@ -120,7 +144,7 @@ impl FileLister {
             }
             HostQuery::Base { reader, volume, query } => {
                 let replying = async {
-                    let own = self.volumes.get_or_try_init(|| self.exports()).await;
+                    let own = self.volumes.get_or_try_init(|| self.offered()).await;
                     match own.is_ok_and(|all| all.values().any(|it| it.identity == volume)) {
                         true => Ok(self.base(reader, query).await),
                         false => Err(ApiError::Unavailable("it has other disks".into())),

@@ -44,6 +44,13 @@ pub fn names(exports: &[PathBuf], path: &Path) -> bool {
     !real.is_empty() && way.any(|step| real.iter().any(|export| step.starts_with(export)))
 }
 
+/// Whether the path really leads to one of the folders, or into one. A missing one counts by its name.
+pub fn lies_in(folders: &[PathBuf], path: &Path) -> bool {
+    let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
+    let path = real(path);
+    folders.iter().any(|folder| path.starts_with(real(folder)))
+}
+
 /// As [`open`], given the exports' real paths. Also returns the file's.
 pub fn open_under(real_exports: &[PathBuf], path: &Path) -> io::Result<(File, PathBuf)> {
     let handle = File::options().read(true).custom_flags(libc::O_PATH).open(path)?;

@@ -3,6 +3,7 @@
 use std::{ffi::OsStr, path::Path, sync::Arc};
 
 use futures::{StreamExt, stream};
+use gridspan_executor::sandbox::BYTECODE_FOLDER;
 use gridspan_model::{
     Digest,
     base::{Extent, Listing, Refusal},
@@ -34,7 +35,13 @@ impl Fact for Option<Original> {
 
 impl Fact for Arc<Listing> {
     fn pinned_bytes(&self) -> Vec<u8> {
-        codec::encode(&Vec::from_iter(self.iter().map(|(name, entry)| (name, &entry.kind))))
+        let names = Vec::from_iter(self.iter().map(|(name, entry)| (name, &entry.kind)));
+        // A kernel may take the newest folder, and no folder's own pin has its date.
+        let mut folders =
+            Vec::from_iter(self.iter().filter(|(_, entry)| entry.kind == Kind::Directory));
+        folders.retain(|(name, _)| name.as_os_str() != BYTECODE_FOLDER);
+        folders.sort_by_key(|(_, entry)| entry.modified);
+        codec::encode(&(names, Vec::from_iter(folders.iter().map(|(name, _)| name))))
     }
 }
 

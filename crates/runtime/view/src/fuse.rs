@@ -23,23 +23,16 @@ use rustix::process::{getegid, geteuid};
 use tokio::{runtime, sync::OnceCell};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{mounts::CurrentView, view::Failure};
+use crate::{
+    tree::{BARE_FOLDER, Tree},
+    view::Failure,
+};
 
 const FOR_GOOD: Duration = Duration::from_secs(1 << 30);
 
-/// An export itself is in no listing.
-const TOP: Original = Original {
-    kind: Kind::Directory,
-    mode: 0o755,
-    bytes: 0,
-    modified: 0,
-    stamp: 0,
-    is_linked: false,
-};
-
 /// One export in one sandbox.
 struct Mount {
-    view: CurrentView,
+    tree: Arc<Tree>,
     runtime: runtime::Handle,
     /// Ends the requests that wait. Linux cannot kill a process until its request is answered.
     ended: CancellationToken,
@@ -55,15 +48,15 @@ struct Inode {
 
 /// Serves one export until its sandbox has gone. To drop what this returns ends the requests that wait.
 pub fn serve(
-    view: CurrentView,
+    tree: Tree,
     export: &Path,
     device: OwnedFd,
     runtime: runtime::Handle,
 ) -> io::Result<DropGuard> {
     let ended = CancellationToken::new();
-    let top = Inode { path: export.into(), entry: TOP, names: OnceCell::new() };
+    let top = Inode { path: export.into(), entry: BARE_FOLDER, names: OnceCell::new() };
     let inodes = Arc::new(Mutex::new([(INodeNo::ROOT, Arc::new(top))].into()));
-    let mount = Mount { view, runtime, ended: ended.clone(), inodes };
+    let mount = Mount { tree: Arc::new(tree), runtime, ended: ended.clone(), inodes };
     let session = Session::from_fd(mount, device, SessionACL::Owner, Config::default())?;
     std::thread::Builder::new().name("view".into()).spawn(move || session.run())?;
     Ok(ended.drop_guard())
@@ -97,15 +90,14 @@ impl Filesystem for Mount {
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let view = self.view.clone();
+        let tree = self.tree.clone();
         let inodes = self.inodes.clone();
         let path = self.inode(parent).path.join(name);
         self.run(async move {
-            let wanted = &path;
-            let found = match view.ask(|view| async move { view.entry(wanted).await }).await {
+            let found = match tree.entry(&path).await {
                 Err(failure) => return reply.error(failure.into()),
                 // An entry with no number tells Linux to remember that the name is absent.
-                Ok(None) => attributes(INodeNo(0), &TOP),
+                Ok(None) => attributes(INodeNo(0), &BARE_FOLDER),
                 Ok(Some(entry)) => {
                     let number = number_of(&path);
                     let new = || Arc::new(Inode { path, entry, names: OnceCell::new() });
@@ -124,10 +116,15 @@ impl Filesystem for Mount {
     }
 
     fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
-        match &self.inode(number).entry.kind {
-            Kind::Link(target) => reply.data(target.as_os_str().as_bytes()),
-            _ => reply.error(Errno::EINVAL),
-        }
+        let tree = self.tree.clone();
+        let link = self.inode(number);
+        self.run(async move {
+            let Kind::Link(target) = &link.entry.kind else { return reply.error(Errno::EINVAL) };
+            match tree.require_way_on(&link.path, target).await {
+                Ok(()) => reply.data(target.as_os_str().as_bytes()),
+                Err(failure) => reply.error(failure.into()),
+            }
+        })
     }
 
     /// After this answer Linux opens every file by itself, and keeps its pages.
@@ -151,12 +148,16 @@ impl Filesystem for Mount {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let view = self.view.clone();
+        let tree = self.tree.clone();
         let file = self.inode(number);
         self.run(async move {
             let Inode { path, entry, .. } = &*file;
             let end = offset.saturating_add(size.into());
-            match view.ask(|view| async move { view.read(path, entry, offset..end).await }).await {
+            match tree
+                .view
+                .ask(|view| async move { view.read(path, entry, offset..end).await })
+                .await
+            {
                 Ok(bytes) => reply.data(&bytes),
                 Err(failure) => reply.error(failure.into()),
             }
@@ -171,11 +172,10 @@ impl Filesystem for Mount {
         offset: u64,
         mut reply: ReplyDirectory,
     ) {
-        let view = self.view.clone();
+        let tree = self.tree.clone();
         let folder = self.inode(number);
         self.run(async move {
-            let path = &folder.path;
-            let listing = || view.ask(|view| async move { view.names(path).await });
+            let listing = || tree.names(&folder.path);
             let listing = match folder.names.get_or_try_init(listing).await {
                 Ok(listing) => listing,
                 Err(failure) => return reply.error(failure.into()),

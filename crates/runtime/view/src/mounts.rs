@@ -4,15 +4,18 @@
 use std::{
     fmt, io,
     os::fd::OwnedFd,
-    path::Path,
-    sync::{Arc, Mutex},
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use gridspan_executor::sandbox::FolderServer;
 use gridspan_protocol::pins::{MOST_PINS, Pins};
 use tokio::{runtime, sync::watch};
 
-use crate::{View, fuse};
+use crate::{Bounds, View, fuse, tree::Tree};
 
 /// Kernels that have used more start anew, so that earlier jobs' pins leave room for a job's own.
 const MOST_PINS_HANDED_ON: usize = MOST_PINS / 10;
@@ -20,6 +23,8 @@ const MOST_PINS_HANDED_ON: usize = MOST_PINS / 10;
 /// Mounts a view in any number of sandboxes.
 pub struct Mounts {
     current: CurrentView,
+    bounds: Arc<Bounds>,
+    number: u64,
     /// Between two jobs: all that the sandboxes have been served.
     left: Mutex<Option<Pins>>,
     runtime: runtime::Handle,
@@ -56,9 +61,16 @@ impl CurrentView {
 
 impl Mounts {
     /// Requests that must wait do so on the caller's runtime.
-    pub fn new(view: Arc<View>) -> Arc<Self> {
+    pub fn new(view: Arc<View>, bounds: Bounds) -> Arc<Self> {
+        static MADE: AtomicU64 = AtomicU64::new(0);
         let current = CurrentView(watch::Sender::new(Some(view)));
-        Arc::new(Self { current, left: Mutex::default(), runtime: runtime::Handle::current() })
+        Arc::new(Self {
+            current,
+            bounds: Arc::new(bounds),
+            number: MADE.fetch_add(1, Relaxed),
+            left: Mutex::default(),
+            runtime: runtime::Handle::current(),
+        })
     }
 
     /// Their job has ended. Nothing more is served until another has resumed them.
@@ -91,7 +103,18 @@ impl fmt::Debug for Mounts {
 }
 
 impl FolderServer for Mounts {
-    fn serve(&self, folder: &Path, device: OwnedFd) -> io::Result<Box<dyn Send + Sync>> {
-        Ok(Box::new(fuse::serve(self.current.clone(), folder, device, self.runtime.clone())?))
+    fn serve(
+        &self,
+        folder: &Path,
+        kept: &[PathBuf],
+        device: OwnedFd,
+    ) -> io::Result<Box<dyn Send + Sync>> {
+        let tree =
+            Tree { view: self.current.clone(), bounds: self.bounds.clone(), kept: kept.into() };
+        Ok(Box::new(fuse::serve(tree, folder, device, self.runtime.clone())?))
+    }
+
+    fn mark(&self) -> Option<u64> {
+        self.current.0.borrow().as_ref().is_none_or(|view| view.has_served()).then_some(self.number)
     }
 }

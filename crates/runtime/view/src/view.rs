@@ -75,6 +75,15 @@ impl View {
         self.served.lock().unwrap().denial.clone()
     }
 
+    /// A kernel cannot be told the truth, so the job must fail.
+    pub(crate) fn fail(&self, why: String) -> Failure {
+        self.served.lock().unwrap().fail(why)
+    }
+
+    pub(crate) fn has_served(&self) -> bool {
+        !self.served.lock().unwrap().pins.is_empty()
+    }
+
     pub(crate) fn pins(&self) -> Pins {
         self.served.lock().unwrap().pins.clone().into_iter().collect()
     }

@@ -20,7 +20,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::pins;
 use gridspan_storage::base::{Secrets, Server, Working};
-use gridspan_view::{Cache, Mounts, Upstream, View};
+use gridspan_view::{Bounds, Cache, Mounts, Upstream, View};
 use tempfile::TempDir;
 
 /// An export, and the link to it.
@@ -94,7 +94,10 @@ impl Origin {
             isolation: Isolation::Namespaces,
             scratch,
             served: vec![self.path("")],
-            folder_server: Some(Mounts::new(view.clone())),
+            folder_server: Some(Mounts::new(
+                view.clone(),
+                Bounds { viewed: vec![self.path("")], host: Policy::default().view() },
+            )),
             watches_processes: true,
             sorts_names: true,
             ..Policy::default()

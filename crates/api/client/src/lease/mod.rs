@@ -35,6 +35,8 @@ const ASK_EVERY: Duration = Duration::from_millis(50);
 pub struct Lease {
     pub id: String,
     job: JobId,
+    /// As the log has filled it in. Steps do not pass through the log.
+    view: Option<gridspan_model::job::ViewedExports>,
     /// Where its slots are and when that was last confirmed, or why it has ended.
     state: watch::Sender<Result<(Grant, Instant), Error>>,
     /// What only one site has read in a step, and a job's closing check has since confirmed.
@@ -69,6 +71,7 @@ impl Client {
         let lease = Lease {
             id: job.id.clone(),
             job: status.job,
+            view: status.spec.work.divisible().and_then(|work| work.kernel.view.clone()),
             state,
             confirmed: Mutex::default(),
             longest_step: Mutex::default(),

@@ -136,6 +136,9 @@ impl Client {
         let describing = self.keeping_uploads(self.describe_with(job, &wanted));
         let (described, all) = carrying_small_files(MOST_STEP_BYTES, describing).await;
         let Described { mut work, warnings, programs, .. } = described?;
+        if work.kernel.view.is_some() {
+            work.kernel.view = lease.view.clone().or(work.kernel.view);
+        }
         // A step is never resumed, so its files are not counted again.
         work.chain.division.take_if(|_| work.survey.earlier.is_empty());
         let matched = wanted.globs.into_inner().unwrap();

@@ -21,9 +21,9 @@ pub struct AllowanceOptions {
     /// The sites' own builds of the programs and libraries that the kernel uses are equivalent
     #[arg(long)]
     pub site_builds: bool,
-    /// Run the kernel even where nodes cannot see what it reads: that is the same everywhere, and stays so
+    /// Kernels see each site's own exports and readable folders, and not your site's. Nobody compares them
     #[arg(long)]
-    pub allow_untraced: bool,
+    pub site_files: bool,
 }
 
 /// What may change when a job is resumed. The job keeps the allowances that it had.
@@ -45,7 +45,7 @@ impl AllowanceOptions {
             empty: self.allow_empty,
             missing_programs: self.allow_missing_programs,
             site_builds: self.site_builds,
-            untraced: self.allow_untraced,
+            site_files: self.site_files,
         }
     }
 
@@ -55,7 +55,7 @@ impl AllowanceOptions {
             allow_empty: both.empty,
             allow_missing_programs: both.missing_programs,
             site_builds: both.site_builds,
-            allow_untraced: both.untraced,
+            site_files: both.site_files,
         }
     }
 }

@@ -60,7 +60,6 @@ pub struct ValidJob {
     pub series: Option<String>,
     pub kernel: Kernel,
     /// Its kernel is to see the exports of the site at which it is submitted.
-    pub has_view: bool,
     pub needs: Needs,
     pub output: Output,
     pub skip_failed: u64,
@@ -131,14 +130,8 @@ impl ValidJob {
         if !PRIORITIES.contains(&priority) {
             return Err(Error::Invalid(format!("--priority {priority}: use -8 to 8")));
         }
-        let needs = Needs {
-            nodes: options.nodes.unwrap_or(NonZeroU32::MIN),
-            fuse: options.view,
-            ..options.needs.check()?
-        };
-        if options.view && needs.nodes.get() > 1 {
-            return Err(Error::Invalid("--view does not go with --nodes".into()));
-        }
+        let needs =
+            Needs { nodes: options.nodes.unwrap_or(NonZeroU32::MIN), ..options.needs.check()? };
         if needs.nodes.get() > 1 && (options.long_lived || options.warm) {
             return Err(Error::Invalid(
                 "--nodes: a kernel on several nodes cannot be --long-lived or --warm".into(),
@@ -171,7 +164,6 @@ impl ValidJob {
             chosen,
             output,
             kernel,
-            has_view: options.view,
             acceptance: acceptance(&options, &mut files)?,
             expected_chunks: options.expect_chunks,
             indexed: None,

@@ -166,9 +166,6 @@ pub struct JobOptions {
     /// As --long-lived, and it then waits for your next job with the same program and software
     #[arg(long)]
     pub warm: bool,
-    /// Kernels at every site see your site's exports, and none of their own site's. They run untraced
-    #[arg(long)]
-    pub view: bool,
     #[command(flatten)]
     pub needs: NeedsOptions,
     /// The program to run on each chunk. One named by a path is sent to the nodes
@@ -288,7 +285,6 @@ impl JobOptions {
             env: merged(self.env, other.env),
             long_lived: other.long_lived || self.long_lived,
             warm: other.warm || self.warm,
-            view: other.view || self.view,
             needs: self.needs.overridden_by(other.needs),
             kernel: either(self.kernel, other.kernel),
         }

@@ -23,9 +23,9 @@ pub struct Allowances {
     pub missing_programs: bool,
     /// The sites' own builds of the programs and libraries that it uses are equivalent.
     pub site_builds: bool,
-    /// The kernel may run although nodes cannot see what it reads.
+    /// The kernel sees each site's own exports and `readable` folders, and has no view.
     #[serde(default)]
-    pub untraced: bool,
+    pub site_files: bool,
 }
 
 impl Allowances {
@@ -35,7 +35,7 @@ impl Allowances {
             empty: self.empty || other.empty,
             missing_programs: self.missing_programs.max(other.missing_programs),
             site_builds: self.site_builds || other.site_builds,
-            untraced: self.untraced.max(other.untraced),
+            site_files: self.site_files || other.site_files,
         }
     }
 }

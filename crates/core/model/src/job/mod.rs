@@ -221,9 +221,8 @@ pub struct Kernel {
     pub array: Option<TaskArray>,
     #[serde(default)]
     pub collecting: Option<Collecting>,
-    /// With `--view`: what it sees at every site, in place of that site's own folders. It then runs
-    /// untraced, and opens a file several times as fast. This is off by default until the view also
-    /// serves `readable` folders: see `journal/a-view-for-kernels.md`.
+    /// What it sees at every site, in place of that site's own folders. A job of an earlier release has
+    /// none, and nor has one that is [allowed](Allowances::site_files) those folders.
     #[serde(default)]
     pub view: Option<ViewedExports>,
     #[serde(default)]
@@ -239,12 +238,28 @@ pub struct Checkpointing {
     pub every: Option<Duration>,
 }
 
-/// The exports of the site at which a job was submitted. That need not be its owner's site.
+/// The exports and `readable` folders of the site at which a job was submitted. That need not be its
+/// owner's site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ViewedExports {
     pub site: crate::Site,
-    /// None lies within another.
+    /// None lies within another. The log fills them in as it accepts the job.
     pub folders: Vec<PathBuf>,
+}
+
+impl Divisible {
+    /// Gives its kernels a view of `site`, unless they have one, or are allowed their own sites' files.
+    pub fn choose_view(&mut self, site: crate::Site) {
+        let view = self.kernel.view.take().unwrap_or(ViewedExports { site, folders: Vec::new() });
+        self.needs.fuse = !self.acceptance.allowed.site_files;
+        self.kernel.view = self.needs.fuse.then_some(view);
+    }
+
+    /// Makes it equal to `other` in all that [`Self::choose_view`] and the log decide.
+    pub fn take_view_of(&mut self, other: &Self) {
+        self.needs.fuse = other.needs.fuse;
+        self.kernel.view.clone_from(&other.kernel.view);
+    }
 }
 
 /// Where a kernel's executable is.

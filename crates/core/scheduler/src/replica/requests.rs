@@ -263,10 +263,6 @@ impl Pass<'_> {
         {
             return Step::Enter(Stage::Confirmed);
         }
-        // These concern this scheduler alone. If it has been deposed, it ends no job.
-        if matches!(open.request, Request::Expected(_) | Request::Compared(..)) {
-            return Step::Enter(Stage::Confirmed);
-        }
         self.confirmation = self.confirmation.or_else(|| self.log.confirm());
         let confirming = |number| Step::Enter(Stage::Confirming { number, asked_at: self.now });
         self.confirmation.map_or(Step::Stay, confirming)
@@ -332,20 +328,6 @@ impl Pass<'_> {
             }
             Request::AmendExports(changes) => return self.amend_exports(open.user.site, changes),
             Request::Read(job, report) => return self.read(open.user, *job, report),
-            Request::Expected(_) | Request::Compared(..) if open.user.role != Role::Gateway => {
-                return Step::End(Response::Rejected("only a gateway may ask that".into()));
-            }
-            &Request::Expected(job) => {
-                let is_asked =
-                    self.known.scheduler.has_asked_for_closing_check(job, open.user.site);
-                return Step::End(match self.catalog().job(job).filter(|_| is_asked) {
-                    Some(entry) => Response::Expected(entry.kept.reads.expected_at(open.user.site)),
-                    None => Response::Rejected(
-                        "the asker's site has not been asked to check that job".into(),
-                    ),
-                });
-            }
-            Request::Compared(..) => return Step::End(Response::Confirmed),
             Request::InputVerified(job, verdict) => {
                 return self.input_verified(open.user, *job, verdict);
             }
@@ -415,11 +397,12 @@ impl Pass<'_> {
             }
             (Request::ReadsAmong(_, paths), _) => {
                 let entry = self.catalog().job(job).expect("it has a name");
-                let mut sites = self.catalog().reads_of(&entry.kept).sites;
+                let Reads { mut sites, mut pins, .. } = self.catalog().reads_of(&entry.kept);
+                pins.retain(|pin, _| paths.contains(&*pin.path));
                 for table in sites.values_mut() {
                     Arc::make_mut(table).retain(|used, _| paths.contains(used.path()));
                 }
-                Step::End(Response::Reads(job, Reads { sites, ..Reads::default() }))
+                Step::End(Response::Reads(job, Reads { sites, pins, ..Reads::default() }))
             }
             (Request::Printed(_), _) => {
                 let printed = self.catalog().job(job).map(|entry| entry.gang.printed.clone());

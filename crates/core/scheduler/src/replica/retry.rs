@@ -139,10 +139,8 @@ fn of_divisible(earlier: &Divisible, now: &Divisible) -> Option<String> {
     if let (Some(own), Some(known)) = (&mut now.kernel.collecting, &earlier.kernel.collecting) {
         own.folders.clone_from(&known.folders);
     }
-    // Hosts come and go, and their exports with them.
-    if let (Some(own), Some(known)) = (&mut now.kernel.view, &earlier.kernel.view) {
-        own.folders.clone_from(&known.folders);
-    }
+    // Hosts come and go with their exports, and an earlier release's job has no view.
+    now.take_view_of(earlier);
     (*earlier != now).then(|| "its kernel, arguments or options differ".into())
 }
 
@@ -225,7 +223,7 @@ mod tests {
             };
             spec("stage:s", |work| {
                 work.chain.keeping = Some(keeping);
-                work.acceptance.allowed.untraced = is_new;
+                work.acceptance.allowed.site_files = is_new;
             })
         };
         assert_eq!(difference(&stage(false).work, &stage(true).work), None);

@@ -71,10 +71,6 @@ impl Sites {
         }
     }
 
-    pub fn age(&self, now: Time) -> Duration {
-        now - self.began
-    }
-
     pub fn leaders(&self) -> BTreeMap<Site, Peer> {
         self.leaderships.iter().map(|(&site, leadership)| (site, leadership.gateway)).collect()
     }

@@ -78,9 +78,7 @@ impl ScheduledJob {
 
     pub(super) fn is_known_at(&self, site: Site) -> bool {
         match &self.reach {
-            Reach::OneSite { told, .. } => {
-                told.contains(&site) || self.closing.question_for(site).is_some()
-            }
+            Reach::OneSite { told, .. } => told.contains(&site),
             Reach::Undecided | Reach::Planned => true,
         }
     }

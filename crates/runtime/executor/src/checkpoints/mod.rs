@@ -215,12 +215,11 @@ impl Taker<'_> {
             self.compiled.adopt(kernel, &trace.take_used_of_cache());
             trace.inherit(self.compiled.sources_of(kernel));
         }
-        let named = || {
-            let named = self.task.sightings.lock().unwrap();
-            let mut copy = Sightings::untraced(named.paths.clone());
-            copy.is_complete = named.is_complete;
-            copy
-        };
-        self.sandbox.sightings().await.unwrap_or_else(named)
+        let seen = self.sandbox.sightings().await;
+        let named = self.task.sightings.lock().unwrap();
+        let mut all = Sightings::untraced(named.paths.clone());
+        all.is_complete = named.is_complete || self.runner.setup.policy.traced_outside.is_some();
+        seen.into_iter().for_each(|seen| all.add(seen));
+        all
     }
 }

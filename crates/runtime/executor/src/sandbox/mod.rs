@@ -81,6 +81,7 @@ pub use self::{
     read_only::write_only_in,
     reaped::Descendant,
     removals::RemovalObserver,
+    seccomp::is_available as can_follow_calls,
     served::{FolderServer, HeldFolder, Programs, why_none_is_served},
     shield::can_shield,
     spared::Spared,
@@ -162,6 +163,9 @@ pub struct Policy {
     /// If present, the owner learns which files programs use outside these folders, if the host
     /// lets it.
     pub traced_outside: Option<Vec<PathBuf>>,
+    /// Of all that, only their signals are followed, for the judging of their deaths. No call that
+    /// names a file is then held up.
+    pub traces_only_signals: bool,
     /// The job's software, if it lies in one of those folders. Nothing can change it, so the trace
     /// need not follow each path in it anew.
     pub sealed: Option<PathBuf>,
@@ -218,7 +222,8 @@ impl Policy {
         let can_tell = |own: &Vec<PathBuf>| {
             self.isolation != Isolation::None || own.iter().all(|folder| folder == Path::new("/"))
         };
-        self.traced_outside.as_ref().is_some_and(can_tell) && seccomp::is_available(self.isolation)
+        (self.traces_only_signals || self.traced_outside.as_ref().is_some_and(can_tell))
+            && seccomp::is_available(self.isolation)
     }
 
     /// Whether this host lets the owner answer the calls by which programs change files.
@@ -243,6 +248,7 @@ impl Policy {
             folder_lock_mark: self.folder_lock_mark.filter(|_| guards),
             has_firewall: self.has_firewall(),
             traces,
+            traces_paths: traces && !self.traces_only_signals,
             watches,
             sorts_names: watches && (traces || self.sorts_names),
             spares: self.spared.is_some() && self.can_spare(),
@@ -364,7 +370,7 @@ impl Sandbox {
         let copy = policy.clone();
         let begin = move || {
             let mut sandbox = Self::begin(&copy)?;
-            sandbox.servings = served::hand_to_server(&copy, &sandbox.control)?;
+            sandbox.servings = served::hand_to_server(&copy, &sandbox.view, &sandbox.control)?;
             io::Result::Ok(sandbox)
         };
         tokio::task::spawn_blocking(begin).await??.ready(policy).await
@@ -396,15 +402,11 @@ impl Sandbox {
             let mut handed = protocol::receive_descriptors(&self.control).into_iter().flatten();
             let calls = handed.next().ok_or(io::ErrorKind::UnexpectedEof)?;
             self.terminals = handed.next();
-            self.trace = policy.traced_outside.as_ref().filter(|_| filter.traces).map(|own| {
-                let own = own.iter().chain([&policy.scratch]);
+            self.trace = filter.traces.then(|| {
+                let own = policy.traced_outside.iter().flatten().chain([&policy.scratch]);
                 let own = own.flat_map(|it| [Ok(it.clone()), it.canonicalize()]).flatten();
-                Trace::new(
-                    self.view.clone(),
-                    own.collect(),
-                    policy.sealed.clone(),
-                    self.host_mounts.take(),
-                )
+                let own = filter.traces_paths.then(|| own.collect());
+                Trace::new(self.view.clone(), own, policy.sealed.clone(), self.host_mounts.take())
             });
             let (view, destinations) = (self.view.clone(), policy.destinations.clone());
             let own = [self.folder.home(), self.folder.temporary()]
@@ -431,7 +433,8 @@ impl Sandbox {
         if !policy.served.is_empty() && policy.isolation != Isolation::Namespaces {
             return Err(io::Error::other("this host allows no user namespaces"));
         }
-        let follows_mounts = policy.isolation == Isolation::Namespaces && policy.is_traced();
+        let follows_mounts =
+            policy.isolation == Isolation::Namespaces && policy.traced_outside.is_some();
         let host_mounts = follows_mounts.then(HostMounts::now).transpose()?;
         let (control, theirs) = UnixStream::pair()?;
         let folder = Folder::create(policy)?;
@@ -576,7 +579,7 @@ impl Sandbox {
         command: &Command,
         descriptors: &[(RawFd, OwnedFd)],
     ) -> Result<Child, SpawnError> {
-        if let Some(trace) = self.trace.clone() {
+        if let Some(trace) = self.trace.clone().filter(Trace::has_paths) {
             let command = command.clone();
             let noting = tokio::task::spawn_blocking(move || trace.note_command(&command));
             noting.await.map_err(io::Error::from)?;

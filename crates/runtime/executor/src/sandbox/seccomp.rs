@@ -38,7 +38,10 @@ pub(super) struct Filter {
     pub(super) guards: bool,
     /// All the others that could reach the network.
     pub(super) has_firewall: bool,
+    /// Those about signals and timers.
     pub(super) traces: bool,
+    /// Those that name a file, too.
+    pub(super) traces_paths: bool,
     /// Each `flock` that lacks this mark.
     pub(super) folder_lock_mark: Option<c_int>,
     pub(super) watches: bool,
@@ -55,7 +58,7 @@ pub(super) const NATIVE: u32 =
     if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else { 0xc000_003e };
 
 /// Whether this host can have a sandbox's calls answered by its owner.
-pub(super) fn is_available(isolation: Isolation) -> bool {
+pub fn is_available(isolation: Isolation) -> bool {
     static HAS_FILTERS: OnceLock<bool> = OnceLock::new();
     // A filter binds only the thread that installs it.
     let wanted = Filter {
@@ -63,6 +66,7 @@ pub(super) fn is_available(isolation: Isolation) -> bool {
         folder_lock_mark: None,
         has_firewall: true,
         traces: false,
+        traces_paths: false,
         watches: false,
         sorts_names: false,
         spares: false,
@@ -114,6 +118,7 @@ fn filter(
         folder_lock_mark,
         has_firewall,
         traces,
+        traces_paths,
         watches,
         sorts_names,
         spares,
@@ -148,7 +153,7 @@ fn filter(
     ];
     // These keep their arguments in memory, where a filter cannot judge them.
     let mut rules = vec![(libc::SYS_io_uring_setup, vec![]), (libc::SYS_openat2, vec![])];
-    rules.retain(|_| guards || traces);
+    rules.retain(|_| guards || traces_paths);
     // A network of its own does not keep a program from a socket that has a path.
     rules.extend(guards.then(|| (libc::SYS_connect, vec![])));
     rules.extend(about_sockets.into_iter().filter(|_| has_firewall));
@@ -199,7 +204,7 @@ fn filter(
     }
     rules.extend(sorts_names.then(|| (libc::SYS_getdents64, vec![])));
     if traces {
-        for &(number, .., act) in trace::CALLS {
+        for &(number, .., act) in trace::CALLS.iter().filter(|_| traces_paths) {
             let mut cases = Vec::new();
             if let trace::Act::LooksUnlessEmpty(flags) = act {
                 let is_masked = SeccompCmpOp::MaskedEq(libc::AT_EMPTY_PATH as u64);

@@ -19,21 +19,31 @@ use std::{
 use anyhow::{Context, Result};
 use rustix::{
     fs::{
-        AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fstat, open, openat, removexattr, statx,
+        AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, StatxFlags, fstat, open, openat,
+        openat2, removexattr, statx,
     },
     mount::{self, MountFlags},
-    process::{getegid, geteuid},
+    process::{Pid, getegid, geteuid},
 };
 
-use super::{Policy, mounts::path_of, protocol, readiness, root};
+use super::{Policy, View, mounts::path_of, protocol, readiness, root, view::Access};
 
 const DEVICE: &str = "/dev/fuse";
 
 /// Answers for folders that never change while a sandbox has them.
 pub trait FolderServer: std::fmt::Debug + Send + Sync {
     /// Starts to answer on the FUSE device of one of [`Policy::served`]. What it returns is dropped
-    /// with the sandbox, and must then end all requests that wait.
-    fn serve(&self, folder: &Path, device: OwnedFd) -> io::Result<Box<dyn Send + Sync>>;
+    /// with the sandbox, and must then end all requests that wait. The host's own files are mounted
+    /// at the `kept` paths, so those must be found without waiting.
+    fn serve(
+        &self,
+        folder: &Path,
+        kept: &[PathBuf],
+        device: OwnedFd,
+    ) -> io::Result<Box<dyn Send + Sync>>;
+
+    /// A number that no other server has, once programs have learnt anything from this one.
+    fn mark(&self) -> Option<u64>;
 }
 
 /// Tells which of a sandbox's programs a thread descends from. Ids are those in the sandbox.
@@ -162,9 +172,15 @@ pub(super) fn open_devices(policy: &Policy) -> Result<Vec<File>> {
 }
 
 /// In the subreaper, once all else is mounted.
-pub(super) fn mount_all(policy: &Policy, devices: Vec<File>, control: &UnixStream) -> Result<()> {
+pub(super) fn mount_all(
+    policy: &Policy,
+    view: &View,
+    devices: Vec<File>,
+    control: &UnixStream,
+) -> Result<()> {
     let located = |path: &Path| open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let kept = Vec::from_iter(policy.kept.iter().filter_map(|it| Some((it, located(it).ok()?))));
+    let kept = kept_in_served(policy, view);
+    let kept = Vec::from_iter(kept.iter().filter_map(|it| Some((it, located(it).ok()?))));
     let mut descriptors = vec![located("/proc".as_ref())?];
     // All places first: to look at a mount that nobody serves yet would wait for ever.
     for path in &policy.served {
@@ -194,6 +210,38 @@ pub(super) fn mount_all(policy: &Policy, devices: Vec<File>, control: &UnixStrea
     })
 }
 
+/// What stays the host's or the sandbox's own within served folders. A server's folder covers nothing
+/// that the policy shows.
+fn kept_in_served(policy: &Policy, view: &View) -> Vec<PathBuf> {
+    let mut kept = policy.kept.clone();
+    for (path, access) in view.rules.iter().filter(|_| policy.folder_server.is_some()) {
+        let is_within = |outer: &PathBuf| path.starts_with(outer) && path != outer;
+        if !matches!(access, Access::Link | Access::Hidden | Access::Served)
+            && policy.served.iter().any(is_within)
+            && !kept.iter().any(|outer| path.starts_with(outer))
+        {
+            kept.push(path.clone());
+        }
+    }
+    kept
+}
+
+/// The first bytes of a regular file in a served folder, as this process would find it. It blocks.
+pub(super) fn read_as(process: Pid, path: PathBuf, most_bytes: u64) -> Option<Vec<u8>> {
+    let read = move || {
+        keep_only_descriptor(-1).ok()?;
+        let root = format!("/proc/{}/root", process.as_raw_nonzero());
+        let root = open(root, OFlags::PATH, Mode::empty()).ok()?;
+        let handle =
+            openat2(root, path, OFlags::PATH, Mode::empty(), ResolveFlags::IN_ROOT).ok()?;
+        FileType::from_raw_mode(fstat(&handle).ok()?.st_mode).is_file().then_some(())?;
+        let file = File::open(format!("/proc/thread-self/fd/{}", handle.as_raw_fd())).ok()?;
+        let mut bytes = Vec::new();
+        file.take(most_bytes).read_to_end(&mut bytes).ok().map(|_| bytes)
+    };
+    thread::Builder::new().name("lookup".into()).spawn(read).ok()?.join().ok()?
+}
+
 /// In the owner: the device of each served folder.
 pub(super) fn receive(control: &UnixStream, served: usize) -> io::Result<(Vec<OwnedFd>, Programs)> {
     readiness(protocol::read_blocking(control)?)?;
@@ -206,13 +254,20 @@ pub(super) fn receive(control: &UnixStream, served: usize) -> io::Result<(Vec<Ow
 /// In the owner: has the policy's server answer for each served folder. It blocks.
 pub(super) fn hand_to_server(
     policy: &Policy,
+    view: &View,
     control: &UnixStream,
 ) -> io::Result<Vec<Box<dyn Send + Sync>>> {
     let Some(server) = policy.folder_server.as_ref().filter(|_| !policy.served.is_empty()) else {
         return Ok(Vec::new());
     };
     let (devices, _) = receive(control, policy.served.len())?;
-    policy.served.iter().zip(devices).map(|(folder, device)| server.serve(folder, device)).collect()
+    let kept = kept_in_served(policy, view);
+    policy
+        .served
+        .iter()
+        .zip(devices)
+        .map(|(folder, device)| server.serve(folder, &kept, device))
+        .collect()
 }
 
 /// The host's folders are read-only. So where it lacks the path, a copy in memory takes the place

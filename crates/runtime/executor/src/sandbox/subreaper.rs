@@ -207,7 +207,7 @@ impl Subreaper {
                 let devices = served::open_devices(policy)?;
                 mounts::arrange(policy, view, &anchors)?;
                 if !policy.served.is_empty() {
-                    served::mount_all(policy, devices, control)?;
+                    served::mount_all(policy, view, devices, control)?;
                 }
                 mounts::set_read_only("/".as_ref(), true)?;
             }

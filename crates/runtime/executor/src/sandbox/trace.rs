@@ -14,7 +14,6 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Instant,
 };
 
 use libc::{c_int, c_long};
@@ -399,12 +398,6 @@ impl Sightings {
         })
     }
 
-    /// Whether the kernel began before a change that no stamp shows. Its sandbox is then not used again.
-    pub fn are_outdated_by(&self, change: Instant) -> bool {
-        let older = self.origins.iter().filter(|(trace, _)| trace.0.began <= change);
-        older.inspect(|(trace, _)| trace.0.is_outdated.store(true, Relaxed)).count() > 0
-    }
-
     /// A long-lived kernel's later chunks need not list the same software again.
     pub fn settle(&self) {
         for (trace, clock) in &self.origins {
@@ -420,6 +413,8 @@ pub struct Trace(Arc<Shared>);
 
 struct Shared {
     view: View,
+    /// Otherwise only signals and the use of the network are noted.
+    has_paths: bool,
     /// The folders that hold jobs' own files.
     own: Vec<PathBuf>,
     /// One within those that cannot change.
@@ -430,7 +425,6 @@ struct Shared {
     mounts: Option<HostMounts>,
     /// The sandbox has a root of the user's own, which stands in for all that is hidden.
     has_own_root: bool,
-    began: Instant,
     is_outdated: AtomicBool,
     notes: Mutex<Notes>,
 }
@@ -545,10 +539,12 @@ struct Place {
 impl Trace {
     pub(super) fn new(
         view: View,
-        own: Vec<PathBuf>,
+        own: Option<Vec<PathBuf>>,
         sealed: Option<PathBuf>,
         mounts: Option<HostMounts>,
     ) -> Self {
+        let has_paths = own.is_some();
+        let own = own.unwrap_or_else(|| vec!["/".into()]);
         let sealed = sealed.filter(|sealed| own.iter().any(|folder| sealed.starts_with(folder)));
         let is_hosts = |(path, access): &&(PathBuf, Access)| {
             matches!(access, Access::Link | Access::Readable | Access::Writable)
@@ -565,12 +561,12 @@ impl Trace {
         let has_own_root = view.resolve("/usr".as_ref()).is_err();
         Self(Arc::new(Shared {
             view,
+            has_paths,
             own,
             sealed,
             shown,
             mounts,
             has_own_root,
-            began: Instant::now(),
             is_outdated,
             notes,
         }))
@@ -712,6 +708,10 @@ impl Trace {
         self.notes().has_missed_some = true;
     }
 
+    pub(super) fn has_paths(&self) -> bool {
+        self.0.has_paths
+    }
+
     /// The owner may not read the subreaper's memory, from which a program is started.
     pub(super) fn note_command(&self, command: &Command) {
         for place in exec::places_of(command) {
@@ -754,6 +754,9 @@ impl Trace {
         }
         let mut rows = CALLS.iter().filter(|row| row.0 == call.number).peekable();
         let is_traced = rows.peek().is_some();
+        if !self.has_paths() {
+            return is_traced;
+        }
         let started = self.notes().detours.started_by(call.thread);
         started.inspect(|program| self.note(program, Sight::Opened));
         for &(_, folder, path, act) in rows {

@@ -75,6 +75,8 @@ pub struct View {
     /// Shorter paths first, and of two that are the same, the one that decides last.
     pub(super) rules: Vec<(PathBuf, Access)>,
     pub(super) isolation: Isolation,
+    /// Its served folders are a [`FolderServer`](super::FolderServer)'s, and so never change.
+    pub(super) has_server: bool,
     temporary: PathBuf,
     /// The real paths of the policy's `common` folders.
     common: Vec<PathBuf>,
@@ -85,6 +87,7 @@ impl View {
         let mut view = Self {
             rules: Vec::new(),
             isolation: policy.isolation,
+            has_server: policy.folder_server.is_some(),
             temporary: folder.temporary(),
             common: policy.common.iter().flat_map(fs::canonicalize).collect(),
         };

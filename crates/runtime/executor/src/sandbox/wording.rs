@@ -45,10 +45,22 @@ impl Wording {
             let before_inline_code = words.clone().take_while(|word| !introduces_code(word));
             let mut paths = before_inline_code
                 .flat_map(|word| folders.iter().map(|folder| folder.join(OsStr::from_bytes(word))));
-            if let Some((file, path)) = paths.find_map(|path| Some((view.open(&path).ok()?, path)))
-            {
+            let read = |path: &Path| match view.open(path) {
+                Ok(file) => {
+                    let mut bytes = Vec::new();
+                    let _ = file.take(MOST_SCRIPT_BYTES).read_to_end(&mut bytes);
+                    Some(bytes)
+                }
+                Err(error)
+                    if error.kind() == std::io::ErrorKind::CrossesDevices && view.has_server =>
+                {
+                    super::served::read_as(process, path.into(), MOST_SCRIPT_BYTES)
+                }
+                Err(_) => None,
+            };
+            if let Some((bytes, path)) = paths.find_map(|path| Some((read(&path)?, path))) {
                 script_path = Some(path);
-                let _ = file.take(MOST_SCRIPT_BYTES).read_to_end(&mut script);
+                script = bytes;
             }
         }
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
