@@ -73,7 +73,11 @@ fn node_config(folder: &Folder, options: &Options, host: &Host) -> Result<NodeCo
     config.per_site.extend(options.per_site.iter().cloned());
     config.writable.extend(config.wrapper.is_empty().then(|| folder.shared()));
     // It holds gates and counters, on which no reused work depends.
-    config.per_site.push(folder.shared());
+    config.per_site.extend((!options.traces_shared).then(|| folder.shared()));
+    // All sites inherit the same search paths.
+    let lists = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"].into_iter().flat_map(std::env::var_os);
+    let inherited = lists.flat_map(|list| Vec::from_iter(std::env::split_paths(&list)));
+    config.per_site.extend(inherited.filter(|path| path.is_absolute()));
     // Whoever starts a lab has all its keys.
     config.users_log_in.get_or_insert(false);
     Ok(config)

@@ -68,6 +68,9 @@ pub struct Options {
     /// What may differ between sites.
     #[serde(default)]
     pub per_site: Vec<PathBuf>,
+    /// The shared folder is `writable` and not `per_site`, so nodes trace their kernels.
+    #[serde(default)]
+    pub traces_shared: bool,
 }
 
 /// One emulated machine.
@@ -136,6 +139,7 @@ impl Options {
             exports: Vec::new(),
             readable: Vec::new(),
             per_site: Vec::new(),
+            traces_shared: false,
         }
     }
 

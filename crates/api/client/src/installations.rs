@@ -30,8 +30,8 @@ use crate::{
 /// The digests of programs on this machine, by name or by absolute path.
 pub(crate) type OwnPrograms = BTreeMap<RawPath, Digest>;
 
-const UNVOUCHED: &str = "its kernels could read a writable folder, the network or their sites' own \
-                         files, or have read more than a node could tell";
+const UNVOUCHED: &str = "its kernels have read from a writable folder or the network, or more than \
+                         a node could tell";
 
 /// How what the nodes have now compares with what a job has used. A later kind overrules an earlier.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]

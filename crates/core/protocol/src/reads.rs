@@ -1,6 +1,6 @@
 //! The register: what a job's programs have used outside the job. For kernels that is the
-//! [pins](crate::pins) of their view, and the host's files that their command names. For MPI ranks it
-//! is all that they were seen to read, or to look for in vain.
+//! [pins](crate::pins) of their view, and the host's files that their command names. Where programs are
+//! traced, as MPI ranks are, it is all that they were seen to read, or to look for in vain.
 //!
 //! No output counts before the log has all that. So a job cannot mix two versions of a file, and its
 //! work is the same as a new job's if all is still as the log says.
@@ -35,6 +35,10 @@ pub const FEW_USES: usize = 8;
 pub const UNTRACEABLE: &str = "cannot be traced, so what it reads cannot be compared between sites: \
     it is a 32-bit program, or a signal has interrupted its call. Give its handlers SA_RESTART, or \
     choose one site with --sites. If all sites have the same programs and data, give --site-builds";
+
+/// Follows the reason why a job's kernel cannot be traced.
+pub const UNTRACED_REMEDY: &str = "Nobody can then tell whether what it reads in its host's search paths \
+    and writable folders differs or changes. If you know that it does not, give --site-builds";
 
 /// Keeps a message and an entry of the log small.
 pub const MOST_REPORT_BYTES: usize = 512 << 10;

@@ -16,6 +16,7 @@ use gridspan_io::tasks::{SMALL_BYTES, blocking};
 use gridspan_model::{Chunk, Digest, Extent, PartialId};
 use gridspan_protocol::{
     message::{ChunkFault, Computed, NodeSet},
+    reads::UNTRACED_REMEDY,
     usage::Attempt,
 };
 use gridspan_software::Seal;
@@ -294,10 +295,28 @@ async fn ready(
     })?;
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
-    let mut named = job.reads.named(context, files.contents.files.clone()).await;
-    named.is_complete = context.shows_nothing_unpinned(job, runner.is_traced());
-    *task.sightings.lock().unwrap() = named;
+    if !runner.traces_paths() {
+        if must_be_traced(context, job) {
+            return Err(ChunkFault::Kernel(format!(
+                "this host cannot trace kernels. {UNTRACED_REMEDY}"
+            )));
+        }
+        let mut named = job.reads.named(context, files.contents.files.clone()).await;
+        named.is_complete = is_all_pinned(context, job, runner.is_traced());
+        *task.sightings.lock().unwrap() = named;
+    }
     Ok((files, runner))
+}
+
+fn must_be_traced(context: &Context, job: &NodeJob) -> bool {
+    let allowed = job.work.acceptance.allowed;
+    context.shows_unpinned(job) && !allowed.site_builds && !allowed.site_files
+}
+
+/// Whether a kernel's pins and command stand for all that its work depends on. One whose signals
+/// are followed has its use of the network noted too.
+fn is_all_pinned(context: &Context, job: &NodeJob, is_followed: bool) -> bool {
+    !context.shows_unpinned(job) && (is_followed || context.home.config.node.network.is_empty())
 }
 
 /// A kernel that has just ended has succeeded only if the job's files are still as they were. They
@@ -315,6 +334,10 @@ pub async fn judge(
         // A warm kernel would carry the damaged bytes that it has read into the next job.
         runner.stop_idle_kernels();
         return Err(damaged_files(context));
+    }
+    if (seen.is_disturbed || seen.is_unreadable) && must_be_traced(context, job) {
+        runner.stop_idle_kernels();
+        return Err(job.reads.disturb());
     }
     if job.reads.tracing.lock().unwrap().spoils(runner, &seen, &ran) {
         tracing::warn!(job = %job.id, "tracing may have disturbed a kernel, so it is run without");
@@ -400,7 +423,7 @@ async fn runner(
         false => None,
     };
     let mut mounts = None;
-    if let Some(key) = &mut key {
+    if let Some(key) = key.as_mut().filter(|_| !context.shows_unpinned(job)) {
         // A waiting kernel may have loaded a program that has since been replaced.
         let programs = job.reads.named(context, files.contents.files.clone()).await.paths;
         *key = blake3::keyed_hash(key.as_bytes(), format!("{programs:?}").as_bytes());
@@ -410,15 +433,16 @@ async fn runner(
     }
     let mut slot = job.runner.lock().unwrap();
     context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
-    let idle = key
+    let (idle, classes) = key
         .map(|key| context.warm.share(context, key, (job.owner, &covered), files, mounts))
-        .transpose()?;
+        .transpose()?
+        .unzip();
+    classes.map(|classes| job.reads.classes.set(classes));
     let compiled = context.compiled_code_of(job.owner);
     let runner =
         Runner::sharing(setup(context, job, files, policy), idle.unwrap_or_default(), compiled);
     // The node does not hear which outputs `--verify` rejects, so such a job shares its cache with no other.
-    // Nor does one that sees this site's files, since nothing tells which a cached entry was made from.
-    let is_private = job.work.acceptance.verify.is_some() || job.work.acceptance.allowed.site_files;
+    let is_private = job.work.acceptance.verify.is_some();
     let salt = is_private.then(rand::random);
     let own_files =
         salt.map_or(files.digest, |salt| blake3::keyed_hash(&salt, files.digest.as_bytes()));
@@ -430,17 +454,16 @@ async fn runner(
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
 /// next run another user's work.
 fn stays_warm(context: &Context, job: &NodeJob) -> bool {
+    let is_traced = job.reads.is_traced() && can_follow_calls(context.isolation);
     job.work.kernel.warm
         && context.isolation.isolates_users()
-        && context.shows_nothing_unpinned(
-            job,
-            job.reads.is_traced() && can_follow_calls(context.isolation),
-        )
+        && (is_traced || is_all_pinned(context, job, false))
 }
 
 /// It blocks.
 fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy, Option<Bounds>) {
     context.search_for_a_sandbox();
+    context.shows_unpinned(job);
     let covered = context.covered_for(job.owner);
     let demand = job.work.needs.on(context.slots.capacity());
     let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };
@@ -459,7 +482,10 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked, mut policy: Policy)
     // Not the node's folder for a warm kernel, since that has other users' jobs too.
     policy.streams = Some(job.folder.path().to_owned());
     policy.output_memory_bytes = job.output_memory_bytes;
-    policy.traces_only_signals = job.reads.is_traced();
+    if job.reads.is_traced() {
+        policy.traced_outside = context.shows_unpinned(job).then(|| context.jobs_folders());
+        policy.traces_only_signals = policy.traced_outside.is_none();
+    }
     policy.sorts_names = job.reads.mode() == gridspan_executor::tracing_mode::Mode::Sorted;
     if !context.isolation.isolates_users() {
         // Landlock judges `/dev/stdin` and `/dev/stdout` by the folder that their files are in.

@@ -129,9 +129,8 @@ impl Context {
         folders
     }
 
-    /// Gridspan's own program and libraries, and the software on the paths that the operator has
-    /// given the node.
-    fn installed_software(&self) -> Vec<PathBuf> {
+    /// The folders of programs, of libraries and of Python's modules that the operator has given the node.
+    pub fn search_paths(&self) -> [Vec<PathBuf>; 3] {
         let file = self.options.kernel_environment.as_ref();
         let text = file.and_then(|it| fs::read_to_string(it).ok()).unwrap_or_default();
         let folders_of = |name: &str| {
@@ -139,12 +138,17 @@ impl Context {
             let lists = in_file.map(Into::into).chain(env::var_os(name));
             Vec::from_iter(lists.flat_map(|list| Vec::from_iter(env::split_paths(&list))))
         };
-        let programs = folders_of("PATH");
+        ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"].map(folders_of)
+    }
+
+    /// Gridspan's own program and libraries, and the software on the search paths.
+    fn installed_software(&self) -> Vec<PathBuf> {
+        let [programs, libraries, modules] = self.search_paths();
         let mut found = Vec::from_iter(programs.iter().flat_map(|it| installation(it)));
         for base in programs.iter().filter_map(|it| self.base_of_environment(it)) {
             found.extend([base.with_file_name("lib"), base.with_file_name("include"), base]);
         }
-        found.extend(["LD_LIBRARY_PATH", "PYTHONPATH"].into_iter().flat_map(folders_of));
+        found.extend(libraries.into_iter().chain(modules));
         if let Ok(program) = env::current_exe() {
             let libraries = [program.with_file_name(""), program.with_file_name("../lib")];
             found.extend(libraries.iter().flat_map(|it| entries_named(it, &["libgridspan"])));

@@ -45,6 +45,8 @@ pub struct NodeJob {
     pub output_memory_bytes: u64,
     pub reads: Arc<reads::Watcher>,
     pub view: OnceLock<JobView>,
+    /// What [`Context::shows_unpinned`] has found as the first runner was made.
+    pub shows_unpinned: OnceLock<bool>,
     pub inputs: Inputs,
     pub tiles: Tiles,
     pub unpacked: unpacked::Latest,
@@ -93,6 +95,7 @@ impl NodeJob {
             files: JobFiles::new(work.clone(), context.host.join(id)?),
             tiles: Tiles::default(),
             view: OnceLock::new(),
+            shows_unpinned: OnceLock::new(),
             reads: reads::Watcher::new(
                 context,
                 reads::Reader {

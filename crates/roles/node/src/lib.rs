@@ -44,6 +44,7 @@ mod tiles;
 mod unpacked;
 mod view;
 mod warm;
+mod writable;
 
 use std::{
     cell::Cell,

@@ -1,13 +1,18 @@
-//! Keeps a job from mixing two versions of the host's files that it uses: those that a kernel's
-//! command names, and all that ranks are seen to read.
+//! Keeps a job from mixing two versions of anything that its kernels read outside it.
 //!
-//! An output counts if no path's stamp has moved while its program ran, and the log has admitted what
-//! is at each. Only a path that is new, or has another stamp than last time, is hashed and reported.
+//! This is for what no [view](super::view) serves. The sandbox notes each such path that a program
+//! uses, or else the node those that its command names, with its stamp. An output counts if no stamp has
+//! moved while the kernel ran, and the log has admitted what is at each path. Only a path that is new,
+//! or has another stamp than for the last chunk, is hashed and reported.
 
 use std::{
     collections::HashMap,
+    io::Read,
     path::PathBuf,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -18,16 +23,25 @@ use gridspan_executor::{
 };
 use gridspan_gang::rank_launcher::Misread;
 use gridspan_io::tasks::blocking;
-use gridspan_model::{JobId, Peer, User, job::Kernel};
+use gridspan_model::{Digest, JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
-    reads::{FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report, Rule, State, Use, Verdict},
+    reads::{
+        FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report, Rule, State, UNTRACED_REMEDY, Use,
+        Verdict,
+    },
 };
 use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
 
-use super::{Context, classes::Class, scope::Scope, states};
+use super::{
+    Context,
+    classes::{Class, Classes},
+    scope::Scope,
+    states,
+    writable::Writings,
+};
 
 /// A file that is touched once costs the running attempts. If that happens so often in a row, the
 /// attempts fail, or they would be repeated for ever.
@@ -53,10 +67,15 @@ pub struct Watcher {
     site_variables: State,
     /// Once tracing has disturbed a kernel, the others run without.
     pub tracing: Mutex<Tracing>,
+    /// How many attempts in a row it has disturbed, in a job that may not run without.
+    disturbances: AtomicUsize,
+    /// What earlier jobs have worked out, if this one shares their warm kernels.
+    pub classes: OnceCell<Arc<Classes>>,
     scope: OnceCell<Arc<Scope>>,
-    /// What the command names.
+    /// What stands for the reads of an untraced kernel.
     named: OnceCell<Arc<[Sighted]>>,
     admitted: Mutex<Admitted>,
+    writings: Writings,
     /// The stamps that have moved under attempts since one last counted.
     upsets: Mutex<Vec<Found>>,
     exclusion: Mutex<Option<Exclusion>>,
@@ -104,9 +123,12 @@ impl Watcher {
             reader,
             site_variables: states::of_site_variables(context),
             tracing: Mutex::default(),
+            disturbances: AtomicUsize::default(),
+            classes: OnceCell::new(),
             scope: OnceCell::new(),
             named: OnceCell::new(),
             admitted: Mutex::default(),
+            writings: Writings::from_now(),
             upsets: Mutex::default(),
             exclusion: Mutex::default(),
             reporting: tokio::sync::Mutex::default(),
@@ -119,6 +141,17 @@ impl Watcher {
 
     pub fn is_traced(&self) -> bool {
         self.mode() == Mode::Traced
+    }
+
+    /// The fault of an attempt that could not be traced, if the next must be traced too.
+    pub fn disturb(&self) -> ChunkFault {
+        if self.disturbances.fetch_add(1, Relaxed) < MOST_UPSETS {
+            return ChunkFault::Input;
+        }
+        ChunkFault::Kernel(format!(
+            "the kernel cannot be traced: it has a 32-bit program, or one that may be run and not read, \
+             or a handler without SA_RESTART whose signal interrupts its calls. {UNTRACED_REMEDY}"
+        ))
     }
 
     /// Fails if the node still has what it was left out for. One that has been mended takes part again.
@@ -175,6 +208,7 @@ impl Watcher {
     ) -> Result<(), Misread> {
         let (own, shared) = (self.clone(), context.clone());
         let sift = move || {
+            own.writings.add(std::mem::take(&mut sightings.written));
             let doubtful = own.doubtful(std::mem::take(&mut sightings.paths));
             let are_steady = doubtful.iter().all(|(sighted, then)| sighted.find() == *then);
             (!sightings.are_outdated())
@@ -207,7 +241,12 @@ impl Watcher {
             findings.is_partial |= !sightings.is_complete;
             self.report(context, findings).await?;
         }
+        let change = self.classes.get().and_then(|classes| classes.last_unstamped_change());
+        if change.is_some_and(|change| sightings.are_outdated_by(change)) {
+            return Err(Misread::Unsteady("a file has changed since the kernel read it".into()));
+        }
         self.upsets.lock().unwrap().clear();
+        self.disturbances.store(0, Relaxed);
         sightings.settle();
         Ok(())
     }
@@ -234,10 +273,34 @@ impl Watcher {
                 let admitted = self.admitted.lock().unwrap();
                 (admitted.paths.get(sighted).map(|&(found, _)| found), admitted.is_partial)
             };
-            let is_moot = is_partial && sighted.reach == Reach::Writable;
+            let is_moot = is_partial
+                && sighted.reach == Reach::Writable
+                && !self.may_be_input(sighted, *then);
             !is_moot && (known != Some(*then) || sighted.find() != *then)
         });
         paths
+    }
+
+    /// For a file in a `writable` folder. Ranks on other nodes write what this one's read.
+    fn may_be_input(&self, sighted: &Sighted, found: Found) -> bool {
+        let known = self.admitted.lock().unwrap().paths.get(sighted).map(|&(found, _)| found);
+        let was_input = known.is_some_and(|found| sighted.is_unvouched(found));
+        self.reader.ranks_view.is_none() && self.writings.may_be_input(sighted, found, was_input)
+    }
+
+    /// Such a file is a list to which a kernel on another node has added. It blocks.
+    fn has_only_grown(&self, sighted: &Sighted, scope: &Scope) -> bool {
+        let known = self.admitted.lock().unwrap().paths.get(sighted).copied();
+        let Some((Found::File { bytes: bytes @ 1.., .. }, state)) = known else { return false };
+        let start = || {
+            let file = scope.view.open(&sighted.path).ok()?;
+            (file.metadata().ok()?.len() > bytes).then_some(())?;
+            Some(Digest(
+                blake3::Hasher::new().update_reader(file.take(bytes)).ok()?.finalize().into(),
+            ))
+        };
+        self.may_be_input(sighted, sighted.find())
+            && start().is_some_and(|start| state.contents == Some(start))
     }
 
     /// It blocks.
@@ -250,8 +313,19 @@ impl Watcher {
         let mut findings = Findings { news: Vec::new(), is_partial: false };
         let paths = self.doubtful(paths);
         scope.note_programs(&paths);
-        let classes = Vec::from_iter(paths.iter().map(|path| Class::of(scope, path)));
+        let classes = match self.classes.get() {
+            Some(classes) => classes.of(scope, &paths),
+            None => Vec::from_iter(paths.iter().map(|path| Class::of(scope, path))),
+        };
         for ((sighted, then), Class { rule, uses }) in paths.into_iter().zip(classes) {
+            if sighted.reach == Reach::Writable && self.has_only_grown(&sighted, scope) {
+                self.writings.add(vec![sighted.path.clone()]);
+            }
+            let of_input =
+                self.may_be_input(&sighted, then).then(|| self.writings.rule_for(&sighted, scope));
+            let is_input = of_input.flatten().is_some();
+            let rule = of_input.flatten().unwrap_or(rule);
+            findings.is_partial |= is_input;
             if rule == Rule::Everywhere && states::is_sampled(&sighted, then, scope) {
                 return Err(Misread::Refused(format!(
                     "{} has over 16 GiB, and every node would have to read it whole to compare it \
@@ -264,11 +338,12 @@ impl Watcher {
             // Profilers and backups give the system's libraries further names, which moves their
             // stamps. Their bytes are then held against the register.
             let is_only_linked = |now: &Found| {
-                earlier.is_some() && is_systems(&sighted.path) && now.is_unwritten_since(then)
+                (is_input || earlier.is_some() && is_systems(&sighted.path))
+                    && now.is_unwritten_since(then)
             };
             let then = Some(sighted.find()).filter(is_only_linked).unwrap_or(then);
             // That it is found to be as it was does not say that it was so all the while.
-            let is_steady = || sighted.find() == then && !sighted.is_unvouched(then);
+            let is_steady = || sighted.find() == then && (is_input || !sighted.is_unvouched(then));
             let state = is_steady().then(|| context.digests.read(&sighted, then, scope));
             let unread = |error| {
                 Misread::Refused(format!(
@@ -277,6 +352,9 @@ impl Watcher {
                 ))
             };
             let state = state.filter(|_| is_steady()).transpose().map_err(unread)?;
+            if let Some((classes, state)) = self.classes.get().zip(state) {
+                classes.note(&sighted, then, state);
+            }
             let is_only_a_mark = || {
                 rule == Rule::Mark
                     && ![then, sighted.find()].iter().any(|&found| sighted.is_unvouched(found))

@@ -1,13 +1,12 @@
 //! Kernels see the submitter's site's exports and `readable` folders in place of this site's.
 
 use std::{
-    fs,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Weak},
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use gridspan_executor::sandbox::Policy;
+use gridspan_executor::sandbox::{Policy, is_systems};
 use gridspan_gang::Redial;
 use gridspan_model::{
     JobId,
@@ -160,29 +159,28 @@ impl Context {
                 covered.extend([folder.clone(), real(folder)]);
             }
         }
-        let is_viewed = |path: &PathBuf| viewed.iter().any(|folder| path.starts_with(folder));
-        policy.readable.retain(|path| !is_viewed(path) || is_hosts_own(path));
         policy.readable.extend(own);
         policy.served = outermost(viewed.iter().cloned().chain(covered));
         Bounds { viewed, host }
     }
 
-    /// Whether this job's kernels can read nothing here but their view, their job's files and the
-    /// host's own. Only then may their work be reused. Where their signals are `followed`, so is
-    /// their use of the network.
-    pub fn shows_nothing_unpinned(&self, job: &NodeJob, is_followed: bool) -> bool {
+    /// Whether this job's kernels can read here what is neither in their view, nor their job's, nor
+    /// rightly the host's own. All their paths must then be traced. It blocks.
+    pub fn shows_unpinned(&self, job: &NodeJob) -> bool {
         let config = &self.home.config.node;
-        let is_stage = job.work.chain.keeping.as_ref().is_some_and(|kept| kept.stage.is_some());
-        is_stage
-            || !job.work.acceptance.allowed.site_files
-                && config.writable.iter().all(|folder| lies_in(&config.per_site, folder))
-                && (is_followed || config.network.is_empty())
+        let is_unpinned = |folder: &PathBuf| !lies_in(&config.per_site, folder);
+        let is_installed = |folder: &PathBuf| {
+            folder.canonicalize().is_ok_and(|real| !is_systems(&real) && !real.starts_with("/usr"))
+        };
+        *job.shows_unpinned.get_or_init(|| {
+            job.work.acceptance.allowed.site_files
+                || config.writable.iter().any(is_unpinned)
+                || self
+                    .search_paths()
+                    .concat()
+                    .into_iter()
+                    .filter(is_installed)
+                    .any(|folder| is_unpinned(&folder))
+        })
     }
-}
-
-/// Whether this part of the node's search paths must stay as the host has it even within the view: it
-/// is Gridspan's own, or part of an MPI.
-fn is_hosts_own(path: &Path) -> bool {
-    let has = |name| fs::exists(path.with_file_name(name)).unwrap_or(false);
-    !path.is_dir() || has("bin/mpiexec") && !has("conda-meta") && !has("pyvenv.cfg")
 }

@@ -27,8 +27,8 @@ use gridspan_view::Mounts;
 use tokio::time::sleep;
 
 use super::{
-    Context, covers::Covered, host::SharedFolder, job::NodeJob, scope::ELF, session::host_usage,
-    unpacked::Unpacked,
+    Context, classes::Classes, covers::Covered, host::SharedFolder, job::NodeJob, scope::ELF,
+    session::host_usage, unpacked::Unpacked,
 };
 
 /// Long enough for an optimiser's step between two jobs, or for a user to look at a result.
@@ -57,6 +57,7 @@ struct Pool {
     mounts: Option<Arc<Mounts>>,
     /// The runners of those jobs that are open hold it too.
     kernels: Arc<IdleKernels>,
+    classes: Arc<Classes>,
     used: Instant,
     /// What its kernels held when they were last weighed.
     memory_bytes: Option<u64>,
@@ -73,7 +74,7 @@ impl WarmKernels {
         (owner, covered): (User, &Covered),
         files: &Arc<Unpacked>,
         mounts: Option<Arc<Mounts>>,
-    ) -> io::Result<Arc<IdleKernels>> {
+    ) -> io::Result<(Arc<IdleKernels>, Arc<Classes>)> {
         let mut pools = self.0.lock().unwrap();
         let fits = |pool: &&mut Pool| {
             pool.key == key
@@ -84,12 +85,14 @@ impl WarmKernels {
         if let Some(pool) = pools.iter_mut().find(fits) {
             pool.used = Instant::now();
             pool.memory_bytes = None;
-            return Ok(pool.kernels.clone());
+            return Ok((pool.kernels.clone(), pool.classes.clone()));
         }
         let links = context.host.folder_beside(&files.copy)?;
         let kernels = Arc::new(IdleKernels::warm(links.path.clone()));
         let (used, _unpacked) = (Instant::now(), files.clone());
+        let classes = Arc::<Classes>::default();
         pools.push(Pool {
+            classes: classes.clone(),
             key,
             owner,
             covered: covered.clone(),
@@ -100,7 +103,7 @@ impl WarmKernels {
             _unpacked,
             links,
         });
-        Ok(kernels)
+        Ok((kernels, classes))
     }
 
     /// The mounts of kernels whose job has ended, and all that those have been served.
@@ -217,7 +220,7 @@ pub fn key(
         (owner, kernel, acceptance.allowed, demand, environment),
         (programs?, Vec::from_iter(files.contents.seals().map(|it| it.id))),
         (names, Vec::from_iter(crops.iter().map(|crop| &crop.name)), is_in_memory(&files.copy)),
-        (&policy.hidden, &policy.readable, policy.output_memory_bytes),
+        (&policy.hidden, &policy.readable, policy.output_memory_bytes, policy.traces_only_signals),
     );
     Ok(blake3::hash(format!("{all:?}").as_bytes()))
 }

@@ -178,6 +178,11 @@ impl Runner {
         self.setup.policy.is_traced()
     }
 
+    /// Whether they have the paths that its kernels use.
+    pub fn traces_paths(&self) -> bool {
+        self.is_traced() && !self.setup.policy.traces_only_signals
+    }
+
     pub fn may_bring_mpi(&self) -> bool {
         self.setup.software.as_ref().is_some_and(Installed::may_hold_mpi)
     }

@@ -45,7 +45,7 @@ impl Installed {
     fn job(&self) -> String {
         let folder = self.folder.path().display();
         format!(
-            "--id job {EIGHT} --sites north -x PATH={folder}:/usr/bin:/bin -- migrate vfile={folder}/velocity"
+            "--site-files --id job {EIGHT} --sites north -x PATH={folder}:/usr/bin:/bin -- migrate vfile={folder}/velocity"
         )
     }
 

@@ -1,4 +1,4 @@
-//! What kernels really read outside their jobs, whether their command names it or not.
+//! What traced kernels really read outside their jobs, whether their command names it or not.
 
 use std::{
     fs,
@@ -27,6 +27,12 @@ pub struct Sites {
 impl Sites {
     pub fn new() -> Self {
         Self::on(&THREE_SITES.replace("nodes = 2", "nodes = 1"))
+    }
+
+    /// Its nodes have a `writable` folder that is not `per_site`.
+    pub fn traced() -> Self {
+        let topology = THREE_SITES.replace("nodes = 2", "nodes = 1");
+        Self::adjusted(&topology, |options, _| options.traces_shared = true)
     }
 
     pub fn on(topology: &str) -> Self {
@@ -96,7 +102,7 @@ impl Sites {
     }
 }
 
-const FOUR: &str = "--tasks 4 --reduce concat";
+const FOUR: &str = "--site-files --tasks 4 --reduce concat";
 
 const IMPORT: &str = "/usr/bin/python3 -BSc \"import sys; sys.path.append('$apps/python'); \
                       import solver; print(solver.VERSION)\"";
@@ -252,7 +258,7 @@ with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as cells:
     it.workstation.write("store", STORE);
     let table = it.path("table").display().to_string();
     let said = it.workstation.run(&format!(
-        "/usr/bin/python3 store {table} gridspan run --tasks 1 --sites west --warm --software none \
+        "/usr/bin/python3 store {table} gridspan run --site-files --tasks 1 --sites west --warm --software none \
          -b script=warm --reduce concat -x 'READ=cat {table}' -o /dev/stdout -- \
          /usr/bin/python3 -BS {{script}}"
     ));
@@ -288,7 +294,7 @@ fn no_kind_of_reuse_outlasts_a_change_to_any_file_that_the_kernel_reads() {
     it.workstation.open_gate();
     let warm = || {
         it.workstation.run(&format!(
-            "gridspan run --tasks 1 {options} --warm --software none -b script=warm --reduce concat \
+            "gridspan run --site-files --tasks 1 {options} --warm --software none -b script=warm --reduce concat \
              -x READ=\"$(cat read)\" -o /dev/stdout -- /usr/bin/python3 -BS {{script}}"
         ))
     };
@@ -336,7 +342,7 @@ while True:
     let run = |edition: &str| {
         it.workstation.write("script", SCRIPT.replace("EDITION", edition));
         let said = it.workstation.run(&format!(
-            "gridspan run --tasks 1 --sites west --warm --software none -b script=script --reduce concat \
+            "gridspan run --site-files --tasks 1 --sites west --warm --software none -b script=script --reduce concat \
              -o /dev/stdout -- /usr/bin/python3 -BS {{script}} {}",
             it.path("python").display()
         ));
@@ -521,7 +527,7 @@ fn a_large_file_is_known_by_samples_only_if_it_is_a_sites_own_and_cannot_change_
     for salt in ["1", "2"] {
         write(salt);
         let said = it.workstation.run(&format!(
-            "gridspan run --incremental night --sites west --tasks 1 --reduce concat \
+            "gridspan run --site-files --incremental night --sites west --tasks 1 --reduce concat \
              -o /dev/stdout -- ./kernel {}",
             models.display()
         ));
@@ -529,7 +535,7 @@ fn a_large_file_is_known_by_samples_only_if_it_is_a_sites_own_and_cannot_change_
     }
     fs::rename(it.path("licences/velocity"), it.path("velocity")).unwrap();
     it.kernel("head -c 1 $apps/velocity");
-    let job = "gridspan run --sites west --tasks 1 --reduce concat -o out -- ./kernel";
+    let job = "gridspan run --site-files --sites west --tasks 1 --reduce concat -o out -- ./kernel";
     it.workstation.fails(job, 1, &["velocity has over 16 GiB"]);
 }
 
@@ -582,24 +588,6 @@ fn work_is_not_reused_once_another_file_of_a_listed_folder_is_the_newest() {
     assert_eq!(it.run(&options), ("odd".into(), 4));
     date("even", 4);
     assert_eq!(it.run(&options), ("even".into(), 0));
-}
-
-#[test]
-fn a_job_fails_if_a_file_changes_that_only_an_earlier_chunk_has_read() {
-    let sites = Sites::new();
-    let install = |text| (0..4).for_each(|chunk| sites.install(&chunk.to_string(), text));
-    // Whichever chunk comes last is held.
-    sites.kernel(
-        "chunk=$GRIDSPAN_CHUNK; echo >>$shared/$1; [ $(wc -l <$shared/$1) -lt 4 ] || GRIDSPAN_CHUNK=3 hold
-         cat $apps/$chunk || echo none",
-    );
-    let remove =
-        || (0..4).for_each(|chunk| fs::remove_file(sites.path(&chunk.to_string())).unwrap());
-    for (id, change) in [("written", &(|| install("new")) as &dyn Fn()), ("removed", &remove)] {
-        install("old");
-        sites.meanwhile(id, id, change);
-        sites.workstation.fails(&format!("gridspan wait {id}"), 1, &["has changed at west"]);
-    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Sites that have other versions of what a kernel uses. The user is at north.
+//! Sites that have other versions of what a kernel uses under `--site-files`. The user is at north.
 
 use std::{
     fs,
@@ -6,7 +6,7 @@ use std::{
     process::Command,
 };
 
-use gridspan_lab::testing::{THREE_SITES, site, wait_until};
+use gridspan_lab::testing::wait_until;
 use serde_json::Value;
 
 use crate::{Workstation, reads::Sites};
@@ -29,6 +29,10 @@ impl Sites {
     }
 
     pub fn submit<'a>(&'a self, id: &'a str, options: &str, script: &str) -> Job<'a> {
+        self.submit_as_given(id, &format!("--site-files {options}"), script)
+    }
+
+    pub fn submit_as_given<'a>(&'a self, id: &'a str, options: &str, script: &str) -> Job<'a> {
         self.kernel(&format!(
             "until [ -e $shared/{id} ] || rm $shared/{id}-$GRIDSPAN_SITE 2>/dev/null; do sleep .05; done
              {script}"
@@ -168,7 +172,7 @@ fn the_submitters_site_settles_a_conflict_if_it_has_one_version_and_its_client_c
     // With no other site the job fails, and the user's word lets it go on.
     let alone = format!("--id alone --tasks 1 --reduce concat --sites north -- sh -c {migrate}");
     let words = ["migrate differs between the submitting machine and north", "--site-builds"];
-    sites.workstation.fails(&format!("gridspan run -o out {alone}"), 1, &words);
+    sites.workstation.fails(&format!("gridspan run --site-files -o out {alone}"), 1, &words);
     sites.workstation.run("gridspan resume alone --site-builds && gridspan wait alone");
 }
 
@@ -210,7 +214,7 @@ fn an_ordinary_job_uses_sites_with_other_mounts_licences_and_mpis() {
 
 #[test]
 fn a_kernel_that_cannot_be_traced_runs_only_on_the_users_word() {
-    let sites = Sites::new();
+    let sites = Sites::traced();
     let workstation = &sites.workstation;
     let script = "import os, signal, sys
 signal.signal(signal.SIGALRM, lambda *_: None)
@@ -225,10 +229,10 @@ print(is_sound)";
              /usr/bin/python3 -BS {{script}} {calls}"
         )
     };
-    for options in ["--sites north,east", "--sites east", "--sites north,east --site-builds"] {
-        workstation.fails(&run(options, 100_000), 1, &["cannot be traced", "--allow-untraced"]);
+    for options in ["--sites north,east", "--sites east"] {
+        workstation.fails(&run(options, 100_000), 1, &["cannot be traced", "--site-builds"]);
     }
-    for options in ["--sites north,east --allow-untraced", "--local"] {
+    for options in ["--sites north,east --site-builds", "--site-files", "--local"] {
         workstation.run(&format!("rm -f out; {}", run(options, 100_000)));
         assert_eq!(workstation.read("out"), b"True\n", "{options}");
     }
@@ -243,7 +247,7 @@ fn a_32_bit_kernel_is_stopped_where_its_sandbox_has_a_guard() {
         int main(void) { long id = 20; __asm__ volatile("int $0x80" : "+a"(id)); puts("ran"); }"#;
     workstation.write("old.c", source);
     if workstation.run("cc -o old old.c 2>/dev/null && ./old; true").trim() == "ran" {
-        for options in ["", "--allow-untraced"] {
+        for options in ["", "--site-files"] {
             let run = format!("gridspan run --tasks 1 --reduce concat {options} -o out -- ./old");
             workstation.fails(&run, 1, &["SIGSYS"]);
         }
@@ -263,7 +267,7 @@ if os.environ['GRIDSPAN_CHUNK'] == '1':
 print(*names, sep='')";
     workstation.write("timed.py", script);
     workstation.run("mkdir tables; for name in q b x a m z c k; do echo >tables/$name; done");
-    let job = "--tasks 3 --reduce concat --allow-untraced -b script=timed.py -b tables=tables";
+    let job = "--tasks 3 --reduce concat --site-files -b script=timed.py -b tables=tables";
     let kernel = "/usr/bin/python3 -BS {script} {tables}";
     workstation.expect(&format!("{job} -- {kernel}"), "abckmqxz\n".repeat(3).as_bytes());
 }
@@ -279,7 +283,7 @@ signal.setitimer(signal.ITIMER_REAL, 0)
 print(names)";
     workstation.write("timed.py", script);
     workstation.run("mkdir tables; echo >tables/gain");
-    let job = "--tasks 1 --reduce concat --allow-untraced -b script=timed.py -b tables=tables";
+    let job = "--tasks 1 --reduce concat --site-files -b script=timed.py -b tables=tables";
     workstation.expect(&format!("{job} -- /usr/bin/python3 -BS {{script}} {{tables}}"), b"20000\n");
 }
 
@@ -401,34 +405,6 @@ fn dates_a_links_text_a_module_under_another_prefix_and_another_commands_cache_e
 }
 
 #[test]
-fn a_file_that_only_one_chunk_reads_is_compared_before_the_job_is_saved() {
-    let sites = Sites::new();
-    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
-    let tables = |text| Vec::from_iter(names.iter().map(|name| (&**name, text)));
-    for (folder, at_east) in
-        [("stale", tables("old\n")), ("absent", Vec::new()), ("same", tables("new\n"))]
-    {
-        sites.at("north", folder, &tables("new\n"));
-        sites.at("east", folder, &at_east);
-        let script = format!("cat $apps/{folder}/$GRIDSPAN_CHUNK || echo none");
-        let job = sites.submit(folder, "--sites north,east", &script);
-        job.compute_at(&["north", "east"]);
-        let first = job.status()["number"].clone();
-        job.expect("new");
-        assert_eq!(job.status()["number"] == first, folder == "same", "{folder}");
-    }
-
-    // Without the submitter's site, those that compute are compared with each other.
-    for site in ["east", "west"] {
-        sites.at(site, "foreign", &tables(site));
-    }
-    let job = sites.submit("tie", "--sites east,west", "cat $apps/foreign/$GRIDSPAN_CHUNK");
-    job.compute_at(&["east", "west"]);
-    fs::write(sites.workstation.outside("tie"), "").unwrap();
-    sites.workstation.fails("gridspan wait tie", 1, &["/foreign/", "differs between"]);
-}
-
-#[test]
 fn a_file_of_data_that_the_command_names_is_the_submitting_machines() {
     let sites = Sites::new();
     sites.install("apps/velocity", "new\n");
@@ -436,7 +412,7 @@ fn a_file_of_data_that_the_command_names_is_the_submitting_machines() {
     let velocity = sites.path("apps/velocity").display().to_string();
     let run = |site| {
         format!(
-            "gridspan run --tasks 1 --sites {site} --reduce concat -o /dev/stdout -- cat {velocity}"
+            "gridspan run --site-files --tasks 1 --sites {site} --reduce concat -o /dev/stdout -- cat {velocity}"
         )
     };
     sites.workstation.fails(&run("north"), 1, &["velocity differs between the submitting machine"]);
@@ -447,7 +423,9 @@ fn a_file_of_data_that_the_command_names_is_the_submitting_machines() {
         format!("-- cat {climbing}"),
         format!("-- grep -v -f{velocity} /proc/version"),
     ] {
-        let run = format!("gridspan run --tasks 1 --sites north --reduce concat -o out {command}");
+        let run = format!(
+            "gridspan run --site-files --tasks 1 --sites north --reduce concat -o out {command}"
+        );
         sites.workstation.fails(&run, 1, &["velocity differs between the submitting machine"]);
     }
 }
@@ -464,7 +442,7 @@ fn so_is_one_that_the_kernel_finds_by_itself() {
             &[("lib/table", "old\n"), ("same", "same\n"), ("theirs", "theirs\n")],
         );
     }
-    let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout";
+    let run = "gridspan run --site-files --tasks 1 --reduce concat -o /dev/stdout";
     sites.kernel("cat $apps/apps/$1");
     let words = ["apps/lib/table on the nodes, and this machine has another version"];
     sites.workstation.fails(&format!("{run} --id stale -- ./kernel lib/table"), 1, &words);
@@ -480,42 +458,6 @@ fn so_is_one_that_the_kernel_finds_by_itself() {
     assert_eq!(sites.workstation.run(&again), "same\n");
     sites.install("apps/same", "edited afterwards\n");
     sites.workstation.run("gridspan wait same");
-    sites.workstation.fails(&again, 2, &["apps/same on this machine"]);
-}
-
-#[test]
-fn an_optional_file_that_only_the_submitting_machine_has_is_missed_in_a_folder_that_nodes_have() {
-    let sites = Sites::new();
-    sites.install("apps/lib/gain", "2\n");
-    sites.install("apps/build/gain", "2\n");
-    for site in ["north", "east", "west"] {
-        sites.at(site, "apps", &[("lib/other", "")]);
-    }
-    let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout -- ./kernel";
-    sites.kernel("if [ -e $apps/apps/$1 ]; then cat $apps/apps/$1; else echo 1; fi");
-    let words = ["apps/lib/gain on the nodes, and this machine has that file"];
-    sites.workstation.fails(&format!("{run} lib/gain"), 1, &words);
-    for name in ["absent", "build/gain"] {
-        assert_eq!(sites.workstation.run(&format!("{run} {name}")), "1\n");
-    }
-}
-
-#[test]
-fn a_preview_is_refused_if_its_chunks_have_read_two_sites_versions_of_their_own_tables() {
-    let sites = Sites::new();
-    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
-    let tables = |text| Vec::from_iter(names.iter().map(|name| (&**name, text)));
-    for (folder, at_east, code, words) in
-        [("stale", "old\n", 1, "would mix two sites' files"), ("same", "new\n", 5, "lacks")]
-    {
-        sites.at("north", folder, &tables("new\n"));
-        sites.at("east", folder, &tables(at_east));
-        let script = format!("cat $apps/{folder}/$GRIDSPAN_CHUNK");
-        sites.submit(folder, "--sites north,east", &script).compute_at(&["north", "east"]);
-        let preview =
-            format!("gridspan cancel {folder}; gridspan fetch {folder} --partial -o preview");
-        sites.workstation.fails(&preview, code, &[words]);
-    }
 }
 
 #[test]
@@ -571,41 +513,4 @@ fn a_file_that_only_one_rank_reads_is_held_against_the_users() {
     };
     sites.workstation.fails(&run("east"), 1, &["parts/1 on the nodes"]);
     assert_eq!(sites.workstation.run(&run("west")), "new\nnew\n");
-}
-
-#[test]
-fn the_closing_check_waits_for_the_users_nodes_while_they_restart() {
-    let sites = Sites::new();
-    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
-    for (site, text) in [("north", "new\n"), ("east", "old\n")] {
-        sites.at(site, "tables", &Vec::from_iter(names.iter().map(|name| (&**name, text))));
-    }
-    let job = sites.submit("job", "--sites north,east", "cat $apps/tables/$GRIDSPAN_CHUNK");
-    job.compute_at(&["north", "east"]);
-    sites
-        .workstation
-        .lab
-        .event(r#"{ do = "kill", what = "nodes", site = "north", fraction = 1, for_s = 6 }"#);
-    job.expect("new");
-}
-
-#[test]
-fn two_sites_tables_are_compared_although_the_users_site_lists_them_as_its_own() {
-    // The job's chunks are too wide for the user's own nodes.
-    let topology = THREE_SITES.replace("nodes = 2", "nodes = 1, slots = 2").replacen(
-        "slots = 2",
-        "slots = 1",
-        1,
-    );
-    let sites = Sites::adjusted(&topology, |options, folder| {
-        options.node_configs.entry(site("north")).or_default().per_site.push(folder.join("tables"));
-    });
-    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
-    for (site, text) in [("north", "own\n"), ("east", "new\n"), ("west", "old\n")] {
-        sites.at(site, "tables", &Vec::from_iter(names.iter().map(|name| (&**name, text))));
-    }
-    let job = sites.submit("job", "--cpus 2", "cat $apps/tables/$GRIDSPAN_CHUNK");
-    job.compute_at(&["east", "west"]);
-    fs::write(sites.workstation.outside("job"), "").unwrap();
-    sites.workstation.fails("timeout 200 gridspan wait job", 1, &["/tables/"]);
 }

@@ -1,6 +1,6 @@
-//! Under `--view`, kernels at every site see the exports of the user's site, which is north.
+//! Kernels at every site see the exports and `readable` folders of the user's site, which is north.
 
-use gridspan_lab::testing::{THREE_SITES, site, wait_until};
+use gridspan_lab::testing::wait_until;
 
 use crate::{Workstation, reads::Sites};
 
@@ -13,7 +13,7 @@ impl Workstation {
             "cd {folder}; cat table; [ $GRIDSPAN_CHUNK = 0 ] && exit
              until [ -e {gate} ]; do sleep .05; done; cat {later} || true"
         );
-        let job = "--view --sites east --tasks 2 --reduce concat --skip-failed 1";
+        let job = "--sites east --tasks 2 --reduce concat --skip-failed 1";
         self.run(&format!("gridspan submit --id {id} {job} -- sh -c '{script}'"));
         self.wait_until_computed(id, 1);
     }
@@ -24,29 +24,27 @@ impl Workstation {
 }
 
 #[test]
-fn every_site_computes_with_files_that_only_the_users_site_has_and_sees_none_of_its_own() {
+fn every_site_computes_with_files_that_only_the_users_site_has_and_keeps_its_own_licences() {
     let sites = Sites::new();
     let workstation = &sites.workstation;
-    sites.install("statics", "a site's own\n");
-    sites.install("licences/key", "licensed\n");
+    sites.at("north", "licences", &[("key", "north's\n")]);
+    sites.at("east", "licences", &[("key", "east's\n")]);
     workstation
         .run("mkdir tables; seq 200000 >tables/long; echo 7 >tables/short; cp /bin/cat tool");
     let folder = workstation.path("").display().to_string();
     let script = format!("cd {folder}; ./tool tables/* | cksum; ls tables; test ! -e optional");
     let expected = workstation.run(&script).repeat(3);
     for chosen in ["north", "east"] {
-        let job = format!("--view --sites {chosen} --tasks 3 --reduce concat -- sh -c '{script}'");
+        let job = format!("--sites {chosen} --tasks 3 --reduce concat -- sh -c '{script}'");
         workstation.expect(&job, expected.as_bytes());
     }
-    let own = format!("cd {}; cat licences/key; cat statics || true", sites.path("").display());
-    let job =
-        format!("gridspan run --view --tasks 1 --reduce concat -o /dev/stdout -- sh -c '{own}'");
-    assert_eq!(workstation.run(&job), "licensed\n");
+    let key = sites.path("licences/key").display().to_string();
+    let job = "gridspan run --sites east --tasks 1 --reduce concat -o /dev/stdout";
+    assert_eq!(workstation.run(&format!("{job} -- cat {key}")), "east's\n");
     // The cache of compiled code would hand the old table to the next job.
     let cached =
         format!("cd $GRIDSPAN_CACHE; [ -e short ] || cp {folder}/tables/short .; cat short");
-    let job =
-        format!("--view --sites east --tasks 1 --reduce concat -o /dev/stdout -- sh -c '{cached}'");
+    let job = format!("--sites east --tasks 1 --reduce concat -o /dev/stdout -- sh -c '{cached}'");
     for version in ["8\n", "9\n"] {
         workstation.write("tables/short", version);
         assert_eq!(workstation.run(&format!("gridspan run {job}")), version);
@@ -105,21 +103,14 @@ fn a_site_with_a_view_goes_on_while_the_users_site_is_away() {
     assert_eq!(fetch("cached"), "read\n".repeat(3));
 }
 
-/// A site with a wrapper has no `writable` folder, from which a kernel could read unseen.
-fn with_nothing_writable_at_east() -> Sites {
-    Sites::adjusted(&THREE_SITES.replace("nodes = 2", "nodes = 1"), |options, _| {
-        options.node_configs.entry(site("east")).or_default().wrapper = vec!["env".into()]
-    })
-}
-
 #[test]
 fn work_with_a_view_is_reused_exactly_while_all_that_it_was_served_is_the_same() {
-    let sites = with_nothing_writable_at_east();
+    let sites = Sites::new();
     let workstation = &sites.workstation;
     workstation.run("mkdir shots; echo 1 | tee shots/1 shots/2 table");
     let folder = workstation.path("").display().to_string();
     let job = format!(
-        "--view --sites east --input 'shots/*' --split file --reduce concat -o out \
+        "--sites east --input 'shots/*' --split file --reduce concat -o out \
          -- sh -c 'cd {folder}; cat table; test ! -e optional || cat optional'"
     );
     let next = |change: &str| {
@@ -143,7 +134,7 @@ fn work_with_a_view_is_reused_exactly_while_all_that_it_was_served_is_the_same()
 
 #[test]
 fn a_warm_kernel_with_a_view_serves_the_next_job_only_while_all_that_it_was_served_is_the_same() {
-    let sites = with_nothing_writable_at_east();
+    let sites = Sites::new();
     let workstation = &sites.workstation;
     workstation.write("kernel.py", crate::long_lived::KERNEL);
     let folder = workstation.path("").display().to_string();
@@ -152,7 +143,7 @@ fn a_warm_kernel_with_a_view_serves_the_next_job_only_while_all_that_it_was_serv
         "[ -e table ] || cp {folder}/table .; echo >>count; (cat table; wc -l <count) >$OUT"
     );
     let run = format!(
-        "gridspan run --view --warm --sites east --tasks 1 --software none -b k=kernel.py \
+        "gridspan run --warm --sites east --tasks 1 --software none -b k=kernel.py \
          --reduce concat -o /dev/stdout -- /usr/bin/python3 -BS {{k}} '{line}'"
     );
     for (change, expected) in [
@@ -164,4 +155,72 @@ fn a_warm_kernel_with_a_view_serves_the_next_job_only_while_all_that_it_was_serv
         workstation.lab.wait_until_nodes_have_no_job();
         assert_eq!(workstation.run(&format!("{change}; {run}")), expected, "{change}");
     }
+}
+
+/// Each is a way in which a kernel would tell north's folder from east's. It prints `new` for north's.
+const WAYS: [&str; 14] = [
+    "migrate",
+    "cat parts/$GRIDSPAN_CHUNK",
+    "cd models; cat vel",
+    "cat $(readlink -f models/vel)",
+    "readlink current",
+    "[ -d v2 ] && echo new",
+    "ls wells | grep -o new",
+    "cat statics",
+    "[ -e obsolete ] || echo new",
+    "[ -x tool ] && ./tool",
+    "[ $(stat -c %a tool) = 755 ] && echo new",
+    "cat $(ls -t days/*/table | head -1)",
+    "cat days/$(ls -t days | head -1)/table",
+    "PYTHONPATH=. /usr/bin/python3 -BSc 'import solver'",
+];
+
+#[test]
+fn however_a_kernel_comes_to_a_readable_file_all_sites_compute_with_the_users_sites_version() {
+    let sites = Sites::new();
+    for (site, version) in [("north", "new"), ("east", "old")] {
+        sites.at(site, "apps", &[("days/a/table", "new\n"), ("days/b/table", "old\n")]);
+        sites.workstation.run(&format!(
+            "cd {}; V={version}; mkdir a parts wells v1; ln -s $V current; touch wells/$V.well
+             for chunk in $(seq 0 8); do echo $V >parts/$chunk; done; echo \"print('$V')\" >solver.py
+             printf '#!/bin/sh\\necho %s\\n' $V | tee a/migrate >tool; chmod 755 a/migrate
+             if [ $V = new ]; then mkdir v2; ln -s v2 models; echo new >statics; chmod 755 tool; older=b
+             else ln -s v1 models; touch obsolete; older=a; fi
+             echo $V >models/vel; touch -d @1 days/$older/table days/$older",
+            sites.path(&format!("{site}-apps")).display()
+        ));
+    }
+    let script = WAYS.map(|way| format!("$({way})")).join(" ");
+    let options =
+        format!("--sites north,east -x PATH={}:/usr/bin:/bin", sites.path("apps/a").display());
+    let job = sites.submit_as_given("job", &options, &format!("cd $apps/apps; echo {script}"));
+    job.compute_at(&["north", "east"]);
+    job.expect(&["new"; WAYS.len()].join(" "));
+    let status = job.status();
+    assert!(
+        status["left_out"][0].is_null() && status["made_from"]["sites"][1].is_string(),
+        "{status}"
+    );
+}
+
+#[test]
+fn a_job_fails_by_name_rather_than_miss_a_file_that_lies_beyond_its_view() {
+    let workstation = Workstation::new();
+    let theirs = workstation.lab.data("east").join("gain");
+    std::fs::write(&theirs, "2\n").unwrap();
+    let aside = tempfile::tempdir().unwrap();
+    let own = aside.path().join("gain");
+    std::fs::write(&own, "3\n").unwrap();
+    std::os::unix::fs::symlink(own, workstation.path("linked")).unwrap();
+    let run = |options: &str, path: &std::path::Path| {
+        format!(
+            "gridspan run --sites east --tasks 1 --reduce concat -o /dev/stdout {options} -- \
+             sh -c 'cat {} || echo 1'",
+            path.display()
+        )
+    };
+    workstation.fails(&run("", &theirs), 1, &["/gain, which lies in a folder of its node's site"]);
+    assert_eq!(workstation.run(&run("", &theirs.with_file_name("absent"))), "1\n");
+    assert_eq!(workstation.run(&run("--site-files", &theirs)), "2\n");
+    workstation.fails(&run("", &workstation.path("linked")), 1, &["linked is a link to"]);
 }

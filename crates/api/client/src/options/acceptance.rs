@@ -21,7 +21,7 @@ pub struct AllowanceOptions {
     /// The sites' own builds of the programs and libraries that the kernel uses are equivalent
     #[arg(long)]
     pub site_builds: bool,
-    /// Kernels see each site's own exports and readable folders, and not your site's. Nobody compares them
+    /// Kernels see each site's own exports and readable folders, and not your site's. Nodes then need no FUSE
     #[arg(long)]
     pub site_files: bool,
 }

@@ -218,7 +218,7 @@ impl Taker<'_> {
         let seen = self.sandbox.sightings().await;
         let named = self.task.sightings.lock().unwrap();
         let mut all = Sightings::untraced(named.paths.clone());
-        all.is_complete = named.is_complete || self.runner.setup.policy.traced_outside.is_some();
+        all.is_complete = named.is_complete || self.runner.traces_paths();
         seen.into_iter().for_each(|seen| all.add(seen));
         all
     }

@@ -14,6 +14,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use libc::{c_int, c_long};
@@ -398,6 +399,12 @@ impl Sightings {
         })
     }
 
+    /// Whether the kernel began before a change that no stamp shows. Its sandbox is then not used again.
+    pub fn are_outdated_by(&self, change: Instant) -> bool {
+        let older = self.origins.iter().filter(|(trace, _)| trace.0.began <= change);
+        older.inspect(|(trace, _)| trace.0.is_outdated.store(true, Relaxed)).count() > 0
+    }
+
     /// A long-lived kernel's later chunks need not list the same software again.
     pub fn settle(&self) {
         for (trace, clock) in &self.origins {
@@ -425,6 +432,7 @@ struct Shared {
     mounts: Option<HostMounts>,
     /// The sandbox has a root of the user's own, which stands in for all that is hidden.
     has_own_root: bool,
+    began: Instant,
     is_outdated: AtomicBool,
     notes: Mutex<Notes>,
 }
@@ -567,6 +575,7 @@ impl Trace {
             shown,
             mounts,
             has_own_root,
+            began: Instant::now(),
             is_outdated,
             notes,
         }))

@@ -1,18 +1,18 @@
-//! However a kernel comes to a file that differs somewhere, the result has one version of it, or the
-//! job fails by its name. North and east have their installations under different prefixes.
+//! However a kernel comes to a `readable` file that differs somewhere, the result has one version of
+//! it, or the job fails by its name.
 
 use std::{fs, os::unix::fs::symlink};
 
 use gridspan_lab::testing::{THREE_SITES, wait_until};
 
 use super::{one_of, try_all};
-use crate::{prefixes::use_own_prefix, reads::Sites};
+use crate::reads::Sites;
 
 const CHUNKS: usize = 8;
 const HOSTS: [(&str, usize); 4] = [("north", 0), ("north", 1), ("east", 0), ("east", 1)];
 
 /// Where the files lie in a host's `apps`, and how a kernel comes to have that folder in `$at`.
-const WAYS: [(&str, &str); 10] = [
+const WAYS: [(&str, &str); 8] = [
     ("tables", "at=$apps/apps/tables"),
     ("tables", "cd $apps/apps; at=./tables"),
     ("tables", "at=$apps/apps/tables/../tables"),
@@ -20,8 +20,6 @@ const WAYS: [(&str, &str); 10] = [
     ("SITE/release", "at=$apps/apps/current"),
     ("SITE/release", "cd $apps/apps/current; at=."),
     ("SITE/release", "at=$(readlink -f $apps/apps/current)"),
-    ("SITE/env/share/solver", "at=$(prefix)/share/solver"),
-    ("SITE/env/libexec/solver", "at=$(prefix)/libexec/solver"),
     ("SITE/tool", "at=$($apps/apps/linked)"),
 ];
 
@@ -52,7 +50,6 @@ fn installations() -> Sites {
     for (site, number) in HOSTS {
         let own = format!("apps-{site}{number}");
         sites.install(&format!("licences-{site}{number}/host"), &own);
-        sites.install(&format!("{own}/{site}/env/bin/prefix"), "#!/bin/sh\necho ${0%/bin/*}\n");
         sites.install(&format!("{own}/{site}/tool/run"), "#!/bin/sh\ndirname $(readlink -f $0)\n");
         for (folder, _) in WAYS {
             fs::create_dir_all(sites.path(&own).join(folder.replace("SITE", site))).unwrap();
@@ -62,7 +59,6 @@ fn installations() -> Sites {
         }
     }
     for site in ["north", "east"] {
-        use_own_prefix(&sites, site);
         for top in ["apps", "licences"] {
             fs::create_dir_all(sites.path(top)).unwrap();
             let own = |number| sites.path(&format!("{top}-{site}{number}"));
