@@ -1,6 +1,6 @@
 //! Kernels at every site see the exports and `readable` folders of the user's site, which is north.
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{site, wait_until};
 
 use crate::{Workstation, reads::Sites};
 
@@ -206,7 +206,7 @@ fn however_a_kernel_comes_to_a_readable_file_all_sites_compute_with_the_users_si
 #[test]
 fn a_job_fails_by_name_rather_than_miss_a_file_that_lies_beyond_its_view() {
     let workstation = Workstation::new();
-    let theirs = workstation.lab.data("east").join("gain");
+    let theirs = workstation.lab.dir(site("east")).join("gain");
     std::fs::write(&theirs, "2\n").unwrap();
     let aside = tempfile::tempdir().unwrap();
     let own = aside.path().join("gain");
