@@ -206,6 +206,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Checking a job's folder against one machine](a-folder-against-one-machine.md)
 - [A trial of the mount: can kernels read through it?](a-trial-of-the-mount.md)
 - [A view for kernels](a-view-for-kernels.md)
+- [The view becomes the default](the-view-by-default.md)
+- [The older scripts that no longer get through their set-up](older-scripts.md)
 
 ## The lab
 

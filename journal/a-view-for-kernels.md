@@ -6,7 +6,7 @@ Each site needs its own copy of all that kernels read. A tracer notes every path
 That cannot be completed, and an open of sent software took 16 times a direct one. If kernels saw one copy, sites could not differ.
 [The ranks' mount](a-trial-of-the-mount.md) took 160 times. The bar for a new server was 8 times for 10,000 cached opens, and 3 times for sent software.
 
-**It takes 2.0 and 1.6 times, so the view is built.** It is whole behind `--view`. It is not yet the default, and the tracer is not deleted: the last section says what stands in the way.
+**It takes 2.0 and 1.6 times, so the view is built.** It began behind `--view`, and the last section says what stood between that and [the default](the-view-by-default.md).
 
 ## Measurements
 

@@ -122,14 +122,15 @@ impl Session {
             )));
         };
         let mut volumes = Vec::from_iter(volumes(registered, &query.path));
-        if volumes.is_empty() {
+        let is_readable = volumes.is_empty();
+        if is_readable {
             let above = |place: &&HostFolder| query.path.starts_with(&place.folder);
             match self.copy_of(registered.keys().filter(above))? {
                 Ok(volume) => volumes.push(volume),
                 Err(refusal) => return Some(Err(refusal)),
             }
         }
-        let asking = volumes.into_iter().map(|volume| self.ask_volume(volume, query));
+        let asking = volumes.into_iter().map(|volume| self.ask_volume(volume, query, is_readable));
         let mut replies = join_all(asking).await;
         replies.sort_by_key(|reply| match reply {
             Err(Refusal::Unavailable(_)) if matches!(query.what, Question::List) => 0,
@@ -167,17 +168,22 @@ impl Session {
         Some(places.find_map(choose).ok_or(Refusal::Unavailable(why)))
     }
 
-    async fn ask_volume(&self, volume: Digest, query: &Query) -> Reply {
+    async fn ask_volume(&self, volume: Digest, query: &Query, is_readable: bool) -> Reply {
         let (context, reader) = (&*self.context, &self.reader);
         let mut machines = Vec::new();
-        for (node, offered) in context.hosts.offers() {
+        let mut offers = context.hosts.offers();
+        offers.sort_by_key(|(node, _)| *node);
+        for (node, offered) in offers {
             match node {
                 _ if offered.values().all(|known| known.identity != volume) => {}
                 None => return context.file_lister.base(reader.clone(), query.clone()).await,
                 Some(address) => machines.push(Machine::Node(address)),
             }
         }
-        machines.shuffle(&mut rand::rng());
+        // Hosts that share a `readable` folder may each have mounted their own within it.
+        if !is_readable {
+            machines.shuffle(&mut rand::rng());
+        }
         for machine in
             machines.into_iter().chain(context.partners().into_iter().map(Machine::Gateway))
         {

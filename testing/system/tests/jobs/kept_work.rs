@@ -139,7 +139,7 @@ fn a_job_is_not_resumed_with_another_program_than_the_nodes_had_installed() {
     fs::write(&program, installed).unwrap();
     night.workstation.run(&format!("chmod +x {}", program.display()));
     let job = night.job().replace("-- sh", "-- migrate");
-    let path = format!("-x PATH={}:$PATH", folder.display());
+    let path = format!("--site-files -x PATH={}:$PATH", folder.display());
     night.workstation.run(&format!("gridspan submit --id night {path} {job}"));
     night.workstation.wait_until_computed("night", SHOTS as u64 - 1);
     night.workstation.open_gate();

@@ -49,7 +49,12 @@ fn sites_share_no_software_so_a_folder_or_an_archive_of_it_travels() {
     let installed =
         format!("-x LD_LIBRARY_PATH=$PWD/tool/lib {EIGHT} -o out -- env $PWD/tool/bin/shout");
     workstation.run(&format!("gridspan run --sites north {installed}"));
-    workstation.fails(&format!("gridspan run {FAR} {installed}"), 1, &["No such file"]);
+    workstation.fails(
+        &format!("gridspan run --site-files {FAR} {installed}"),
+        1,
+        &["No such file"],
+    );
+    workstation.run(&format!("gridspan run {FAR} {installed} && grep -x ABCDEFGH out"));
 
     workstation.run(
         "tar czf tool.tgz tool; tar -C tool -cf tool.tar .; python3 -m zipfile -c tool.zip tool",

@@ -224,3 +224,16 @@ fn a_job_fails_by_name_rather_than_miss_a_file_that_lies_beyond_its_view() {
     assert_eq!(workstation.run(&run("--site-files", &theirs)), "2\n");
     workstation.fails(&run("", &workstation.path("linked")), 1, &["linked is a link to"]);
 }
+
+/// No node has to open the script to learn of its interpreter, so no shortage can hide that.
+#[test]
+fn an_interpreter_that_is_upgraded_under_a_job_is_not_mixed() {
+    let sites = Sites::new();
+    let upgrade = |to| sites.install("interpreter", &format!("#!/bin/sh\necho {to}\n"));
+    upgrade("old");
+    sites.install("solver", &format!("#!{}\n", sites.path("interpreter").display()));
+    let job = sites.submit_as_given("job", "--sites north,east", "$apps/solver");
+    job.compute_at(&["north"]);
+    upgrade("newer");
+    job.expect("old");
+}

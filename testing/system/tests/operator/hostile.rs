@@ -135,7 +135,8 @@ fn attack(has_namespaces: bool) {
     let eve = "mkdir -p work; cd work; export GRIDSPAN_HOME=$HOME/eve; \
                timeout 120 sh -c 'until gridspan status --json | grep -q \"nodes.: *1\"; do sleep .2; done'; \
                timeout 120 gridspan";
-    let job = "run --tasks 1 --reduce concat --output out --";
+    // The account may lack /dev/fuse.
+    let job = "run --site-files --tasks 1 --reduce concat --output out --";
     assert_eq!(account.run(&format!("{eve} {job} {program} >&2; cat out")), allowed);
     let ranks = "mpirun -n 1 --no-shared-folder --mpi mpich";
     assert_eq!(account.run(&format!("{eve} {ranks} {program}")), allowed);
@@ -175,7 +176,8 @@ fn no_key_that_setting_up_writes_reaches_a_job() {
         "GRIDSPAN_HOME=eve timeout 120 sh -c \
          'until gridspan status --json | grep -q \"nodes.: *1\"; do sleep .2; done'",
     );
-    let (ranks, job) = ("mpirun -n 1 --mpi mpich", "run --tasks 1 --reduce concat -o ~/out");
+    let (ranks, job) =
+        ("mpirun -n 1 --mpi mpich", "run --site-files --tasks 1 --reduce concat -o ~/out");
     for key in [".ssh/id", "copy/root/root-key.pem", "copy/secrets/a.secret", "copy/eve/key.pem"] {
         for command in [
             format!("{ranks} --no-shared-folder cat ../work/{key}"),
@@ -215,7 +217,7 @@ fn a_kernel_cannot_read_a_key_in_an_export_by_its_path() {
         "cp gridspan/root/root-key.pem export; echo PRIVATE KEY >export/line/.ssh/id
          export GRIDSPAN_HOME=$HOME/eve
          timeout 120 sh -c 'until gridspan status --json | grep -q \"nodes.: *1\"; do sleep .2; done'
-         timeout 120 gridspan run --tasks 1 --reduce concat -o out -- \
+         timeout 120 gridspan run --site-files --tasks 1 --reduce concat -o out -- \
              sh -c \"cd $HOME/export; cat root-key.pem line/.ssh/id line/shots; true\" >&2
          cat out",
     );

@@ -53,8 +53,7 @@ fn a_name_means_one_sites_user_in_export_rules_and_for_jobs() {
     hosts.copy_input(BOB, "his", "");
     let read = "gridspan run -i a:input --split file --reduce concat -o stolen -- cat";
     world.fails(namesake, read, "does not let ada@c read it");
-    let peek =
-        "gridspan run --sites a --tasks 1 --reduce concat -o stolen -- cat $PWD/export/input";
+    let peek = "gridspan run --site-files --sites a --tasks 1 --reduce concat -o stolen -- cat $PWD/export/input";
     world.fails(namesake, peek, "input");
     world.fails(namesake, "gridspan fetch hers -o stolen", "no job");
 

@@ -25,7 +25,7 @@ fn intrude(lab: &TestLab, script: &str, mpirun_options: &str) -> String {
     let said = lab.run(
         "east",
         &format!(
-            "gridspan run -i one --split file --reduce concat -b a=attack -o said -- sh {{a}} && \
+            "gridspan run --site-files -i one --split file --reduce concat -b a=attack -o said -- sh {{a}} && \
          cat said && timeout 120 gridspan mpirun -n 1 --sites north {mpirun_options} sh attack"
         ),
     );

@@ -83,7 +83,8 @@ fn only_the_named_users_read_an_export_even_once_it_is_cached() {
         let output = world.as_bob("east", &format!("echo > own; gridspan {command}"));
         expect(&output, 3, "does not let bob@north read it");
     }
-    let peek = format!("gridspan run {own} --sites north -- head -c 1 {}", survey.display());
+    let peek =
+        format!("gridspan run --site-files {own} --sites north -- head -c 1 {}", survey.display());
     expect(&world.as_bob("east", &peek), 1, "head");
     expect(&world.lab.attempt("east", &peek), 0, "Done");
 }
@@ -133,8 +134,9 @@ fn a_kernel_does_not_see_an_export_within_one_that_is_closed_to_its_user() {
         options.exports = vec![outer.path().into(), inner.clone()]
     });
     let shots = inner.join("shots").display().to_string();
-    let peek =
-        format!("gridspan run --tasks 1 --sites north --reduce concat -o out -- cat {shots}");
+    let peek = format!(
+        "gridspan run --site-files --tasks 1 --sites north --reduce concat -o out -- cat {shots}"
+    );
     expect(&world.as_bob("east", &peek), 1, "cat: ");
     expect(&world.lab.attempt("east", &peek), 0, "Done");
 }
@@ -156,7 +158,8 @@ fn kernels_that_start_after_an_export_is_closed_do_not_see_it() {
          then touch $OUTSIDE/began; else touch $OUTSIDE/blind; fi; sleep .2",
         world.exported("letters").display()
     );
-    world.submit("long", "--tasks 100000 --sites north --reduce concat --allow-empty", &kernel);
+    let options = "--site-files --tasks 100000 --sites north --reduce concat --allow-empty";
+    world.submit("long", options, &kernel);
     world.wait_for_word("began");
     world.set_rules("users = ['ada']");
     world.wait_for_word("blind");
@@ -187,7 +190,8 @@ fn kernels_that_start_after_a_closed_export_is_replaced_do_not_see_it() {
          elif [ -e private/shots ]; then touch $OUTSIDE/saw; else touch $OUTSIDE/blind; fi; sleep .2",
         outer.path().display()
     );
-    world.submit("long", "--tasks 100000 --sites north --reduce concat --allow-empty", &kernel);
+    let options = "--site-files --tasks 100000 --sites north --reduce concat --allow-empty";
+    world.submit("long", options, &kernel);
     world.wait_for_word("began");
     fs::rename(at("private"), at("earlier")).unwrap();
     fs::rename(at("next"), at("private")).unwrap();
