@@ -163,7 +163,7 @@ impl Diagnosis {
             member.cgroup.iter().for_each(|cgroup| self.enforcement(member, cgroup));
             if let Some(why) = &member.mount_failure {
                 let trouble = format!(
-                    "neither kernels' view nor an MPI job's folder can be mounted at {{who}}: {why}"
+                    "a kernel's view or an MPI job's folder cannot be mounted at {{who}}: {why}"
                 );
                 let remedy = "allow the nodes' account user namespaces and /dev/fuse: as root, \
                               `modprobe fuse; chmod 666 /dev/fuse` (see docs/guide/mpi-folder.md)";
