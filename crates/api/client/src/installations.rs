@@ -72,7 +72,10 @@ impl Client {
         };
         if purpose == Purpose::Attach {
             for table in reads.sites.values_mut() {
-                Arc::make_mut(table).retain(|_, (_, rule)| *rule != Rule::Mark);
+                // The loader's index changes with any package that is installed.
+                Arc::make_mut(table).retain(|used, (_, rule)| {
+                    *rule != Rule::Mark && used.path() != Path::new("/etc/ld.so.cache")
+                });
             }
         }
         let kernel = match &earlier.spec.work {
@@ -90,14 +93,7 @@ impl Client {
             return Ok(compare_reads(&reads, programs, &PresentEverywhere::new()));
         }
         let now = self.present(kernel, reads.inputs()).await?;
-        let comparison = compare_reads(&reads, programs, &now);
-        if purpose == Purpose::Attach
-            && comparison == Comparison::Same
-            && let Some(used) = self.changed_here(&earlier.spec, reads).await
-        {
-            return Ok(Comparison::Changed(format!("{used} on this machine")));
-        }
-        Ok(comparison)
+        Ok(compare_reads(&reads, programs, &now))
     }
 
     /// `None` if the job's view would serve all that it has served, or if it has none.
@@ -193,7 +189,7 @@ fn as_nodes_name_it(word: &Path) -> Option<PathBuf> {
     })
 }
 
-pub(crate) fn may_be_built(path: &Path) -> bool {
+fn may_be_built(path: &Path) -> bool {
     is_software(path) || digest_of(path).is_some()
 }
 

@@ -140,7 +140,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     let (sender, notifications) = mpsc::channel(QUEUED_NOTIFICATIONS);
     gridspan_inputs::assembled::start(&home, &data, store.disk.clone());
     let file_lister = FileLister::new(&home, &fabric);
-    let (hosts, updates) = Hosts::new(file_lister.exports().await?);
+    let (hosts, updates) = Hosts::new(file_lister.offered().await?);
     let accounts = accounts::Accounts::open(&folder)?;
     let usage = accounts::UsageMetrics::new(accounts.clone(), fabric.peer().site)?;
     let context = Arc::new(Context {

@@ -9,7 +9,7 @@ use std::{
 
 use gridspan_executor::{
     Error, Harvest, Printed, Runner, Setup, Task, is_disk_full,
-    sandbox::{Policy, Sightings},
+    sandbox::{Policy, Sightings, can_follow_calls},
     with_stderr,
 };
 use gridspan_io::tasks::{SMALL_BYTES, blocking};
@@ -21,6 +21,7 @@ use gridspan_protocol::{
 };
 use gridspan_software::Seal;
 use gridspan_storage::partial::{self, KernelOutput};
+use gridspan_view::Bounds;
 
 use super::{
     Context,
@@ -320,24 +321,30 @@ async fn ready(
         true => own_fault(error),
         false => ChunkFault::Unprepared,
     })?;
-    if let Some(exports) = job.work.kernel.view.clone() {
-        let context = context.clone();
-        blocking(move || context.require_room_for(&exports)).await?;
-    }
     let runner = runner(context, job, &files).await.map_err(own_fault)?;
     context.make_way_for(|other| other.owner == job.owner);
-    if !runner.is_traced() {
-        if !job.work.acceptance.allowed.untraced && job.work.kernel.view.is_none() {
-            let why = format!(
-                "the kernel cannot be traced, since its host is `uncontained`. {UNTRACED_REMEDY}"
-            );
-            return Err(ChunkFault::Kernel(why));
+    if !runner.traces_paths() {
+        if must_be_traced(context, job) {
+            return Err(ChunkFault::Kernel(format!(
+                "this host cannot trace kernels. {UNTRACED_REMEDY}"
+            )));
         }
-        let mut named = job.reads.untraced(context).await;
-        named.is_complete = job.work.kernel.view.is_some() && context.shows_nothing_unpinned();
+        let mut named = job.reads.named(context, files.contents.files.clone()).await;
+        named.is_complete = is_all_pinned(context, job, runner.is_traced());
         *task.sightings.lock().unwrap() = named;
     }
     Ok((files, runner))
+}
+
+fn must_be_traced(context: &Context, job: &NodeJob) -> bool {
+    let allowed = job.work.acceptance.allowed;
+    context.shows_unpinned(job) && !allowed.site_builds && !allowed.site_files
+}
+
+/// Whether a kernel's pins and command stand for all that its work depends on. One whose signals
+/// are followed has its use of the network noted too.
+fn is_all_pinned(context: &Context, job: &NodeJob, is_followed: bool) -> bool {
+    !context.shows_unpinned(job) && (is_followed || context.home.config.node.network.is_empty())
 }
 
 /// A kernel that has just ended has succeeded only if the job's files are still as they were. They
@@ -356,7 +363,7 @@ pub async fn judge(
         runner.stop_idle_kernels();
         return Err(damaged_files(context));
     }
-    if (seen.is_disturbed || seen.is_unreadable) && !job.work.acceptance.allowed.untraced {
+    if (seen.is_disturbed || seen.is_unreadable) && must_be_traced(context, job) {
         runner.stop_idle_kernels();
         return Err(job.reads.disturb());
     }
@@ -430,7 +437,7 @@ async fn runner(
     if let Some(runner) = in_use(&job.runner.lock().unwrap()) {
         return Ok(runner);
     }
-    let (covered, mut policy) = {
+    let (covered, mut policy, bounds) = {
         let (context, job) = (context.clone(), job.clone());
         blocking(move || confinement(&context, &job)).await
     };
@@ -444,13 +451,13 @@ async fn runner(
         false => None,
     };
     let mut mounts = None;
-    if let Some(view) = job.view(context) {
-        if let Some(key) = &mut key {
-            // No trace will tell that a waiting kernel has loaded a program that has since been replaced.
-            let programs = job.reads.untraced(context).await.paths;
-            *key = blake3::keyed_hash(key.as_bytes(), format!("{programs:?}").as_bytes());
-        }
-        policy.folder_server = Some(mounts.insert(view.mounts(context, key).await).clone());
+    if let Some(key) = key.as_mut().filter(|_| !context.shows_unpinned(job)) {
+        // A waiting kernel may have loaded a program that has since been replaced.
+        let programs = job.reads.named(context, files.contents.files.clone()).await.paths;
+        *key = blake3::keyed_hash(key.as_bytes(), format!("{programs:?}").as_bytes());
+    }
+    if let Some((view, bounds)) = job.view(context).zip(bounds) {
+        policy.folder_server = Some(mounts.insert(view.mounts(context, key, bounds).await).clone());
     }
     let mut slot = job.runner.lock().unwrap();
     context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
@@ -463,8 +470,7 @@ async fn runner(
     let runner =
         Runner::sharing(setup(context, job, files, policy), idle.unwrap_or_default(), compiled);
     // The node does not hear which outputs `--verify` rejects, so such a job shares its cache with no other.
-    // Nor does one with a view, since nothing tells which of its files a cached entry was made from.
-    let is_private = job.work.acceptance.verify.is_some() || job.work.kernel.view.is_some();
+    let is_private = job.work.acceptance.verify.is_some();
     let salt = is_private.then(rand::random);
     let own_files =
         salt.map_or(files.digest, |salt| blake3::keyed_hash(&salt, files.digest.as_bytes()));
@@ -476,15 +482,16 @@ async fn runner(
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may
 /// next run another user's work.
 fn stays_warm(context: &Context, job: &NodeJob) -> bool {
-    let is_pinned = job.work.kernel.view.is_some() && context.shows_nothing_unpinned();
+    let is_traced = job.reads.is_traced() && can_follow_calls(context.isolation);
     job.work.kernel.warm
         && context.isolation.isolates_users()
-        && (job.reads.is_traced() || is_pinned)
+        && (is_traced || is_all_pinned(context, job, false))
 }
 
 /// It blocks.
-fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
+fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy, Option<Bounds>) {
     context.search_for_a_sandbox();
+    context.shows_unpinned(job);
     let covered = context.covered_for(job.owner);
     let demand = job.work.needs.on(context.slots.capacity());
     let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };
@@ -492,17 +499,21 @@ fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy) {
         1 => context.policy(job.owner, scratch.to_owned(), demand),
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
-    if let Some(exports) = &job.work.kernel.view {
-        context.show_only(exports, &mut policy);
-    }
-    (covered, policy)
+    // A job of an earlier release has an empty view, so it fails if it would use this site's files.
+    let viewed = job.work.kernel.view.as_ref().map_or(&[][..], |view| &view.folders);
+    let has_view = !job.work.acceptance.allowed.site_files;
+    let bounds = has_view.then(|| context.show_view(viewed, &mut policy));
+    (covered, policy, bounds)
 }
 
 fn setup(context: &Context, job: &NodeJob, files: &Unpacked, mut policy: Policy) -> Setup {
     // Not the node's folder for a warm kernel, since that has other users' jobs too.
     policy.streams = Some(job.folder.path().to_owned());
     policy.output_memory_bytes = job.output_memory_bytes;
-    policy.traced_outside = job.reads.is_traced().then(|| context.jobs_folders());
+    if job.reads.is_traced() {
+        policy.traced_outside = context.shows_unpinned(job).then(|| context.jobs_folders());
+        policy.traces_only_signals = policy.traced_outside.is_none();
+    }
     policy.sorts_names = job.reads.mode() == gridspan_executor::tracing_mode::Mode::Sorted;
     if !context.isolation.isolates_users() {
         // Landlock judges `/dev/stdin` and `/dev/stdout` by the folder that their files are in.

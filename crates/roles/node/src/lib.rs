@@ -240,7 +240,7 @@ async fn run(
         isolation,
         cgroups,
         is_cordoned: watch::Sender::new(false),
-        exports: file_lister.exports().await?,
+        exports: file_lister.offered().await?,
         file_lister,
         notice,
         end: end.clone(),

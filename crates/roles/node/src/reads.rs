@@ -1,12 +1,14 @@
 //! Keeps a job from mixing two versions of anything that its kernels read outside it.
 //!
-//! The sandbox notes each path that a kernel uses, and its stamp. An output counts if no stamp has
+//! This is for what no [view](super::view) serves. The sandbox notes each such path that a program
+//! uses, or else the node those that its command names, with its stamp. An output counts if no stamp has
 //! moved while the kernel ran, and the log has admitted what is at each path. Only a path that is new,
 //! or has another stamp than for the last chunk, is hashed and reported.
 
 use std::{
     collections::HashMap,
     io::Read,
+    path::PathBuf,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -26,8 +28,8 @@ use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
     reads::{
-        Comparison, Differences, Expected, FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report,
-        Rule, State, UNTRACED_REMEDY, Use, Verdict,
+        FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report, Rule, State, UNTRACED_REMEDY, Use,
+        Verdict,
     },
 };
 use gridspan_transport::heartbeat;
@@ -117,12 +119,10 @@ struct Findings {
 
 impl Watcher {
     pub fn new(context: &Context, reader: Reader) -> Arc<Self> {
-        let tracing =
-            if reader.kernel.view.is_some() { Tracing::off() } else { Tracing::default() };
         Arc::new(Self {
             reader,
             site_variables: states::of_site_variables(context),
-            tracing: Mutex::new(tracing),
+            tracing: Mutex::default(),
             disturbances: AtomicUsize::default(),
             classes: OnceCell::new(),
             scope: OnceCell::new(),
@@ -164,10 +164,14 @@ impl Watcher {
         }
     }
 
-    /// For a kernel that is about to run without being traced.
-    pub async fn untraced(self: &Arc<Self>, context: &Arc<Context>) -> Sightings {
+    /// For a program that is about to run, and whose paths are not traced. `files` are its job's.
+    pub async fn named(
+        self: &Arc<Self>,
+        context: &Arc<Context>,
+        files: Vec<(String, PathBuf)>,
+    ) -> Sightings {
         let (scope, own) = (self.scope(context).await, self.clone());
-        let list = || blocking(move || scope.named_by(&own.reader.kernel).into());
+        let list = || blocking(move || scope.named_by(&own.reader.kernel, &files).into());
         let named = self.named.get_or_init(list).await.clone();
         let stamp = move || named.iter().map(|path| (path.clone(), path.find())).collect();
         Sightings::untraced(blocking(stamp).await)
@@ -512,33 +516,6 @@ pub async fn present(
             false => context.digests.state_of(used, &scope),
         };
         uses.iter().map(|used| state_of(used).ok()).collect()
-    })
-    .await
-}
-
-/// Where this user's kernel would now find something else than a job's work has.
-pub async fn differences(context: Arc<Context>, comparison: Comparison) -> Option<Differences> {
-    blocking(move || {
-        let Comparison { user, kernel, allows_site_builds, expected } = comparison;
-        context.search_for_a_sandbox();
-        let scope = Scope::new(&context, user.user(), &kernel, allows_site_builds);
-        // What is expected in a `writable` folder is an input.
-        let is_compared = |sighted: Sighted| {
-            matches!(scope.rule_for(&sighted, sighted.find()), Rule::Everywhere | Rule::Mark)
-        };
-        let mut differences = Differences::new();
-        for Expected { used, contents, is_own } in expected {
-            let state = context.digests.state_of(&used, &scope).ok()?;
-            if state.contents == contents {
-                continue;
-            } else if states::sighted_by(&used, &scope).is_none_or(is_compared) {
-                differences.insert(used, state);
-            } else if !is_own && contents.is_some() {
-                // A site cannot speak for others where it has a file of its own, any more than if it had none.
-                differences.insert(used, State::default());
-            }
-        }
-        Some(differences)
     })
     .await
 }

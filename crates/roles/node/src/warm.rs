@@ -220,7 +220,7 @@ pub fn key(
         (owner, kernel, acceptance.allowed, demand, environment),
         (programs?, Vec::from_iter(files.contents.seals().map(|it| it.id))),
         (names, Vec::from_iter(crops.iter().map(|crop| &crop.name)), is_in_memory(&files.copy)),
-        (&policy.hidden, &policy.readable, policy.output_memory_bytes),
+        (&policy.hidden, &policy.readable, policy.output_memory_bytes, policy.traces_only_signals),
     );
     Ok(blake3::hash(format!("{all:?}").as_bytes()))
 }

@@ -420,6 +420,8 @@ pub struct Trace(Arc<Shared>);
 
 struct Shared {
     view: View,
+    /// Otherwise only signals and the use of the network are noted.
+    has_paths: bool,
     /// The folders that hold jobs' own files.
     own: Vec<PathBuf>,
     /// One within those that cannot change.
@@ -545,10 +547,12 @@ struct Place {
 impl Trace {
     pub(super) fn new(
         view: View,
-        own: Vec<PathBuf>,
+        own: Option<Vec<PathBuf>>,
         sealed: Option<PathBuf>,
         mounts: Option<HostMounts>,
     ) -> Self {
+        let has_paths = own.is_some();
+        let own = own.unwrap_or_else(|| vec!["/".into()]);
         let sealed = sealed.filter(|sealed| own.iter().any(|folder| sealed.starts_with(folder)));
         let is_hosts = |(path, access): &&(PathBuf, Access)| {
             matches!(access, Access::Link | Access::Readable | Access::Writable)
@@ -565,6 +569,7 @@ impl Trace {
         let has_own_root = view.resolve("/usr".as_ref()).is_err();
         Self(Arc::new(Shared {
             view,
+            has_paths,
             own,
             sealed,
             shown,
@@ -712,6 +717,10 @@ impl Trace {
         self.notes().has_missed_some = true;
     }
 
+    pub(super) fn has_paths(&self) -> bool {
+        self.0.has_paths
+    }
+
     /// The owner may not read the subreaper's memory, from which a program is started.
     pub(super) fn note_command(&self, command: &Command) {
         for place in exec::places_of(command) {
@@ -754,6 +763,9 @@ impl Trace {
         }
         let mut rows = CALLS.iter().filter(|row| row.0 == call.number).peekable();
         let is_traced = rows.peek().is_some();
+        if !self.has_paths() {
+            return is_traced;
+        }
         let started = self.notes().detours.started_by(call.thread);
         started.inspect(|program| self.note(program, Sight::Opened));
         for &(_, folder, path, act) in rows {
