@@ -13,6 +13,8 @@ use gridspan_model::transfer::Speedometer;
 
 use crate::Client;
 
+const LEAST_LOGGED_BYTES: u64 = 64 << 20;
+
 /// The steps that a client's submissions have under way.
 #[derive(Default)]
 pub(crate) struct Preparation {
@@ -66,9 +68,13 @@ impl Drop for Doing<'_> {
 }
 
 impl Client {
-    /// What [`submit`](Self::submit) has been busy with for longest, in words.
-    pub fn preparing(&self) -> Option<String> {
-        Some(match self.preparation.steps.lock().unwrap().first_entry()?.get_mut() {
+    /// What [`submit`](Self::submit) has been busy with for longest, in words. A log is told
+    /// only of large files, so that its lines do not depend on how busy the machines are.
+    pub fn preparing(&self, is_for_log: bool) -> Option<String> {
+        let is_told = |step: &&mut Step| {
+            !is_for_log || matches!(step, Step::Sending { of_bytes: LEAST_LOGGED_BYTES.., .. })
+        };
+        Some(match self.preparation.steps.lock().unwrap().values_mut().find(is_told)? {
             Step::Plain(what) => what.clone(),
             Step::Sending { file, sent, of_bytes, began, speedometer } => {
                 let transfer =

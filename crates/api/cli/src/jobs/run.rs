@@ -268,7 +268,7 @@ async fn show_preparation(client: &Client) -> Infallible {
     let mut display = Display::without_bars();
     loop {
         client
-            .preparing()
+            .preparing(matches!(display, Display::Lines(_)))
             .into_iter()
             .for_each(|step| display.explain(format!("preparing: {step}")));
         sleep(LOCAL_REFRESH).await;
