@@ -51,3 +51,5 @@ The two libraries bring about 140 crates. `zarrs` turns on `preserve_order` in `
 ## Not tried
 
 HTTPS, any store but SeaweedFS, and an upload above a few gigabytes: for terabytes only the parts' sizes are tested. An `.npy` is fetched in order, and begins again after a kill, where a bare file goes on.
+
+No time has been measured, since the machine was too busy. `scripts/time-stores` is written for that, and has not been run. The test counts the bytes of a small SEG-Y object, which are read exactly once.

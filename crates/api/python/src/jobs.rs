@@ -290,7 +290,7 @@ pub fn hand_over(
     (sink, lack): (Sink, Shortfall),
     progress: &Progress,
 ) -> PyResult<Output> {
-    warn(py, id, py.detach(|| sink.overflow_warning(progress)))?;
+    warn(py, id, sink.overflow_warning(progress))?;
     let (files, delivered) = py.detach(|| sink.finish(id)).map_err(raise)?;
     let Some(Delivered { warnings, shortfall, .. }) = delivered else { return Ok((files, lack)) };
     warnings.into_iter().try_for_each(|warning| warn(py, id, Some(warning)))?;
