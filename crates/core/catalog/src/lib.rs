@@ -10,6 +10,7 @@ pub mod bounds;
 mod chains;
 mod collection;
 pub mod copies;
+mod drafts;
 #[cfg(any(test, feature = "examples"))]
 pub mod examples;
 mod expiry;
@@ -50,6 +51,7 @@ use gridspan_protocol::message::{Leadership, TAINTED};
 use serde::{Deserialize, Serialize};
 
 pub use collection::Collection;
+pub use drafts::DRAFT_TIME;
 use gridspan_protocol::{
     allowance::{Allowance, AllowanceChange, Allowances},
     carried::Carried,
@@ -186,6 +188,12 @@ pub enum Command {
     Refound(u64),
     NoteRollback(Rollback),
     AcceptRollback,
+    /// As `Submit`, for a job whose register the leader keeps as a draft, until one of the next two.
+    SubmitShort(Arc<JobSpec>),
+    /// These are all the reports that the leader has admitted to the job's draft.
+    EnterDraft(JobId, Vec<(Site, Report)>),
+    /// The draft has gone with an earlier leader, so the job starts again.
+    LoseDraft(JobId),
 }
 
 impl Command {
@@ -233,6 +241,9 @@ pub struct Entry {
     /// How often it has been shared or taken back.
     #[serde(default)]
     pub sharings: u64,
+    /// Its kernels may have read more than its register says.
+    #[serde(default)]
+    pub has_draft: bool,
 }
 
 impl Entry {
@@ -405,6 +416,9 @@ impl Catalog {
                 }
             }
             Command::Enqueue(spec) => self.enqueue(spec),
+            Command::SubmitShort(spec) => self.submit_short(spec),
+            Command::EnterDraft(job, reports) => self.enter_draft(job, reports),
+            Command::LoseDraft(job) => self.lose_draft(job),
             Command::Start(jobs) => {
                 jobs.into_iter().for_each(|job| self.change(job, |entry| entry.is_queued = false))
             }
@@ -610,6 +624,7 @@ impl Catalog {
             failed_repair: None,
             removed_sources: Arc::default(),
             sharings: 0,
+            has_draft: false,
         };
         self.jobs.insert(self.next_job(), entry);
         self.submitted += 1;
@@ -652,6 +667,7 @@ impl Catalog {
     fn end(&mut self, job: JobId, ending: Ending) {
         let Some(entry) = self.open_mut(job) else { return };
         entry.ending = Some(ending);
+        entry.kept.is_discredited |= std::mem::take(&mut entry.has_draft);
         let was_queued = std::mem::take(&mut entry.is_queued);
         entry.kept.is_salvaging = entry.resumable().is_some() && !was_queued;
         let has_inherited =

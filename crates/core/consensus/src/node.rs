@@ -160,7 +160,12 @@ impl<M: Machine> Consensus<M> {
     /// `None` if nothing was proposed. Otherwise the command has been applied once `applied`
     /// reaches the index with `leading` unchanged; if that changes first, its fate is unknown.
     pub fn propose(&mut self, command: &M::Command) -> Option<Index> {
-        self.as_leader(|running| running.propose(command))
+        self.propose_all(std::slice::from_ref(command))
+    }
+
+    /// As `propose`, for commands that are to share one write and one message. Returns the last one's index.
+    pub fn propose_all(&mut self, commands: &[M::Command]) -> Option<Index> {
+        self.as_leader(|running| running.propose(commands))
     }
 
     /// Asks a majority whether this replica still leads. It did at some moment after this call,

@@ -122,9 +122,16 @@ impl<M: Machine> Running<M> {
         }
     }
 
-    pub fn propose(&mut self, command: &M::Command) -> Option<Index> {
-        let encoded = Encoded::of(command);
-        self.raft.propose(Vec::new(), encoded.0.into()).ok()?;
+    pub fn propose(&mut self, commands: &[M::Command]) -> Option<Index> {
+        let mut proposal = raft::eraftpb::Message::default();
+        proposal.set_msg_type(raft::eraftpb::MessageType::MsgPropose);
+        proposal.from = self.raft.raft.id;
+        for command in commands {
+            let data: Vec<u8> = Encoded::of(command).0.into();
+            let entry = raft::eraftpb::Entry { data: data.into(), ..Default::default() };
+            proposal.entries.push(entry);
+        }
+        self.raft.raft.step(proposal).ok()?;
         Some(self.raft.raft.raft_log.last_index())
     }
 

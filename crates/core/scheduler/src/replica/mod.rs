@@ -5,6 +5,7 @@ mod backlog;
 mod carrying;
 mod chains;
 mod doubts;
+mod drafts;
 mod inbox;
 mod interface;
 mod kept_work;
@@ -102,9 +103,10 @@ struct LeaderState {
     term: u64,
     scheduler: Scheduler,
     /// The scheduler's commands, which wait while the log tries to hand its lead to another.
-    unproposed: VecDeque<Command>,
+    unproposed: Vec<Command>,
     seals: Seals,
     doubts: doubts::Doubts,
+    drafts: drafts::Drafts,
     has_proposed_takeover: bool,
     has_fresh_numbers: bool,
     requests: Requests,
@@ -315,6 +317,7 @@ impl Replica {
             self.apply_membership(now);
             self.pass_time(now);
             self.release_carried(now);
+            self.lead.iter_mut().for_each(|lead| lead.drafts.review(now, &mut self.log));
         }
         if let (Some(lead), Some((catalog, _))) = (&mut self.lead, self.log.state()) {
             let progress = |job| Some((job, &lead.scheduler.job_record(job)?.progress));
@@ -469,9 +472,10 @@ impl Replica {
         let next = self.log.leading().map(|term| LeaderState {
             term,
             scheduler: Scheduler::new(now, term),
-            unproposed: VecDeque::new(),
+            unproposed: Vec::new(),
             seals: Seals::default(),
             doubts: <_>::default(),
+            drafts: self.catalog().map(drafts::Drafts::inherited).unwrap_or_default(),
             has_proposed_takeover: false,
             has_fresh_numbers: false,
             requests: Requests::default(),
@@ -520,16 +524,20 @@ impl Replica {
                         lead.unproposed
                             .extend((!result.is_empty()).then_some(Command::Carry(result)));
                     }
-                    lead.unproposed.push_back(command);
+                    lead.unproposed.push(command);
                 }
             }
         }
         // A seal that cannot be proposed at once is dropped. The scheduler asks for it again, and it
         // gets a new roll call.
         let released = lead.seals.release(now, view.catalog, &self.roll_calls);
-        while lead.unproposed.pop_front_if(|command| self.log.propose(command).is_some()).is_some()
-        {
-        }
+        // A result shares the write of the end that names it.
+        let is_carried = |command: &Command, _: &Command| matches!(command, Command::Carry(_));
+        let proposed = lead.unproposed.chunk_by(is_carried).map_while(|commands| {
+            lead.drafts.propose(&mut self.log, commands).map(|_| commands.len())
+        });
+        let proposed: usize = proposed.sum();
+        lead.unproposed.drain(..proposed);
         released.iter().for_each(|command| _ = self.log.propose(command));
         ended.into_iter().for_each(|(job, samples)| self.share_samples(job, samples.into()));
     }

@@ -21,7 +21,7 @@ use gridspan_protocol::{
     carried::{Carried, MOST_CARRIED_BYTES},
     exports::{Changes, MOST_FOLDERS_A_SITE},
     gang::{self, GangId},
-    reads::{Reads, Report},
+    reads::{Reads, Report, Verdict},
     recovery::{Resumption, Verified},
     request::{
         FILE_IS_GONE, MOST_KEPT_UPLOADS, NODES_ARE_AWAY, Request, Response, STILL_COPYING,
@@ -33,6 +33,7 @@ use gridspan_protocol::{
 use super::{
     Effect, Environment, Replica, Ticket,
     carrying::can_carry_more,
+    drafts::Drafts,
     operations::{self, Next},
     ownership::may_name,
     responses::LeaderView,
@@ -161,6 +162,7 @@ impl Replica {
         let mut pass = Pass {
             now,
             log: &mut self.log,
+            drafts: &mut lead.drafts,
             known,
             environment,
             roll_calls: &mut self.roll_calls,
@@ -200,6 +202,7 @@ impl Replica {
 struct Pass<'a> {
     now: Time,
     log: &'a mut Consensus<Catalog>,
+    drafts: &'a mut Drafts,
     known: LeaderView<'a>,
     environment: &'a Environment,
     roll_calls: &'a mut RollCalls,
@@ -258,7 +261,7 @@ impl Pass<'_> {
             }
         }
         // A broadcast or a chunk waits for these. The answer depends only on what is committed and cannot change,
-        // so a deposed leader that knows the job gives the right one, or none.
+        // or on a draft, whose job a new leader starts again. So a deposed leader does no harm.
         if matches!(open.request, Request::FileRead(job, ..) | Request::Read(job, ..) if self.catalog().job(job).is_some())
         {
             return Step::Enter(Stage::Confirmed);
@@ -455,6 +458,7 @@ impl Pass<'_> {
             && spec.work.divisible().is_some()
         {
             true => Command::Enqueue(spec.clone()),
+            false if self.catalog().expects_short(spec) => Command::SubmitShort(spec.clone()),
             false => Command::Submit(spec.clone()),
         }
     }
@@ -550,20 +554,18 @@ impl Pass<'_> {
             _ => Carried::default(),
         };
         self.await_files(open.ticket, work, &carried)
-            .or_else(|| self.carry(carried))
-            .unwrap_or_else(|| self.propose(command))
+            .unwrap_or_else(|| self.propose_with_files(carried, command))
     }
 
-    /// `None` once the files have been proposed. Their job must follow at once.
-    fn carry(&mut self, files: Carried) -> Option<Step> {
+    fn propose_with_files(&mut self, files: Carried, command: Command) -> Step {
         if files.is_empty() {
-            None
+            self.propose(command)
         } else if files.bytes() > MOST_CARRIED_BYTES {
-            Some(Step::End(Response::Rejected("such large files must be uploaded first".into())))
+            Step::End(Response::Rejected("such large files must be uploaded first".into()))
         } else if !can_carry_more(self.catalog()) {
-            Some(Step::End(Response::Unavailable { leader: None, why: STILL_COPYING.into() }))
+            Step::End(Response::Unavailable { leader: None, why: STILL_COPYING.into() })
         } else {
-            self.log.propose(&Command::Carry(files)).is_none().then_some(Step::Stay)
+            self.propose_all(&[Command::Carry(files), command])
         }
     }
 
@@ -690,7 +692,11 @@ impl Pass<'_> {
         if gateway.role != Role::Gateway {
             return Step::End(Response::Rejected("only a gateway may say so".into()));
         }
-        match self.catalog().verdict_on(job, gateway.site, report) {
+        let (catalog, _) = self.log.state().expect("a leader has caught up");
+        if self.drafts.admit(self.now, catalog, job, (gateway.site, report)) {
+            return Step::End(Response::Verdict(Verdict::Admitted));
+        }
+        match catalog.verdict_on(job, gateway.site, report).filter(|_| !catalog.has_draft(job)) {
             Some(verdict) => Step::End(Response::Verdict(verdict)),
             None => self.propose(Command::Read(job, gateway.site, report.clone())),
         }
@@ -723,7 +729,12 @@ impl Pass<'_> {
     }
 
     fn propose(&mut self, command: Command) -> Step {
-        self.log.propose(&command).map_or(Step::Stay, |index| Step::Enter(Stage::Proposed(index)))
+        self.propose_all(&[command])
+    }
+
+    fn propose_all(&mut self, commands: &[Command]) -> Step {
+        let index = self.drafts.propose(self.log, commands);
+        index.map_or(Step::Stay, |index| Step::Enter(Stage::Proposed(index)))
     }
 
     /// Whether a watched job has started again under another number, or is no longer shared with its watcher.

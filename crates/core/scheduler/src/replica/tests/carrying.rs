@@ -11,7 +11,7 @@ use gridspan_reduce::reducer;
 
 use super::*;
 
-fn small(bytes: &[u8]) -> (Blob, Carried) {
+pub(super) fn small(bytes: &[u8]) -> (Blob, Carried) {
     let mut carried = Carried::default();
     (carried.insert(bytes.to_vec().into()), carried)
 }
@@ -30,9 +30,12 @@ impl Cluster {
             .count()
     }
 
-    /// One replica alone makes the first job's result.
     fn make(&mut self, at: usize, result: Blob, offer: Carried) {
-        let job = JobId(1);
+        self.make_for(JobId(1), at, result, offer);
+    }
+
+    /// One replica alone makes the job's result.
+    pub(super) fn make_for(&mut self, job: JobId, at: usize, result: Blob, offer: Carried) {
         for partial in (0..10).map(PartialId::leaf) {
             let stored = reducer::Event::Stored { job, partial, extent: Extent::default() };
             self.handle(at, Event::Reducer(stored));

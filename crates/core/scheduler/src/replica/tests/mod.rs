@@ -4,6 +4,7 @@ mod blob_store;
 mod bounds;
 mod carrying;
 mod copies;
+mod drafts;
 mod expiry;
 mod fit;
 mod long_queue;
