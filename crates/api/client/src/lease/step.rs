@@ -18,7 +18,7 @@ use gridspan_model::{
     status::{Outcome, Progress},
 };
 use gridspan_protocol::{
-    carried::Carried,
+    carried::{Carried, MOST_CARRIED_BYTES},
     client_api::ApiRequest,
     lease::{Compared, Grant, MOST_STEP_BYTES, News, Part, can_be_step},
     request::{Request, Response},
@@ -311,9 +311,15 @@ impl Client {
     }
 
     async fn submit_as_job(&self, step: &Step) -> Result<(), Error> {
-        self.upload_carried(&step.carried, step.carried.blobs()).await?;
+        let mut room_bytes = MOST_CARRIED_BYTES;
+        let fits = |blob: &Blob| {
+            room_bytes.checked_sub(blob.bytes).map(|left| room_bytes = left).is_some()
+        };
+        let (small, large): (Vec<_>, Vec<_>) = step.carried.blobs().partition(fits);
+        self.upload_carried(&step.carried, large).await?;
         *step.may_be_a_job.lock().unwrap() = true;
-        job_in(self.change(Request::Submit(step.spec.clone())).await?, step.id()).map(drop)
+        let request = Request::SubmitWithFiles(step.spec.clone(), step.carried.only(small));
+        job_in(self.change(request).await?, step.id()).map(drop)
     }
 
     /// A job that fails is kept, with its kernels' messages.
