@@ -109,6 +109,17 @@ fn an_urgent_job_waits_once_beside_endless_jobs() {
 }
 
 #[test]
+fn an_urgent_job_of_one_chunk_stays_at_a_full_site_until_it_may_preempt() {
+    let mut beside_one_job = consortium(&[2, 2, 0], 4);
+    job("ada", 100, 1e5).priority(-8).leave(&mut beside_one_job);
+    for mut world in [beside_endless_jobs(), beside_one_job] {
+        world.run_for(seconds(7.0));
+        job("bob.urgent", 1, 0.02).priority(8).follow(&mut world);
+        world.saves_within("bob.urgent", 12.0);
+    }
+}
+
+#[test]
 fn slots_that_an_urgent_job_has_stopped_using_go_back() {
     let mut world = beside_endless_jobs();
     let hot = vec![Hot { from: 0.0, to: 0.02, factor: 1e5 }];

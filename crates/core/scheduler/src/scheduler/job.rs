@@ -9,7 +9,7 @@ use std::{
 use gridspan_catalog::{
     View,
     homes::Homes,
-    tuning::{ABSENCE, SLICE},
+    tuning::{ABSENCE, LAST_ROUNDS, SLICE},
 };
 use gridspan_model::{
     Capacity, Chunk, ChunkSet, InputDigest, JobId, Peer, Site, Time, Tree,
@@ -78,6 +78,8 @@ pub struct ScheduledJob {
     /// How many subtrees of chunks have moved from one site to another.
     pub(super) moved_blocks: u64,
     pub(super) fruitless_moves: Option<FruitlessMoves>,
+    /// Some open job has a lower priority.
+    pub(super) may_preempt: bool,
     /// For how long the job had run without a timing when a chunk was last copied to get one.
     pub(super) waited_for_timing: Duration,
     /// Something has happened that the plan did not foresee.
@@ -161,6 +163,7 @@ impl ScheduledJob {
             moved_blocks: 0,
             waited_for_timing: Duration::ZERO,
             fruitless_moves: None,
+            may_preempt: false,
             job_history: JobHistory::new(work.chunks(), inherited),
             failures: Failures::default(),
             failure_count: FailureCount::default(),
@@ -473,6 +476,16 @@ impl ScheduledJob {
         }
     }
 
+    /// A site holds this against its own chunks' times, to tell whether the job is in its last rounds. A
+    /// guess is far too long for that, and would have one node queue chunks that another should start.
+    fn finish_in(&self) -> Duration {
+        let is_in_last_rounds = self.tree.chunks() <= u64::from(LAST_ROUNDS) * self.slots();
+        match self.plan.is_guess && is_in_last_rounds {
+            true => Duration::ZERO,
+            false => Duration::from_secs_f64(self.plan.finish_s),
+        }
+    }
+
     pub fn directive_for(&self, site: Site, with_spec: bool) -> JobDirective {
         let share = self.shares.get(&site);
         let version = share.map(|share| share.report.estimate_version);
@@ -496,7 +509,7 @@ impl ScheduledJob {
             saving_interval: share.map(|share| share.saving_interval).unwrap_or_default(),
             least_early_chunks: share.map_or(0, |share| share.least_early_chunks),
             finale: share.map(|share| share.finale.clone().into()).unwrap_or_default(),
-            finish_in: Duration::from_secs_f64(self.plan.finish_s),
+            finish_in: self.finish_in(),
             saved: self.ledger.saved(),
             delivered: share
                 .map(|it| it.report.started.shared_with(&self.ledger.kept()))

@@ -363,6 +363,7 @@ impl Scheduler {
         let learnt = now - self.began >= REPORT_TIMEOUT;
         let plan_pause = PLAN_PAUSE_EACH * fair_shares.len().saturating_sub(FEW_JOBS) as u32;
         let held_up = self.jobs.values().flat_map(|run| run.sites_held_up(view)).collect();
+        let lowest = self.jobs.values().map(|run| view.catalog.priority(&run.spec)).min();
         let mut of_jobs = Vec::new();
         let mut loads = small::Loads::of(self.jobs.values(), cores);
         for (job, run) in &mut self.jobs {
@@ -372,6 +373,7 @@ impl Scheduler {
                 run.failures.has_one_node = Some(*job) >= self.first_own_job
                     && self.sites.have_one_node(now, view, &run.work.needs);
                 run.plan_pause = plan_pause;
+                run.may_preempt = Some(view.catalog.priority(&run.spec)) > lowest;
                 run.stall.has_left_room &= run.stall.is_parked();
                 run.note_absent_witnesses(view, &self.sites, Some(*job) < self.first_own_job);
                 run.note_awaited_verifiers(now, view, &self.sites, &held_up, &self.gangs);

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use gridspan_catalog::tuning::{SLOW_ROUND, STARVATION};
 use gridspan_model::{Chunk, Cpus, Site, Time, planted::Bug};
 use gridspan_planner::Move;
 use gridspan_protocol::message::JobReport;
@@ -94,9 +95,16 @@ impl ScheduledJob {
         }
         let mut sources = moves.iter().filter_map(|it| self.shares.get(&it.from?));
         let longest = if sources.any(|it| is_full(&it.report)) { Duration::MAX } else { longest };
+        let mut ends = moves.iter().flat_map(|it| it.from.into_iter().chain([it.to]));
+        let are_all_full =
+            ends.all(|site| self.shares.get(&site).is_some_and(|it| is_full(&it.report)));
         let first = FruitlessMoves { unstarted, pauses: Pauses::new(now) };
         let earlier = self.fruitless_moves.get_or_insert(first);
-        if !earlier.pauses.allow_move(now, longest) {
+        // A site preempts for a job only once that has waited there, and not anywhere else.
+        let is_too_soon = self.may_preempt
+            && are_all_full
+            && now - earlier.pauses.last_at < STARVATION + SLOW_ROUND;
+        if is_too_soon || !earlier.pauses.allow_move(now, longest) {
             moves.retain(|it| !is_fruitless(it));
         }
     }
