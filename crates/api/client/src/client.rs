@@ -19,14 +19,13 @@ use gridspan_protocol::{
     request::{ClusterStatus, JobStatus, Request, Response},
 };
 use gridspan_transport::Home;
-use tokio::sync::{SetOnce, oneshot, watch};
+use tokio::sync::{SetOnce, watch};
 
 use crate::{
     Error,
     gateways::Gateways,
     identities::{Identities, LatestProposal},
     retry::reject_errors,
-    submit::Confirmation,
 };
 
 /// Each removal holds a connection.
@@ -50,8 +49,6 @@ pub struct Client {
     pub(crate) is_stopping: AtomicBool,
     /// The small result that came with the end of the job that was last waited for.
     pub(crate) last_result: Mutex<Carried>,
-    /// For the next submission, if the majority is being confirmed ahead of it.
-    pub(crate) confirmation: Mutex<Option<oneshot::Receiver<Confirmation>>>,
 }
 
 impl Client {
@@ -70,7 +67,6 @@ impl Client {
                 proposal: <_>::default(),
                 is_stopping: <_>::default(),
                 last_result: <_>::default(),
-                confirmation: <_>::default(),
             });
         }
         let advice = "set GRIDSPAN_HOME to the folder with your gridspan.toml and certificate";
@@ -107,7 +103,6 @@ impl Client {
             proposal: <_>::default(),
             is_stopping: <_>::default(),
             last_result: <_>::default(),
-            confirmation: <_>::default(),
         })
     }
 

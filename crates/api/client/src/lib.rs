@@ -75,4 +75,4 @@ pub use options::{
 pub use output::OutputFile;
 pub use overflow::overflow_warning;
 pub use results::{ResultFiles, Splitter, find_range, find_result, output_kind};
-pub use submit::{ConfirmationAhead, Submitted};
+pub use submit::Submitted;

@@ -18,7 +18,7 @@ use gridspan_protocol::{
 };
 use gridspan_transport::wire;
 use rand::{TryRngCore, rngs::OsRng};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
     Client, Error, ValidJob,
@@ -53,12 +53,6 @@ impl Submitted {
     }
 }
 
-/// Whether a majority answered, and when that became known.
-pub(crate) type Confirmation = (Result<(), Error>, Instant);
-
-/// The next submission waits for this to be [run](Client::confirm_ahead), or dropped.
-pub struct ConfirmationAhead(oneshot::Sender<Confirmation>);
-
 /// Repeats a submission, with its uploads, if no gateway can vouch for one of them.
 pub(crate) async fn again_if_files_are_wanted<T, F: Future<Output = Result<T, Error>>>(
     submit: impl Fn() -> F,
@@ -80,29 +74,6 @@ impl Client {
     /// instead, and if another has, this one is refused.
     pub async fn submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
         self.again_after_repairs(|| self.link_and_submit(job)).await
-    }
-
-    /// For a caller that has begun to make a job, and can have the majority confirmed meanwhile.
-    pub fn expect_submission(&self) -> ConfirmationAhead {
-        let (sender, receiver) = oneshot::channel();
-        *self.confirmation.lock().unwrap() = Some(receiver);
-        ConfirmationAhead(sender)
-    }
-
-    pub async fn confirm_ahead(&self, ConfirmationAhead(sender): ConfirmationAhead) {
-        let _ = sender.send((self.confirm().await, Instant::now()));
-    }
-
-    /// When a majority answered.
-    async fn recent_confirmation(&self) -> Result<Instant, Error> {
-        let ahead = self.confirmation.lock().unwrap().take();
-        if let Some(ahead) = ahead
-            && let Ok((outcome, at)) = ahead.await
-            && at.elapsed() < CONFIRMATION_LIFETIME
-        {
-            return outcome.map(|()| at);
-        }
-        self.confirm().await.map(|()| Instant::now())
     }
 
     async fn link_and_submit(&self, job: &ValidJob) -> Result<Submitted, Error> {
@@ -299,7 +270,7 @@ impl Client {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<(T, Instant), Error> {
         let work = self.keeping_uploads(work);
-        tokio::try_join!(work, self.recent_confirmation())
+        tokio::try_join!(work, async { self.confirm().await.map(|()| Instant::now()) })
     }
 
     pub(crate) fn plain_spec(&self, id: &str, work: Work) -> JobSpec {

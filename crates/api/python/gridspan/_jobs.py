@@ -220,10 +220,6 @@ def submit(
     ]
     options += [f"--env={name}={value}" for name, value in env.items()]
 
-    client = None
-    if not local and not unsaved_on.get():
-        client = connect(home)
-        client.expect_submission()
     with ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="gridspan-")))
         crop_options, cropped = _crop.describe(crop or {}, values, folder)
@@ -255,7 +251,7 @@ def submit(
         if lease := unsaved_on.get():
             step = _native.Step(description, lease)
             return Future(step.id, step, layout, progress_bar)
-        assert client is not None
+        client = connect(home)
         try:
             name = client.submit(description)
         except InvalidJob as refusal:

@@ -82,14 +82,6 @@ impl Client {
         })
     }
 
-    /// Has the majority confirmed on another thread, while Python makes the job.
-    fn expect_submission(own: Py<Self>) -> PyResult<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let ahead = own.get().client.expect_submission();
-        let confirm = move || runtime.block_on(own.get().client.confirm_ahead(ahead));
-        Ok(std::thread::Builder::new().spawn(confirm).map(drop)?)
-    }
-
     fn submit(&self, py: Python, job: Description) -> PyResult<String> {
         let job = job.check(py)?;
         pass_on(py, block_on(py, async || self.client.submit(&job).await)?.warnings)?;
