@@ -86,6 +86,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Small files and results ride in the log](small-blobs-ride-in-the-log.md)
 - [A short job repeats nothing](a-short-job-repeats-nothing.md)
 - [A warm job's timeline](a-warm-jobs-timeline.md)
+- [Two writes a job, and why unsaved steps keep their own path](two-writes-a-job.md)
+- [A round too many](a-round-too-many.md)
 - [A survey's index](a-surveys-index.md)
 - [A lease is a job that computes nothing](a-lease-is-a-job-that-computes-nothing.md)
 

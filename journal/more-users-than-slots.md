@@ -80,4 +80,4 @@ A replica now logs each such turn.
 
 - That lists of holdings were most of what the scheduler decoded. With only their changes sent, decoding fell from 14% of its time to 11%.
 - That the scheduler limited the rate of tiny jobs. Round trips and the nodes' work do, as above.
-- That an urgent job preempts wherever it is. One of one chunk, with two full sites to choose from, was moved between them every 5 s, and so never starved at either for the 10 s that preemption needs. That is still open.
+- That an urgent job preempts wherever it is. One of one chunk, with two full sites to choose from, was moved between them every 5 s, and so never starved at either for the 10 s that preemption needs. [It now stays](a-round-too-many.md#an-urgent-chunk-between-two-full-sites).
