@@ -180,11 +180,6 @@ impl Client {
         step: &Step,
         sink: &mut impl Write,
     ) -> Result<(), Error> {
-        // A trial: every step is an ordinary job, which ends at one replica.
-        if std::env::var_os("GRIDSPAN_STEPS_AS_JOBS").is_some() {
-            self.submit_as_job(step).await?;
-            return self.follow_as_job(lease, step, Vec::new(), sink).await;
-        }
         let patience = patience_after(*lease.longest_step.lock().unwrap());
         let began = Instant::now();
         let unconfirmed = match self.harvest(lease, step, patience).await {
@@ -356,7 +351,7 @@ impl Client {
             unconfirmed.retain(|&entry| !checked.contradicts(entry));
             lease.confirmed.lock().unwrap().extend(unconfirmed);
         }
-        // The trial leaves the job to expire, which spares it a write.
+        let _ = self.change(Request::remove(&status)).await;
         Self::result_of(&status).map(drop)
     }
 

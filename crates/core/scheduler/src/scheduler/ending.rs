@@ -62,7 +62,7 @@ impl ScheduledJob {
         offered: &Carried,
     ) -> Option<Outcome> {
         inventories.iter().filter(|_| self.work.series.is_none()).find_map(|(_, inventory)| {
-            let result = inventory.holding.result.filter(|result| offered.has(result) || self.spec.step_of.is_some())?;
+            let result = inventory.holding.result.filter(|result| offered.has(result))?;
             Some(Outcome::of_result(result, inventory.holding.left_out.clone()))
         })
     }
