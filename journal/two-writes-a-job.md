@@ -52,11 +52,11 @@ A job's files and its submission were two entries, each with its own write and m
 An upload crossed to a majority of replicas, and then crossed to the same sites again as the job's broadcast. A site now reads it from its own replica, if that has it.
 To begin the broadcast while the upload is still on its way would have both share the same links, so that was not built. Tiles of a cropped model still come from its origin.
 
-**Confirming the majority while Python pickles** was built and removed again (CONFIRM). The runs above have it. It gained nothing near the scheduler and about 4 ms on halvard, for a thread in every submission.
+**Confirming the majority while Python pickles** was built and removed again (d3ffc120). The runs above have it. It gained nothing near the scheduler and about 4 ms on halvard, for a thread in every submission.
 
 ## An unsaved step as an ordinary job
 
-A trial (TRIAL) submitted every step as a job, with no confirmation, ended it once one replica had the result, and did not wait for its removal. It ran beside the same build's own path.
+A trial (5bb1510c) submitted every step as a job, with no confirmation, ended it once one replica had the result, and did not wait for its removal. It ran beside the same build's own path.
 
 | ms | the client's own scheduler | an ordinary job |
 | --- | --- | --- |
@@ -69,11 +69,11 @@ A step with crops is still an ordinary job, and now carries its small files with
 
 ## What stands between 63 ms and 25
 
-No one thing does. In a profile of a lightly optimised build on a busy machine, nothing that a job repeats took over 8% of its node's, gateway's or replica's samples.
+No one thing does. In a profile of a lightly optimised build on a busy machine, no one piece of a job's work took over 8% of its node's samples, and handshakes took 11% of the gateway's.
 
 - The client takes 15 ms of a core: pickling, loading the home, and a handshake for each of its three requests.
 - The node works out the job's confinement twice (13%), checks its software's seal (7%), and looks at every path that its warm kernels have used (7%).
-- The task, the partial and the register each open a connection or a stream, and a small result is synced twice before the log may carry it.
+- The task, the partial and the register each open a connection or a stream, and a small result is synced before the log may carry it.
 - Far from the leader, the confirmation is two round trips and the submission two more. To remember the confirmation would turn a minority's plain refusal into an unknown outcome.
 
 Raft still shares its thread with the scheduler, for [the reasons given before](more-users-than-slots.md#what-was-not-built).
