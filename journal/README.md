@@ -28,6 +28,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [What the log hosts were reading](what-the-log-hosts-were-reading.md)
 - [Packing short rows](packing-short-rows.md)
 - [Long runs](long-runs.md)
+- [Who reads each file](who-reads-each-file.md)
 - [One import for all jobs](one-import-for-all-jobs.md)
 - [Every gateway carries bulk](every-gateway-carries-bulk.md)
 - [Finding sick parts, and going round them](sick-parts.md)
@@ -75,6 +76,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Results in tiles](results-in-tiles.md)
 - [Who makes a tile, and when it crosses](who-makes-a-tile.md)
 - [One home for a partial](one-home-for-a-partial.md)
+- [A guard on the way back](a-guard-on-the-way-back.md)
 - [Copies of stragglers leave pieces](copies-of-stragglers-leave-pieces.md)
 - [Store hosts](store-hosts.md)
 - [Fetching in stripes](fetching-in-stripes.md)
@@ -104,6 +106,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Probing links, and finding shared uplinks](probes-and-shared-uplinks.md)
 - [Links that stayed slow](links-that-stayed-slow.md)
 - [Noticing a lost neighbour](noticing-a-lost-neighbour.md)
+- [One failure detector](one-failure-detector.md)
 - [Making a gateway's memory add up](a-gateways-memory.md)
 - [Braking a slow link](braking-a-slow-link.md)
 - [QUIC, and one controller for each link](quic-and-one-controller.md)
