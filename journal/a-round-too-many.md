@@ -13,14 +13,9 @@ That could give the uneven splits too, but it was not shown.
 | --- | --- |
 | Remember paces by program, and not by survey | Python's jobs all have one program, whatever their function. |
 | Queue nothing while the plan is a guess | A large job of short chunks would idle until its second plan. |
-| **A guess says nothing of the time left, if the job has at most eight chunks a slot** | Chosen. Such a job is in its last rounds from the start. |
+| Tell sites that no time is left, while the plan is a guess and the job has at most eight chunks a slot (6cb55692) | Every batch then took two rounds. But sites judge stragglers and uploads by that time too, and the second run of `few-rounds` went from 1.11 floors to 1.20. |
 
-| simulated seconds for a batch; six batches each | before | after, at most |
-| --- | --- | --- |
-| shots of 0.5 s | 1.8 each time | 1.55 |
-| shots of 2 s | 4.3 to 4.4 three times; 6.2 to 6.3 three times | 4.7 |
-
-The last column is the bound that the test holds them to.
+**It is still open.**
 
 ## An urgent chunk between two full sites
 

@@ -80,9 +80,6 @@ pub struct Plan {
     /// Idle slots are not worth the partials of a smaller block than this.
     #[serde(skip)]
     pub grain: u64,
-    /// The sites' paces were only guessed, and so is its time.
-    #[serde(skip)]
-    pub is_guess: bool,
     /// The changes that bring the sites' shares near enough to the plan.
     #[serde(skip)]
     pub moves: Vec<Move>,
@@ -154,7 +151,6 @@ impl Problem {
             (plan.finish_s, plan.moves) = longest_first::schedule(self, &plan.moves);
         }
         plan.grain = self.grain();
-        plan.is_guess = !self.is_informed;
         plan.stranded = supply.stranded;
         plan
     }

@@ -1,7 +1,6 @@
 //! Who gets the slots, and who is blamed: scripted consortia, judged by the kernels that they ran.
 
 mod allocations;
-mod batches;
 mod blame;
 mod costs;
 mod failing_fast;

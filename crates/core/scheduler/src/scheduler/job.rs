@@ -9,7 +9,7 @@ use std::{
 use gridspan_catalog::{
     View,
     homes::Homes,
-    tuning::{ABSENCE, LAST_ROUNDS, SLICE},
+    tuning::{ABSENCE, SLICE},
 };
 use gridspan_model::{
     Capacity, Chunk, ChunkSet, InputDigest, JobId, Peer, Site, Time, Tree,
@@ -476,16 +476,6 @@ impl ScheduledJob {
         }
     }
 
-    /// A site holds this against its own chunks' times, to tell whether the job is in its last rounds. A
-    /// guess is far too long for that, and would have one node queue chunks that another should start.
-    fn finish_in(&self) -> Duration {
-        let is_in_last_rounds = self.tree.chunks() <= u64::from(LAST_ROUNDS) * self.slots();
-        match self.plan.is_guess && is_in_last_rounds {
-            true => Duration::ZERO,
-            false => Duration::from_secs_f64(self.plan.finish_s),
-        }
-    }
-
     pub fn directive_for(&self, site: Site, with_spec: bool) -> JobDirective {
         let share = self.shares.get(&site);
         let version = share.map(|share| share.report.estimate_version);
@@ -509,7 +499,7 @@ impl ScheduledJob {
             saving_interval: share.map(|share| share.saving_interval).unwrap_or_default(),
             least_early_chunks: share.map_or(0, |share| share.least_early_chunks),
             finale: share.map(|share| share.finale.clone().into()).unwrap_or_default(),
-            finish_in: self.finish_in(),
+            finish_in: Duration::from_secs_f64(self.plan.finish_s),
             saved: self.ledger.saved(),
             delivered: share
                 .map(|it| it.report.started.shared_with(&self.ledger.kept()))
