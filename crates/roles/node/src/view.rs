@@ -1,26 +1,26 @@
-//! Under `--view`, kernels see the submitter's site's exports in place of this site's folders.
+//! Kernels see the submitter's site's exports and `readable` folders in place of this site's.
 
 use std::{
-    fs,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Weak},
 };
 
 use futures::{FutureExt, future::BoxFuture};
-use gridspan_executor::sandbox::{Policy, TEMPORARY_FOLDERS};
+use gridspan_executor::sandbox::{Policy, is_systems};
 use gridspan_gang::Redial;
 use gridspan_model::{
     JobId,
     base::{Query, Refusal, Reply},
-    job::ViewedExports,
 };
 use gridspan_protocol::{
     call::Call,
+    exports::outermost,
     message::ChunkFault,
     pins::{Pin, Pins},
     reads::{MOST_REPORT_BYTES, Report, Verdict},
 };
-use gridspan_view::{Cache, Mounts, Upstream, View};
+use gridspan_storage::exports::lies_in;
+use gridspan_view::{Bounds, Cache, Mounts, Upstream, View};
 use tokio::sync::OnceCell;
 
 use super::{Context, job::NodeJob};
@@ -59,9 +59,9 @@ impl Upstream for Leader {
 }
 
 impl NodeJob {
-    /// `None` unless the job has one. Nothing is asked of anybody until a kernel looks into it.
+    /// `None` for kernels that see this site's own files. Nothing is asked of anybody until a kernel looks into it.
     pub fn view(&self, context: &Arc<Context>) -> Option<&JobView> {
-        self.work.kernel.view.as_ref()?;
+        (!self.work.acceptance.allowed.site_files).then_some(())?;
         Some(self.view.get_or_init(|| {
             let context = Arc::downgrade(context);
             let leader = Leader { context, job: self.id, stream: Redial::default() };
@@ -79,7 +79,12 @@ impl Drop for JobView {
 
 impl JobView {
     /// Those of the kernels that wait under the `warm_key`, if what they were served still holds.
-    pub async fn mounts(&self, context: &Context, warm_key: Option<blake3::Hash>) -> Arc<Mounts> {
+    pub async fn mounts(
+        &self,
+        context: &Context,
+        warm_key: Option<blake3::Hash>,
+        bounds: Bounds,
+    ) -> Arc<Mounts> {
         let find = || async {
             while let Some((mounts, served)) = warm_key.and_then(|key| context.warm.claim(key)) {
                 if mounts.resume(served, self.view.clone()).await {
@@ -87,7 +92,7 @@ impl JobView {
                 }
                 context.warm.stop_users_of(&mounts);
             }
-            Mounts::new(self.view.clone())
+            Mounts::new(self.view.clone(), bounds)
         };
         self.mounts.get_or_init(find).await.clone()
     }
@@ -128,56 +133,54 @@ impl JobView {
 }
 
 impl Context {
-    /// Puts the submitter's site's `exports` in a sandbox, and takes this site's folders out. Nothing
-    /// would compare those with other sites' copies. It blocks.
-    pub fn show_only(&self, exports: &ViewedExports, policy: &mut Policy) {
+    /// Puts the `viewed` folders of the submitter's site in a sandbox, and takes this site's out, since
+    /// nothing would compare those with other sites' copies. It blocks.
+    pub fn show_view(&self, viewed: &[PathBuf], policy: &mut Policy) -> Bounds {
+        let host = policy.view();
         let config = &self.home.config;
-        let is_in = |path: &Path, folders: &[PathBuf]| {
-            let real = path.canonicalize().unwrap_or_else(|_| path.into());
-            folders.iter().flat_map(fs::canonicalize).any(|folder| real.starts_with(folder))
-        };
         let per_site = &config.node.per_site;
-        let listed = config.exports.iter().chain(&config.node.readable);
-        let listed = Vec::from_iter(listed.filter(|folder| !is_in(folder, per_site)).cloned());
-        let shown = |path: &&PathBuf| {
-            is_in(path, &policy.readable) && is_in(path, &listed) && !is_in(path, &policy.hidden)
+        let real = |path: &PathBuf| path.canonicalize().unwrap_or_else(|_| path.clone());
+        let is_own = |folder: &PathBuf| {
+            lies_in(per_site, folder)
+                || config.node.writable.iter().any(|own| real(own) == real(folder))
         };
-        let own = Vec::from_iter(per_site.iter().filter(shown).cloned());
-        // A folder that is also on the operator's search paths is named twice, and stays.
+        let viewed = Vec::from_iter(viewed.iter().filter(|folder| !is_own(folder)).cloned());
+        let listed = config.exports.iter().chain(&config.node.readable);
+        let listed = Vec::from_iter(listed.filter(|path| path.is_dir() && !is_own(path)).cloned());
+        let is_shown = |path: &&PathBuf| lies_in(&listed, path) && host.resolve(path).is_ok();
+        let own = Vec::from_iter(per_site.iter().filter(is_shown).cloned());
+        let mut covered = Vec::new();
         for folder in &listed {
             if let Some(place) = policy.readable.iter().position(|shown| shown == folder) {
                 policy.readable.remove(place);
             }
-        }
-        policy.readable.extend(own);
-        // Without its own rule, such a folder would be as writable as the one around it.
-        policy
-            .hidden
-            .extend(listed.into_iter().filter(|folder| is_in(folder, &config.node.writable)));
-        policy.served.clone_from(&exports.folders);
-    }
-
-    /// Whether a kernel with a view can read nothing else here but its job's files and the host's
-    /// software. Only then do its pins stand for all that its work depends on.
-    pub fn shows_nothing_unpinned(&self) -> bool {
-        let config = &self.home.config.node;
-        config.writable.is_empty() && config.network.is_empty()
-    }
-
-    /// Fails if a view of these `exports` would cover a folder that kernels need here. It blocks.
-    pub fn require_room_for(&self, exports: &ViewedExports) -> Result<(), ChunkFault> {
-        let needed = self.jobs_folders().into_iter().chain(self.home.config.node.writable.clone());
-        let needed = needed.chain(TEMPORARY_FOLDERS.map(PathBuf::from));
-        for folder in needed.flat_map(fs::canonicalize) {
-            if let Some(export) = exports.folders.iter().find(|export| folder.starts_with(export)) {
-                return Err(ChunkFault::Kernel(format!(
-                    "your site's export {} would cover {}, which kernels need on this node. Leave \
-                     --view out, or choose other --sites",
-                    export.display(),
-                    folder.display()
-                )));
+            // One that is also on the operator's search paths is named twice, and stays.
+            if !policy.readable.contains(folder) {
+                covered.extend([folder.clone(), real(folder)]);
             }
         }
-        Ok(())
+        policy.readable.extend(own);
+        policy.served = outermost(viewed.iter().cloned().chain(covered));
+        Bounds { viewed, host }
+    }
+
+    /// Whether this job's kernels can read here what is neither in their view, nor their job's, nor
+    /// rightly the host's own. All their paths must then be traced. It blocks.
+    pub fn shows_unpinned(&self, job: &NodeJob) -> bool {
+        let config = &self.home.config.node;
+        let is_unpinned = |folder: &PathBuf| !lies_in(&config.per_site, folder);
+        let is_installed = |folder: &PathBuf| {
+            folder.canonicalize().is_ok_and(|real| !is_systems(&real) && !real.starts_with("/usr"))
+        };
+        *job.shows_unpinned.get_or_init(|| {
+            job.work.acceptance.allowed.site_files
+                || config.writable.iter().any(is_unpinned)
+                || self
+                    .search_paths()
+                    .concat()
+                    .into_iter()
+                    .filter(is_installed)
+                    .any(|folder| is_unpinned(&folder))
+        })
     }
 }
