@@ -51,7 +51,7 @@ The node now remembers which digests are of bytes without any prefix, which cann
 The same eight chunks from the command line take 109 to 121 ms, of which 72 pass on the node. Half of the node's samples are in beginning a sandbox for each slot, mostly in forking the node.
 A trial let a command that comes twice within three seconds keep its cleared sandboxes, which then show the next job's files through links, as a warm kernel's do.
 In turn on an overloaded machine, with a lightly optimised build, the medians were 401, 558 and 514 ms without it, and 228, 254 and 270 with it.
-It was merged later, with [two writes a job](two-writes-a-job.md).
+It is [still not merged](two-writes-a-job.md#kept-sandboxes-are-not-merged).
 
 ## What stands between 60 ms and 25
 

@@ -5,7 +5,7 @@
 
 ## What was measured
 
-Release builds of d8465afa and of these changes ran in turn on 32 cores, three times each. Every answer was checked. A figure is one run's median, of 10 to 100 tiny jobs or of four steps.
+Release builds of d8465afa and of these changes ran in turn on 32 cores, three times each. Every answer was checked. Both were from before every kernel had the view, and the second had kept sandboxes, which are not merged. A figure is one run's median, of 10 to 100 tiny jobs or of four steps.
 In the second pair of runs the machine's host withheld about 500 core-seconds, so they say little, and are in brackets.
 
 | | before | after | goal |
@@ -46,6 +46,11 @@ That makes a change of leader cost such a job all its work. So only a job gets a
 A report that does not simply fit has the draft written first, and is then ruled on as ever. A job that ends with its draft unwritten keeps no work for a resumption.
 
 A job's files and its submission were two entries, each with its own write and message, and so were its result and its end. Each pair now shares one.
+
+## Kept sandboxes are not merged
+
+With them (44e83931) the command's row fell from 124 ms to 75, and they have an unknown part in the rate's gain. They passed the executor's tests and 95 lab tests of kernels, reads and software.
+Then every kernel got the view. A sandbox now holds its job's mounts, which may pass to the next job only through `Mounts::claim` and `resume`, as a warm kernel's do. That was not built, and without it a kept sandbox would show an ended job's view.
 
 ## The model
 

@@ -32,7 +32,7 @@ use super::{
     input::Input,
     job::{LatestRunner, NodeJob},
     meter::Run,
-    node_set, notice, spare_sandboxes, tiles,
+    node_set, notice, tiles,
     unpacked::Unpacked,
     warm,
 };
@@ -431,12 +431,6 @@ async fn runner(
     if let Some((view, bounds)) = job.view(context).zip(bounds) {
         policy.folder_server = Some(mounts.insert(view.mounts(context, key, bounds).await).clone());
     }
-    let pool = sandbox_pool(context, job, files, (&covered, &policy)).await?;
-    let policy = match &pool {
-        Some(pool) => Policy { scratch: pool.folder.path().into(), ..policy },
-        None => policy,
-    };
-    let sandboxes = pool.map(|pool| pool.sandboxes.clone()).unwrap_or_default();
     let mut slot = job.runner.lock().unwrap();
     context.exposures.watch(job.owner, &covered, Arc::downgrade(&job.alarm));
     let (idle, classes) = key
@@ -452,31 +446,9 @@ async fn runner(
     let salt = is_private.then(rand::random);
     let own_files =
         salt.map_or(files.digest, |salt| blake3::keyed_hash(&salt, files.digest.as_bytes()));
-    let runner = Arc::new(runner.with_own_files(own_files).with_sandboxes(sandboxes));
+    let runner = Arc::new(runner.with_own_files(own_files));
     *slot = Some((files.clone(), covered, runner.clone()));
     Ok(runner)
-}
-
-/// `None` unless the job is to share its sandboxes with others of its kind.
-async fn sandbox_pool(
-    context: &Context,
-    job: &NodeJob,
-    files: &Arc<Unpacked>,
-    (covered, policy): (&Covered, &Policy),
-) -> io::Result<Option<Arc<spare_sandboxes::Pool>>> {
-    let is_followed = context.isolation.isolates_users() && job.reads.is_traced();
-    if !is_followed || !spare_sandboxes::could_serve(&job.work) {
-        return Ok(None);
-    }
-    let setup = setup(context, job, files, policy.clone());
-    let owner = job.owner;
-    let own_files = files.clone();
-    let key = blocking(move || spare_sandboxes::key(owner, &setup, &own_files)).await;
-    // A copy that cannot be read is found damaged after its first chunk.
-    let Ok(key) = key else { return Ok(None) };
-    let pool = context.spare_sandboxes.share(context, key, covered, files)?;
-    job.sandbox_pools.lock().unwrap().extend(pool.clone());
-    Ok(pool)
 }
 
 /// No kernel stays warm where sandboxes do not keep users apart, since the host's other nodes may

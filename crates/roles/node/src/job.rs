@@ -17,7 +17,7 @@ use super::{
     copy::JobFiles,
     covers::{Alarm, Covered},
     input::Inputs,
-    reads, spare_sandboxes,
+    reads,
     tiles::Tiles,
     unpacked::{self, Unpacked},
     view::JobView,
@@ -53,8 +53,6 @@ pub struct NodeJob {
     pub runner: Mutex<Option<LatestRunner>>,
     /// Held while a runner is made, since all the slots ask for the job's first at once.
     pub making_runner: tokio::sync::Mutex<()>,
-    /// Those that its runners have shared with other jobs.
-    pub sandbox_pools: Mutex<Vec<Arc<spare_sandboxes::Pool>>>,
     pub alarm: Arc<Alarm>,
     pub folder: BackgroundDrop<ScratchFolder>,
     pub files: JobFiles,
@@ -113,7 +111,6 @@ impl NodeJob {
             unpacked: unpacked::Latest::default(),
             runner: Mutex::default(),
             making_runner: tokio::sync::Mutex::default(),
-            sandbox_pools: Mutex::default(),
             alarm: Arc::default(),
             folder: BackgroundDrop::new(folder),
         })

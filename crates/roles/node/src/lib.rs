@@ -38,7 +38,6 @@ mod serve;
 mod session;
 mod site_files;
 pub(crate) mod software;
-mod spare_sandboxes;
 mod states;
 mod terms;
 mod tiles;
@@ -143,7 +142,6 @@ pub struct Context {
     cache: Cache,
     jobs: Mutex<HashMap<JobId, Arc<NodeJob>>>,
     warm: warm::WarmKernels,
-    spare_sandboxes: spare_sandboxes::SpareSandboxes,
     searches: search::Searches,
     exposures: covers::Exposures,
     open_software: Arc<software::OpenSoftware>,
@@ -247,7 +245,6 @@ async fn run(
         host,
         jobs: Mutex::default(),
         warm: warm::WarmKernels::default(),
-        spare_sandboxes: <_>::default(),
         searches: search::Searches::default(),
         exposures: covers::Exposures::default(),
         open_software: Arc::default(),

@@ -185,7 +185,6 @@ pub async fn expire(context: Arc<Context>) {
         let is_revoked =
             |user: User| membership.as_ref().is_some_and(|it| it.is_revoked(user.peer()));
         context.warm.make_way(&context);
-        context.spare_sandboxes.expire();
         let has_jobs = !context.jobs.lock().unwrap().is_empty();
         drop(context.open_software.take_unused(KEPT_FOR).map(BackgroundDrop::new));
         context.warm.0.lock().unwrap().retain_mut(|pool| {

@@ -186,7 +186,7 @@ impl Runner {
     /// It runs as the kernel does, but with no GPU, for which a long-lived kernel would be stopped.
     async fn run_check(&self, check: &str, task: &Task, output: &File) -> Result<(), Error> {
         let demand = Capacity { gpu_parts: 0, ..self.setup.demand };
-        let mut prepared = self.prepare_command(task, demand, Some(check), false).await?;
+        let mut prepared = self.prepare_command(task, demand, Some(check)).await?;
         let read_only = File::open(format!("/proc/self/fd/{}", output.as_raw_fd()))?;
         let sandbox = &prepared.sandbox;
         let mut process = start(sandbox, &prepared.command, read_only.into(), None, None).await?;

@@ -2,7 +2,6 @@
 
 mod activity;
 mod checkpoints;
-mod clean;
 mod command;
 mod compiled;
 mod disk;
@@ -48,7 +47,6 @@ use self::{
 pub use self::{
     activity::Observed,
     checkpoints::{Checkpoints, Snapshot},
-    clean::CleanSandboxes,
     compiled::CompiledCode,
     disk::is_disk_full,
     long_lived::IdleKernels,
@@ -97,7 +95,8 @@ pub enum Error {
 /// Runs any number of one job's chunks at once, each in a sandbox to itself.
 pub struct Runner {
     setup: Setup,
-    clean: Arc<CleanSandboxes>,
+    /// Sandboxes that have been cleared for another chunk.
+    clean: Mutex<Vec<(Sandbox, Lease)>>,
     compiled: Arc<CompiledCode>,
     /// Stands for the bytes of all the job's own files.
     own_files: Option<blake3::Hash>,
@@ -150,7 +149,7 @@ impl Runner {
         let id = RUNNERS.fetch_add(1, Relaxed);
         Self {
             setup,
-            clean: Arc::default(),
+            clean: Mutex::default(),
             compiled,
             own_files: None,
             idle,
@@ -171,9 +170,7 @@ impl Runner {
             input.rewind()?;
             return self.hand_over(task, [input, output]).await;
         }
-        let may_borrow = self.may_borrow_for([input, output]);
-        let prepared = self.prepare_command(task, self.setup.demand, None, may_borrow).await?;
-        self.run_prepared(prepared, input, output, None).await
+        self.run_prepared(self.prepare(task).await?, input, output, None).await
     }
 
     /// Whether its tasks' [`sightings`](Task::sightings) are filled in.
@@ -197,7 +194,7 @@ impl Runner {
 
     /// The first half of [`run`](Self::run), for a kernel that is not long-lived.
     pub async fn prepare(&self, task: &Task) -> Result<Prepared, Error> {
-        self.prepare_command(task, self.setup.demand, None, false).await
+        self.prepare_command(task, self.setup.demand, None).await
     }
 
     /// For the kernel, or for a line of shell that is to run in its place.
@@ -206,13 +203,22 @@ impl Runner {
         task: &Task,
         demand: Capacity,
         line: Option<&str>,
-        may_borrow: bool,
     ) -> Result<Prepared, Error> {
         let slot = self.setup.slots.take(demand).await;
-        let (mut sandbox, mut compiled, mut files) = self.clean_sandbox(task, may_borrow).await?;
+        let is_fit = |it: &Sandbox| it.is_alive() && !it.trace.iter().any(|it| it.is_outdated());
+        let clean = {
+            let clean = &mut *self.clean.lock().unwrap();
+            // A cache whose last attempt is still being judged would have to be emptied.
+            clean.sort_by_cached_key(|(_, compiled)| !compiled.is_doubted_by(task));
+            clean.pop().filter(|(it, _)| is_fit(it))
+        };
+        let (mut sandbox, mut compiled) = match clean {
+            Some(both) => both,
+            None => self.new_sandbox(self.setup.policy.clone()).await?,
+        };
         self.begin_in(&sandbox, &mut compiled, task).await?;
         sandbox.gpu_memory = slot.claim_gpu_memory().await;
-        files.extend(task.files());
+        let files = Vec::from_iter(self.setup.files.iter().cloned().chain(task.files()));
         let words = match line {
             Some(line) => self.setup.shell_words(&files, line),
             None => self.setup.kernel_words(&files)?,
@@ -311,7 +317,7 @@ impl Runner {
         // The next kernel must find fresh copies.
         let is_spent = left_shared_memory || !self.setup.policy.copied.is_empty();
         if compiled.close(&self.setup.kernel, seen).await && !is_spent && sandbox.clear().is_ok() {
-            self.clean.all.lock().unwrap().push((sandbox, compiled));
+            self.clean.lock().unwrap().push((sandbox, compiled));
         }
         Ok(())
     }

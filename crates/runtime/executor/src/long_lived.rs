@@ -19,7 +19,7 @@ use crate::{
     Error, Runner, Setup, Slot, Task,
     compiled::Lease,
     process::{Process, Stdout},
-    sandbox::{Policy, Sandbox},
+    sandbox::Sandbox,
     slots::Devices,
     start, with_stderr,
 };
@@ -249,7 +249,11 @@ impl Runner {
         let parent = self.idle.links.as_ref().or(self.setup.box_folder.as_ref());
         let links = parent.map(TempDir::new_in).transpose()?;
         if let Some(links) = links.as_ref().filter(|_| self.idle.links.is_some()) {
-            files = self.setup.show_through(links.path(), &mut policy)?;
+            let own = self.setup.link_files(links.path())?;
+            // A mount of the first job's copy would keep it for as long as the kernel lives.
+            policy.readable.retain(|path| files.iter().all(|it| it.1 != *path || own.contains(it)));
+            policy.readable.push(links.path().into());
+            files = own;
         }
         if let Some(links) = &links {
             files.extend(link_boxes(task, links.path())?);
@@ -332,25 +336,9 @@ fn link_boxes(task: &Task, folder: &Path) -> io::Result<Vec<(String, PathBuf)>> 
 }
 
 impl Setup {
-    /// Has a sandbox that will serve several jobs see the job's files through links in `folder`, and
-    /// returns their paths.
-    pub(crate) fn show_through(
-        &self,
-        folder: &Path,
-        policy: &mut Policy,
-    ) -> io::Result<Vec<(String, PathBuf)>> {
-        let own = self.link_files(folder)?;
-        // A mount of the first job's copy would keep it for as long as the sandbox lives.
-        policy
-            .readable
-            .retain(|path| self.files.iter().all(|file| file.1 != *path || own.contains(file)));
-        policy.readable.push(folder.into());
-        Ok(own)
-    }
-
     /// Links the job's files into `folder`, in place of the last job's, and returns all their paths.
     /// Its folders are the same in every job that shares kernels, and stay where they are.
-    pub(crate) fn link_files(&self, folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
+    fn link_files(&self, folder: &Path) -> io::Result<Vec<(String, PathBuf)>> {
         let link = |(place, (name, path)): (usize, &(String, PathBuf))| {
             if self.kernel.folders.contains(name) {
                 return Ok((name.clone(), path.clone()));

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridspan_executor::{
-    CleanSandboxes, CompiledCode, Error, IdleKernels, Runner, Setup, Slots,
+    CompiledCode, Error, IdleKernels, Runner, Setup, Slots,
     host::Hardware,
     sandbox::{
         Cgroups, Isolation, Limits, Pinned, Policy, Sight, Sightings, TEMPORARY_FOLDERS, huge_files,
@@ -1084,45 +1084,6 @@ async fn a_warm_kernel_outlives_an_abandoned_chunk_and_its_answer_is_not_taken_f
     }
     fs::write(folder.path().join("open/go"), "").unwrap();
     assert_eq!(runner.run(&1.into(), &file, &file).await.unwrap(), "chunk 2\n");
-}
-
-#[tokio::test]
-async fn a_sandbox_serves_a_later_job_with_that_jobs_files_alone_unless_its_output_is_on_the_disk()
-{
-    if isolations()[0] != Isolation::Namespaces {
-        return;
-    }
-    let folder = folder();
-    let links = folder.path().join("data/other");
-    let shared = std::sync::Arc::new(CleanSandboxes::shared(links));
-    let script = "{ echo $HOME; cat {model}; ls -A . /tmp/left $FOLDER/data/*/model 2>/dev/null; } >/dev/stdout
-                  touch left /tmp/left";
-    let run_job = async |model: &str, is_in_memory: bool| {
-        let mut setup = setup(folder.path(), script);
-        let own = folder.path().join("data").join(model);
-        fs::create_dir(&own).unwrap();
-        fs::write(own.join("model"), model).unwrap();
-        setup.files = vec![("model".into(), own.join("model"))];
-        setup.policy.readable.clear();
-        setup.policy.streams = Some(own.clone());
-        let stream = || match is_in_memory {
-            true => {
-                rustix::fs::memfd_create("stream", rustix::fs::MemfdFlags::CLOEXEC).unwrap().into()
-            }
-            false => tempfile::tempfile_in(&own).unwrap(),
-        };
-        let mut output = stream();
-        let runner = Runner::new(setup).with_sandboxes(shared.clone());
-        runner.run(&0.into(), &stream(), &output).await.unwrap();
-        output.rewind().unwrap();
-        let text = std::io::read_to_string(output).unwrap();
-        let (home, seen) = text.split_once('\n').unwrap();
-        assert_eq!(seen, format!("{model}.:\n"));
-        home.to_owned()
-    };
-    let first = run_job("first", true).await;
-    assert_eq!(run_job("second", true).await, first);
-    assert_ne!(run_job("third", false).await, first);
 }
 
 /// A lock stands for the GPU's memory, which a kernel has for as long as it lives.

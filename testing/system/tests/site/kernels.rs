@@ -137,18 +137,3 @@ fn nothing_that_a_kernel_started_outlives_its_node() {
         assert_eq!(world.result(signal), b"abcdefghijklmnop");
     }
 }
-
-/// A job that comes again and again may be given the sandboxes of the one before.
-#[test]
-fn a_repeated_job_sees_its_own_model_the_present_table_and_nothing_that_others_left() {
-    let world = World::new(ONE_BUSY_SITE);
-    let rounds = r#"mkdir tables; ln -s 0 tables/present
-        for round in 1 2 3 4 5 6; do
-            echo model $round >/tmp/model-$$
-            mkdir tables/$round; echo table $round >tables/$round/table; ln -sfT $round tables/present
-            gridspan run --tasks 2 --reduce concat -b m=/tmp/model-$$ -x TABLES=$PWD/tables --sites north -o /dev/stdout \
-                -- sh -c 'cat {m} $TABLES/present/table; ls -A | grep left; touch left'
-        done; rm /tmp/model-$$"#;
-    let expected = (1..=6).map(|round| format!("model {round}\ntable {round}\n").repeat(2));
-    assert_eq!(world.lab.run("north", rounds), String::from_iter(expected));
-}

@@ -297,7 +297,6 @@ pub struct Sandbox {
     furniture: BTreeSet<PathBuf>,
     /// Given back only once its last process has ended.
     pub(crate) gpu_memory: Vec<tokio::sync::OwnedSemaphorePermit>,
-    pub(crate) sharing: Option<crate::clean::Sharing>,
     cgroup: Option<Cgroup>,
     /// What the policy's `folder_server` has returned.
     servings: Vec<Box<dyn Send + Sync>>,
@@ -461,7 +460,6 @@ impl Sandbox {
             processes: ProcessWatch::default(),
             furniture: BTreeSet::new(),
             gpu_memory: Vec::new(),
-            sharing: None,
             cgroup,
             servings: Vec::new(),
         })

@@ -613,11 +613,6 @@ impl Trace {
         *notes = Notes { places, clock, ..Notes::default() };
     }
 
-    /// For a sandbox that goes on to another job. Links may have come to lead elsewhere between the two.
-    pub(crate) fn forget_places(&self) {
-        self.notes().places.clear();
-    }
-
     /// Until the next restart, also notes which paths programs use in this folder of the job's own.
     pub(crate) fn watch_cache(&self, folder: &Path) {
         self.notes().cache = Some((folder.into(), BTreeSet::new()));
