@@ -33,6 +33,7 @@ nav:
           - docs/guide/watching.md
           - docs/guide/where-the-time-went.md
           - docs/guide/programming.md
+          - docs/guide/python-calls.md
           - docs/guide/mpi.md
           - docs/guide/mpi-folder.md
           - docs/guide/mpi-sites.md

@@ -16,11 +16,13 @@ from ._errors import (
     OutcomeUnknown,
     Refused,
 )
+from ._executor import Executor
 from ._future import Future
 from ._jobs import attach, fetch_partial, fetch_range, remove, resume, submit
 from ._kernel import Chunk, chunks, next_job
 from ._lab import Lab
 from ._lease import Lease, lease
+from ._map import map
 from ._native import checkpoint
 from ._results import Result
 from ._survey import Survey
@@ -28,6 +30,7 @@ from ._survey import Survey
 __all__ = [
     "Chunk",
     "Crop",
+    "Executor",
     "Future",
     "GridspanError",
     "IncompleteResult",
@@ -46,6 +49,7 @@ __all__ = [
     "fetch_partial",
     "fetch_range",
     "lease",
+    "map",
     "next_job",
     "remove",
     "resume",

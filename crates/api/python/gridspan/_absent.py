@@ -8,7 +8,10 @@ from contextlib import contextmanager
 from types import CodeType, FunctionType
 from typing import Any, NoReturn
 
-ADVICE = "make it in an `initializer=`, or in the function from a value that you pass as an argument"
+ADVICE = (
+    'make it in an `initializer=`, or submit the function by its name, as "module:function", which sends no state '
+    "but its arguments"
+)
 UNSTEADY = (
     "differs at every import, or between machines: pass it as an argument for this program's value, or make it in "
     "an `initializer=` for each kernel's own"

@@ -278,6 +278,10 @@ def _list(environ: Any) -> Any:
     names = list(_LIST(environ))
     if environ is os.environ and _is_asked_directly():
         names += [_Listed(name) for name in _wrong if name in _unsent[0].named and name not in names]
+    elif environ is os.environ and (package := _asker()) not in _own:
+        # Numba and Dask pick their settings from a listing.
+        settings = [name for name in _unsent[0].of_packages if _package_of(name) == package]
+        names += [_Listed(name) for name in settings if name in _wrong and name not in names]
     return iter(names)
 
 

@@ -15,10 +15,12 @@ from typing import Any, Literal, NamedTuple
 import numpy
 from numpy.typing import DTypeLike, NDArray
 
-from . import _cells, _crop, _future, _native, _pickling
+from . import _cells, _crop, _future, _native
+from ._by_name import Named
+from ._code import Code
 from ._errors import InvalidJob, argument
 from ._future import Future
-from ._kernel import MODULES, TASK, Chunk, Task
+from ._kernel import MODULES, TASK, Task
 from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
 from ._survey import Survey
@@ -59,8 +61,10 @@ class Description(NamedTuple):
 
 
 def submit(
-    function: Callable[[Chunk], Any],
+    function: Callable[..., Any] | str | Code,
     *,
+    args: tuple[Any, ...] | list[Any] = (),
+    kwargs: Mapping[str, Any] | None = None,
     input: PathName | Future | Survey | Iterable[PathName | Future] = (),
     split: str | None = None,
     tasks: int | None = None,
@@ -78,7 +82,7 @@ def submit(
     crop: Mapping[str, _crop.Crop | Iterable[_crop.Box] | PathName] | None = None,
     incremental: str | None = None,
     modules: str | Iterable[str] = (),
-    initializer: Callable[[], object] | None = None,
+    initializer: Callable[[], object] | str | None = None,
     output: PathName | None = None,
     id: str | None = None,
     env: Mapping[str, str] | None = None,
@@ -115,9 +119,12 @@ def submit(
 ) -> Future:
     """Runs `function` on every chunk, and combines what it returns in a fixed order.
 
+    Give it as `"module:function"`, and each kernel imports that module afresh from its files. Of this program's state it
+    then gets only `args` and `kwargs`, which are pickled, and passed after the chunk.
+
     It returns an array of the result's `shape`; with `windows`, pairs of a place and an array,
     where a place is a first cell or a box such as `numpy.s_[10:90, 20:40]`;
-    under `concat`, an array or bytes of any length. It travels with whatever it refers to, and with
+    under `concat`, an array or bytes of any length. A function object travels with whatever it refers to, and with
     those of your own modules that it imports; `modules` names any others. Values that you have changed in
     them go too. Your virtual environment is sent as the job's `software`. With `software=False`, or
     outside one, the nodes need this package under the same version of Python.
@@ -168,10 +175,9 @@ def submit(
         split = input.split
         input = input.input
     layout = Layout.of(dtype, shape, output)
-    # The C library reads it for every local time, where no guard can refuse that.
-    zone = {"TZ": os.environ["TZ"]} if "TZ" in os.environ else {}
-    with argument("env", "give a dictionary of names and values"):
-        env = {**zone, **(env or {})}
+    env, has_own_packages = _variables(env), _has_own_packages(software, python)
+    if not isinstance(args, (tuple, list)) or not isinstance(kwargs, (Mapping, type(None))):
+        raise InvalidJob("args: give a tuple, such as `args=(value,)`, and named arguments as a dictionary in `kwargs=`")
     globs = _words("collect", collect)
     leaves_files = (array is not None or bool(globs)) and dtype is None and not results and reduce in ("sum", "concat")
     if leaves_files:
@@ -223,11 +229,16 @@ def submit(
         crop_options, cropped = _crop.describe(crop or {}, values, folder)
         options += crop_options
         files, arrays, whole = _broadcast_files(values, cropped, folder)
-        has_lone_index = windows and LONE_INDEX in of_the_user()
-        task = Task(function, arrays_out, windows, whole, cropped, _takes_bytes(reduce), initializer, has_lone_index)
-        task = replace(task, leaves_files=leaves_files)
-        code, changed = _code_files(task, _words("modules", modules), env, folder, bool(id or incremental), local)
-        temporary = {**arrays, **code}
+        if isinstance(function, Code):
+            code = function
+        else:
+            called = Named(function) if isinstance(function, str) else function
+            task = Task(called, arrays_out, windows, whole, cropped, _takes_bytes(reduce), leaves_files=leaves_files)
+            has_lone_index = windows and LONE_INDEX in of_the_user()
+            task = replace(task, args=tuple(args), kwargs=dict(kwargs or {}), has_lone_index=has_lone_index)
+            code = Code(task, initializer, _words("modules", modules), env, bool(id or incremental), local, has_own_packages)
+            cleanup.callback(code.remove)
+        temporary = {**arrays, **code.files}
         files.update(temporary)
         if costs is not None:
             with argument("costs", "give a number for each chunk"):
@@ -255,7 +266,7 @@ def submit(
         except InvalidJob as refusal:
             if not any(f"the file `{name}` is new or has changed" in str(refusal) for name in (TASK, MODULES)):
                 raise
-            sent = f". Of your modules' values, this job sends {', '.join(changed[:_MOST_NAMED])}" if changed else ""
+            sent = f". Of your modules' values, this job sends {', '.join(code.changed[:_MOST_NAMED])}" if code.changed else ""
             raise InvalidJob(f"{refusal}{sent}. {_UNSTEADY}") from None
         return Future(name, client, layout, progress_bar)
 
@@ -417,17 +428,16 @@ def _broadcast_files(
     return files, arrays, classes
 
 
-def _code_files(
-    task: Task, modules: list[str], env: Mapping[str, str], folder: Path, may_be_retried: bool, is_local: bool
-) -> tuple[dict[str, str], list[str]]:
-    """Writes the function and the user's own modules to `folder`. Returns those files, and what has changed."""
-    if task.initializer is not None and not callable(task.initializer):
-        raise InvalidJob(f"initializer: {type(task.initializer).__name__} cannot be called; give a function")
-    with argument("function", "give a function that refers to no open file, lock or connection"):
-        if not callable(task.function):
-            raise TypeError(f"{type(task.function).__name__} cannot be called")
-    changed = _pickling.write(task, modules, env, folder, may_be_retried, is_local)
-    return {name: str(folder / name) for name in (TASK, MODULES) if (folder / name).exists()}, changed
+def _variables(env: Mapping[str, str] | None) -> dict[str, str]:
+    # The C library reads it for every local time, where no guard can refuse that.
+    zone = {"TZ": os.environ["TZ"]} if "TZ" in os.environ else {}
+    with argument("env", "give a dictionary of names and values"):
+        return {**zone, **(env or {})}
+
+
+def _has_own_packages(software: PathName | bool | None, python: str) -> bool:
+    """Whether the kernels' Python may have packages that this one lacks."""
+    return python != sys.executable or software not in (None, True)
 
 
 def _takes_bytes(reduce: str) -> bool:

@@ -186,7 +186,7 @@ def _chunks(
 class Task:
     """What `submit` sends to the nodes."""
 
-    function: Callable[[Chunk], Any]
+    function: Callable[..., Any]
     results: Mapping[str | None, tuple[DTypeLike, tuple[int, ...]]]
     """The type and shape of each named result, or under `None` of the only one."""
     windows: bool
@@ -205,12 +205,16 @@ class Task:
     script_names: tuple[str, ...] = ()
     """The names of the script's globals, if the user's code can look at `__main__`."""
     subclasses: _subclasses.Families = ()
-    modes: Modes = field(default_factory=Modes.here)
+    modes: Modes | None = field(default_factory=Modes.here)
+    """`None` leaves the kernel's own."""
+    args: tuple[Any, ...] = ()
+    """What the function is given after the chunk."""
+    kwargs: Mapping[str, Any] = field(default_factory=dict)
 
     def serve(self, files: Mapping[str, Path], is_warm: bool) -> bool:
         """Returns false, without having asked for a chunk, if the job needs a new kernel."""
         sys.argv[:] = self.argv or sys.argv[:1]
-        if not self.modes.adopt():
+        if self.modes is not None and not self.modes.adopt():
             return False
         _environ.start_job()
         _subclasses.arrange(self.subclasses)
@@ -230,7 +234,7 @@ class Task:
                 joined = numpy.dtype(self.results[None][0])
                 chunk = replace(chunk, _byte_order="|" if joined.kind == "V" else ">" if _is_big_endian(joined) else "<")
             boxes = {name: _crop.load(files[name], dtype, chunk.box(name)) for name, dtype in self.cropped.items()}
-            output = self.function(replace(chunk, arrays={**arrays, **boxes}))
+            output = self.function(replace(chunk, arrays={**arrays, **boxes}), *self.args, **self.kwargs)
             _absent.check()
             if output is None and (self.leaves_files or os.environ.get("GRIDSPAN_RANK", "0") != "0"):
                 continue

@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING, Any, Literal
 from . import _jobs, _native
 from ._errors import GridspanError, InvalidJob, argument
 from ._future import Future
-from ._kernel import Chunk
 from ._lab import Lab, connect
 from ._results import PathName
 from ._survey import Survey
@@ -53,7 +52,7 @@ class Lease:
         """How many slots it has at each site now. They follow your fair share."""
         return dict(self._native.sites())
 
-    def submit(self, function: Callable[[Chunk], Any], *, save: bool = True, **options: Any) -> Future:
+    def submit(self, function: Callable[..., Any] | str, *, save: bool = True, **options: Any) -> Future:
         """As `gridspan.submit`, with warm kernels, and with the lease's needs, software and input unless you give others.
 
         With `save=False` the result comes straight to this program, with the same bits, and is saved nowhere.

@@ -457,18 +457,14 @@ def write(
     if task.initializer is not None:
         alone = _Pickler(reader, changes)
         alone.dump(task.initializer)
-        copies.folder.mkdir(exist_ok=True)
-        _write_undated(copies.folder / _INITIALIZER, _compiled.digest(alone.file.getvalue()))
+        copies.write(_INITIALIZER, _compiled.digest(alone.file.getvalue()))
     edited = {edit.way[0] for edit in changes.edits}
     imported = [name for name in loaded if reader.is_own(name) or name in edited]
     settings = _settings.changed(installed, _words.of_the_user()) if installed else {}
     if imported or copies.own or settings:
-        copies.folder.mkdir(exist_ok=True)
-        finds_files = copies.unsent or {"__file__", "__path__", "__spec__"} & (copies.names | pickler.names)
-        unsent_files = sorted(copies.unsent) if finds_files else None
-        files = unsent_files, copies.nonexistent() if finds_files else [], bool(endangered)
+        files = *copies.lacking_files(pickler.names), bool(endangered)
         modules = _restore.Modules(imported, sorted(copies.own), unknown, edits, changes.expected, settings, *files)
-        _write_undated(copies.folder / CHANGES, pickle.dumps(modules))
+        copies.write(CHANGES, pickle.dumps(modules))
     changed = [(*edit.way, key)[:2] for edit in changes.edits for key in edit.new or [None]]
     changed += [(_settings.name_of(place),) for place in settings]
     changed += [("os.environ", name) for name in variables.changed]
@@ -516,11 +512,6 @@ def _lacking(task: Task, pickler: _Pickler, copies: _sources.Copies) -> dict[str
     return {field: value for field, value in wanted.items() if getattr(task, field) != value}
 
 
-def _write_undated(file: Path, contents: bytes) -> None:
-    file.write_bytes(contents)
-    os.utime(file, (_sources.FIXED_DATE_S, _sources.FIXED_DATE_S))
-
-
 def _has_state(name: str, module: Any, reader: _graph.Reader, installed: set[str]) -> bool:
     if not (reader.is_own(name) or name.partition(".")[0] in installed) or not isinstance(module, ModuleType):
         return False
@@ -546,6 +537,7 @@ def _unsendable(task: Task, reader: _graph.Reader, changes: _changes.Changes) ->
     """The name, the value and the reason of each, and whether it is one that each thread makes as it needs it."""
     pending: list[tuple[str, Any, bool]] = [("initializer", task.initializer, False)]
     pending.append(("function", task.function, False))
+    pending.append(("an argument", [task.args, dict(task.kwargs)], False))
     holders = {way: holder for holder, way in changes.ways.values()}
     for edit in changes.edits:
         is_local = issubclass(type(holders.get(edit.way)), threading.local)

@@ -85,7 +85,19 @@ class Copies:
             self.installed.update(others & _used_by(frozenset(self.installed), len(sys.modules)) - _WITHOUT_SETTINGS)
         return len(self.own) + len(self.installed) > known
 
-    def nonexistent(self) -> list[str]:
+    def write(self, name: str, contents: bytes) -> None:
+        """Adds a file of Gridspan's own."""
+        self.folder.mkdir(exist_ok=True)
+        (self.folder / name).write_bytes(contents)
+        os.utime(self.folder / name, (FIXED_DATE_S, FIXED_DATE_S))
+
+    def lacking_files(self, names: Iterable[str]) -> tuple[list[str] | None, list[str]]:
+        """Those that are not sent, and those that the user lacks too, if this code or code with these names can look for any."""
+        if self.unsent or {"__file__", "__path__", "__spec__"} & {*self.names, *names}:
+            return sorted(self.unsent), self._nonexistent()
+        return None, []
+
+    def _nonexistent(self) -> list[str]:
         """The optional files that the user lacks. They are part of the job, so only code that can ask gets them."""
         return sorted(str(path) for path in self._asked_for if self.names & _ASKS_FOR_FILES and not self._exists(path))
 
@@ -151,6 +163,10 @@ def _used_by(packages: frozenset[str], _modules: int) -> set[str]:
         new = set().union(*map(_packages_in, modules)) - used - _WITHOUT_SETTINGS - {"__main__", "gridspan"}
         used |= new
     return used
+
+
+def is_importable(name: str) -> bool:
+    return name in sys.stdlib_module_names or bool(_places(name))
 
 
 def _places(name: str) -> list[Path]:

@@ -491,6 +491,11 @@ PROGRAMS = {
         {"site-packages/rocks.py": "import os\n_ORDER = os.getenv('STENCIL')\ndef order(): return _ORDER"},
         "STENCIL is not sent",
     ),
+    "a variable that an installed package picks from a listing": (
+        "import fwi\nlook = lambda: fwi.order()",
+        {"site-packages/fwi.py": "import os\norder = lambda: [int(it) for key, it in os.environ.items() if key[:4] == 'FWI_']"},
+        "FWI_ORDER is not sent",
+    ),
     "a variable that an installed package sets for itself": (
         "import os, rocks\nos.unsetenv('stencil'.upper())\nlook = lambda: rocks.order()",
         {"site-packages/rocks.py": "import os\nos.environ.setdefault('STENCIL', '2')\norder = lambda: os.getenv('STENCIL')"},

@@ -1,11 +1,13 @@
 //! The tiles of a job's cropped files on this host, and the boxes that a node cuts from them.
 
+mod box_list;
 mod sources;
 mod store;
 mod supply;
 
 use std::{
     fs, io,
+    ops::Range,
     path::PathBuf,
     sync::{Arc, Mutex},
 };
@@ -15,7 +17,7 @@ use gridspan_io::tasks::blocking;
 use gridspan_model::{
     Chunk,
     blocks::Block,
-    job::{Boxes, Crop, Origin},
+    job::{Crop, Origin},
 };
 use gridspan_protocol::{message::ChunkFault, tiles::TileList};
 use gridspan_software::shared_folder::is_in_memory;
@@ -23,6 +25,7 @@ use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 use self::{
+    box_list::BoxList,
     sources::Sources,
     store::{Room, TileStore},
     supply::Supply,
@@ -38,7 +41,7 @@ pub struct Tiles {
     /// For each crop.
     supplies: OnceCell<Vec<Arc<Supply>>>,
     /// For each crop, once the host has the job's other files.
-    boxes: OnceCell<Vec<Boxes>>,
+    box_lists: Mutex<Vec<BoxList>>,
     folder: Mutex<Option<SharedFolder>>,
     /// `None` unless every kernel of the job exits after its chunk, and none can change its box.
     spare_boxes: Mutex<Option<Vec<SpareBox>>>,
@@ -126,11 +129,10 @@ pub async fn task(
     if job.work.crops.is_empty() {
         return Ok(task);
     }
-    let boxes = job.tiles.boxes.get_or_try_init(|| read_boxes(job)).await?;
+    let boxes = read_boxes(job, task.number).await?;
     let folder = job.tiles.folder_in_place().map_or_else(|| new_folder(context, job), Ok)?;
     let supplies = supplies(context, job).await.map_err(own_fault)?;
-    for (place, supply) in supplies.iter().enumerate() {
-        let region = boxes[place].of(task.number).to_vec();
+    for (place, (supply, region)) in supplies.iter().zip(boxes).enumerate() {
         supply.obtain(context, job.work.crops[place].tiling.blocks_of(&region).collect()).await?;
         let may_reuse = !job.work.kernel.long_lived && context.isolation.isolates_users();
         if let Some(spare) = may_reuse.then(|| job.tiles.spare_box()).flatten() {
@@ -171,23 +173,28 @@ fn new_folder(context: &Context, job: &NodeJob) -> Result<PathBuf, ChunkFault> {
     Ok(path)
 }
 
-async fn read_boxes(job: &Arc<NodeJob>) -> Result<Vec<Boxes>, ChunkFault> {
+/// The chunk's box of each crop. A copy whose list is damaged is removed, and so is made again.
+async fn read_boxes(job: &Arc<NodeJob>, number: u64) -> Result<Vec<Vec<Range<u64>>>, ChunkFault> {
     let copy = job.files.on_host.ready_copy().ok_or(ChunkFault::Unprepared)?;
     let job = job.clone();
     let read = move || {
         let paths = Vec::from_iter(job.files.paths_in(&copy));
-        let read = |crop: &Crop| {
+        // Held meanwhile, since all the slots ask for their first box at once.
+        let mut lists = job.tiles.box_lists.lock().unwrap();
+        let mut read = |(place, crop): (usize, &Crop)| {
             let file = job.work.file_named(&Crop::boxes_file(&crop.name))?;
-            let text = fs::read(&paths[file.0]).ok()?;
-            // They are kept for the whole job, so a check of the copy around each chunk would not do.
-            let is_sound = matches!(job.work.file(file).origin, Origin::Uploaded(blob) if blake3::hash(&text) == blob.digest.0);
-            if !is_sound {
-                let _ = fs::remove_dir_all(&copy);
-                return None;
+            if place == lists.len() {
+                let text = fs::read(&paths[file.0]).ok()?;
+                let is_sound = matches!(job.work.file(file).origin, Origin::Uploaded(blob) if blake3::hash(&text) == blob.digest.0);
+                lists.push(is_sound.then(|| BoxList::of(&text))??);
             }
-            Boxes::parse(&text, &crop.tiling.shape, job.work.survey.input_chunks()).ok()
+            lists[place].read(&paths[file.0], number, &crop.tiling.shape)
         };
-        job.work.crops.iter().map(read).collect::<Option<_>>()
+        let boxes: Option<_> = job.work.crops.iter().enumerate().map(&mut read).collect();
+        if boxes.is_none() {
+            let _ = fs::remove_dir_all(&copy);
+        }
+        boxes
     };
     blocking(read).await.ok_or(ChunkFault::Unprepared)
 }
