@@ -10,6 +10,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import FrameType
 from typing import Any, Literal
 
 from . import _calls, _jobs
@@ -20,6 +21,7 @@ from ._errors import GridspanError, IncompleteResult, InvalidJob, JobFailed, arg
 from ._future import Future
 from ._kernel import Task
 from ._lab import Lab
+from ._modes import Modes
 from ._results import PathName
 
 # A batch is submitted once no call has joined it for so long, or once it is so old.
@@ -107,6 +109,7 @@ class Executor(concurrent.futures.Executor):
         self._modules, self._initializer = _jobs._words("modules", modules), initializer
         # Those of all calls so far, so that calls into different packages can share a batch.
         self._packages: frozenset[str] = frozenset()
+        self._latest: tuple[object, Code, bytes] | None = None
         self._lock = threading.Lock()
         self._open: dict[bytes, _Batch] = {}
         self._unsettled: set[_Call] = set()
@@ -129,6 +132,7 @@ class Executor(concurrent.futures.Executor):
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         self._jobs.shutdown(wait=False)
+        self._latest = None
         for future in self._unsettled.copy() if cancel_futures else ():
             future.cancel()
         self._jobs.shutdown(wait)
@@ -150,8 +154,7 @@ class Executor(concurrent.futures.Executor):
         pickler = _calls.CallPickler([function] if is_shared else [])
         with argument("a call's arguments", "give values that can be pickled"):
             pickled = [pickler.pickled((function, args, kwargs)) for args, kwargs in calls]
-        sent = self._code(pickler, is_by_name=type(function) is Named)
-        key = sent.digest()
+        sent, key = self._code(pickler, is_by_name=type(function) is Named)
         futures = [_Call() for _ in calls]
         with self._lock:
             for first in range(0, len(calls), chunksize):
@@ -169,11 +172,20 @@ class Executor(concurrent.futures.Executor):
             self._unsettled.update(futures)
         return futures
 
-    def _code(self, pickler: _calls.CallPickler, is_by_name: bool) -> Code:
+    def _code(self, pickler: _calls.CallPickler, is_by_name: bool) -> tuple[Code, bytes]:
+        """With its digest. A look at the packages' settings takes tens of milliseconds, so Dask's many calls share one."""
         self._packages |= pickler.packages
+        frame = None if pickler.code else _called_by_the_user()
+        occasion, latest = (frame, self._packages, Modes.here()), self._latest
+        if frame is None or latest is None or latest[0] != occasion:
+            sent = self._look(pickler.code, is_by_name)
+            latest = self._latest = occasion, sent, sent.digest()
+        return latest[1:]
+
+    def _look(self, code: list[Any], is_by_name: bool) -> Code:
         packages = [] if is_by_name else [sys.modules[name] for name in sorted(self._packages)]
         function = Named(f"{_calls.__name__}:serve") if is_by_name else _calls.serve
-        task = Task(function, {None: ("u1", ())}, False, {}, {}, True, args=(pickler.code, packages))
+        task = Task(function, {None: ("u1", ())}, False, {}, {}, True, args=(code, packages))
         options = self._options
         has_own_packages = _jobs._has_own_packages(options["software"], options["python"])
         return Code(task, self._initializer, self._modules, options["env"], False, options["local"], has_own_packages)
@@ -250,6 +262,17 @@ class Executor(concurrent.futures.Executor):
             return 0
         batch.deliver(outcomes)
         return job.progress()[1] - len(missing)
+
+
+def _called_by_the_user() -> FrameType | None:
+    """The running call into an installed package that the user's code has made. It is another one each time."""
+    called, frame = None, sys._getframe()
+    while frame.f_back:
+        called, frame = frame, frame.f_back
+        package = str(frame.f_globals.get("__name__")).partition(".")[0]
+        if package != "gridspan" and package not in sys.stdlib_module_names and "-packages/" not in frame.f_code.co_filename:
+            return called
+    return None
 
 
 def values_of(futures: list[_Call], is_ordered: bool, deadline: float | None) -> Generator[Any, None, None]:

@@ -69,6 +69,14 @@ def test_each_call_has_the_state_and_the_arguments_of_its_submission(picker, exe
     assert [future.result(WAIT_S).time for future in futures] == [10, 40, 90, 3]
 
 
+def test_so_has_a_call_of_an_installed_function_though_a_loop_submits_it(executor):
+    futures = []
+    for digits in 2, 4, 2:
+        with numpy.printoptions(precision=digits):
+            futures.append(executor.submit(str, numpy.array([1 / 3])))
+    assert [future.result(WAIT_S) for future in futures] == ["[0.33]", "[0.3333]", "[0.33]"]
+
+
 def test_a_call_fails_alone_and_with_its_traceback(picker, executor):
     futures = executor._map(picker.pick, [["dead", "odd", "lock", "crash", 5]], 1)
     dead, odd, lock, crash = (future.exception(WAIT_S) for future in futures[:4])
