@@ -14,6 +14,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A restart is a crash](a-restart-is-a-crash.md)
 - [Joining stores through a mapping](joining-stores-through-a-mapping.md)
 - [Python's state is exact, or refused](python-state-is-exact-or-refused.md)
+- [Python by name, and plain calls](python-by-name-and-plain-calls.md)
 - [Believing seismic headers](believing-seismic-headers.md)
 - [Landlock over the namespaces](landlock-over-the-namespaces.md)
 - [Tracing ranks](tracing-ranks.md)

@@ -6,6 +6,7 @@ import uuid
 import warnings
 import weakref
 from contextlib import suppress
+from types import CodeType
 from typing import Any
 
 import numpy
@@ -14,9 +15,9 @@ from ._compiled import digest
 
 # Numba reads a larger array where it lies.
 _LARGEST_FROZEN_BYTES = 10**6
-# In LLVM's text: an array's bytes, and the numbers within a function.
+# In LLVM's text: an array's bytes, and the numbers within a function. Those with small letters are addresses.
 _CELLS = re.compile(r'^@\.const\.array\.data\S* = .*?\] (c".*"|zeroinitializer)', re.MULTILINE)
-_NUMBER = re.compile(r"(?<=[ <(])(?:-?\d+(?:\.\d+e[-+]\d+)?|0x\w+)(?=[,)>\s]|$)")
+_NUMBER = re.compile(r"(?<=[ <(])(?:-?\d+(?:\.\d+e[-+]\d+)?|0x[0-9A-Z]+)(?=[,)>\s]|$)")
 
 # For each function, the signatures and digests of arrays with which its code was found to agree.
 _agreed: weakref.WeakKeyDictionary[Any, set[object]] = weakref.WeakKeyDictionary()
@@ -36,8 +37,11 @@ def _rebuild(kind: Any, states: dict[str, Any]) -> Any:
     return kind._rebuild(uuid=str(uuid.uuid4()), **states)
 
 
-def changed_since_compiled(function: Any) -> str | None:
-    """A global that has another value than the one that was compiled into it."""
+def changed_since_compiled(value: Any) -> str | None:
+    """If it is a function of Numba's, a global that has another value than the one that was compiled into it."""
+    if not is_function(value) and type(value).__name__ != "DUFunc":
+        return None
+    function = value if is_function(value) else value._dispatcher
     for signature, compiled in list(function.overloads.items()):
         # One that was loaded from Numba's cache has none.
         blocks = getattr(compiled.type_annotation, "blocks", {})
@@ -82,22 +86,32 @@ def _with_other_cells(function: Any, signature: Any) -> str | None:
 
 
 def _frozen_arrays(source: Any) -> dict[str, Any]:
-    """Those among its globals and in its closure."""
-    held = {name: source.__globals__.get(name) for name in source.__code__.co_names}
+    """Those among its globals and in its closure, and in tuples there."""
+    held = {name: source.__globals__.get(name) for name in _names_in(source.__code__)}
     for name, cell in zip(source.__code__.co_freevars, source.__closure__ or (), strict=True):
         with suppress(ValueError):
             held[name] = cell.cell_contents
+    while tuples := {name: held.pop(name) for name in list(held) if isinstance(held[name], tuple)}:
+        held.update({f"{name}[{place}]": part for name, parts in tuples.items() for place, part in enumerate(parts)})
     arrays = {name: value for name, value in held.items() if isinstance(value, numpy.ndarray)}
     return {name: array for name, array in arrays.items() if array.nbytes <= _LARGEST_FROZEN_BYTES}
 
 
+def _names_in(code: CodeType) -> list[str]:
+    inner = (part for part in code.co_consts if type(part) is CodeType)
+    return [*code.co_names, *(name for part in inner for name in _names_in(part))]
+
+
 def _compiled_again(function: Any, signature: Any) -> Any:
-    again = importlib.import_module("numba").jit(locals=function.locals, **function.targetoptions)(function.py_func)
+    numba = importlib.import_module("numba")
+    if not is_function(function):
+        return numba.vectorize([signature], **function.targetoptions)(function.py_func)._dispatcher
+    again = numba.jit(locals=function.locals, **function.targetoptions)(function.py_func)
     again.compile(function.overloads[signature].signature)
     return again
 
 
 def _constants(function: Any, signature: Any) -> set[str]:
-    text = function.inspect_llvm(signature)
+    text = function.overloads[signature].library.get_llvm_str()
     steps = (line for line in text.splitlines() if line.startswith(" "))
     return {*_CELLS.findall(text), *(number for line in steps for number in _NUMBER.findall(line))}

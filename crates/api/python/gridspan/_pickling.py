@@ -445,10 +445,11 @@ def write(
             stacklevel=4,
         )
     for value in *pickler.code, *(value for value, _ in changes.ways.values()):
-        if _numba.is_function(value) and (name := _numba.changed_since_compiled(value)):
+        if name := _numba.changed_since_compiled(value):
             raise InvalidJob(
                 f"`{name}` has changed since Numba compiled {value.__name__}, which goes on using the old value here "
-                f"and would not on the nodes: call `{value.__name__}.recompile()`, or pass it as an argument"
+                f"and would not on the nodes: call `{value.__name__}.recompile()`, pass it as an argument, or "
+                'submit the function by its name, as "module:function"'
             )
     reads_any = copies.reads_any_variable or any(map(_environ.may_read_any, pickler.code))
     picks = _environ.picks_in([*copies.code, *pickler.code]) if reads_any else set()

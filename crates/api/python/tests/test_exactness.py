@@ -530,6 +530,23 @@ def test_cells_that_numba_has_frozen_are_refused_once_they_have_changed(kind, tm
     assert "`GAINS` has changed" in run(tmp_path, f"{script}GAINS[0] = 33\nlook = lambda: gain()", {}).stderr
 
 
+@pytest.mark.parametrize(
+    "made",
+    [
+        "numba.njit(parallel=True)(lambda n: (numpy.ones(int(n)) * GAINS).sum())",
+        "numba.njit(lambda n: sum([GAINS[place] for place in range(int(n))]))",
+        "numba.njit(lambda n: PAIR[0][0])",
+        "numba.vectorize(['f8(f8)'])(lambda n: GAINS[0])",
+    ],
+)
+def test_so_are_those_of_a_parallel_loop_a_comprehension_a_tuple_and_a_ufunc(made, tmp_path):
+    pytest.importorskip("numba")
+    script = f"import numba, numpy\nGAINS = numpy.ones(2)\nPAIR = GAINS, GAINS\ngain = {made}\ngain(2.0)\n"
+    script += "look = lambda: float(gain(2.0))\n"
+    assert run(tmp_path, script, {}).returncode == 0
+    assert "has changed since Numba compiled" in run(tmp_path, script + "GAINS[0] = 3\n", {}).stderr
+
+
 def test_a_script_with_functions_of_numba_s_attaches_when_it_is_run_again(tmp_path):
     pytest.importorskip("numba")
     script = (
