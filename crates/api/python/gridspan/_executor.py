@@ -1,6 +1,7 @@
 """Runs Python calls on the nodes, in batches that are jobs."""
 
 import concurrent.futures
+import math
 import os
 import sys
 import tempfile
@@ -151,6 +152,9 @@ class Executor(concurrent.futures.Executor):
         """A function that `is_shared` travels once, and not with each call."""
         if not callable(function):
             raise InvalidJob(f"function: {type(function).__name__} cannot be called")
+        for waiting in self._open.copy().values():
+            # This call may join it, after a look at the code that takes longer than the batch would wait.
+            waiting.joined = math.inf
         pickler = _calls.CallPickler([function] if is_shared else [])
         with argument("a call's arguments", "give values that can be pickled"):
             pickled = [pickler.pickled((function, args, kwargs)) for args, kwargs in calls]
@@ -192,7 +196,7 @@ class Executor(concurrent.futures.Executor):
 
     def _run(self, key: bytes, batch: _Batch) -> None:
         while (rest := min(batch.joined + _QUIET_S, batch.opened + _OLDEST_S) - time.monotonic()) > 0:
-            time.sleep(rest)
+            time.sleep(min(rest, _QUIET_S))
         with self._lock:
             if self._open.get(key) is batch:
                 del self._open[key]
