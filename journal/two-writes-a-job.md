@@ -46,6 +46,7 @@ That makes a change of leader cost such a job all its work. So only a job gets a
 A report that does not simply fit has the draft written first, and is then ruled on as ever. A job that ends with its draft unwritten keeps no work for a resumption.
 
 A job's files and its submission were two entries, each with its own write and message, and so were its result and its end. Each pair now shares one.
+A first version gave all of a round's proposals one write. The simulated newcomer of `a_burst_starts_only…` then just missed its 2 s, for no reason that was found, and it passes with pairs.
 
 ## Kept sandboxes are not merged
 
