@@ -79,6 +79,8 @@ pub struct Pong {
     pub spread: Duration,
     /// What the host's interface has received and sent so far.
     pub interface_bytes: [u64; 2],
+    /// What its daemon has used so far.
+    pub processor_time: Duration,
 }
 
 /// What decides whether a gateway's host can fill its links.

@@ -11,7 +11,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridspan_daemon::{calls, health, vitals::PROBE_BYTES};
+use gridspan_daemon::{
+    calls,
+    vitals::{self, PROBE_BYTES},
+};
 use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_model::{HostId, HostPart, Peer, Priority, Rate, Role, SickHost, SickPart};
 use gridspan_protocol::{
@@ -25,8 +28,11 @@ use super::Context;
 
 /// From one visit of a host to the next, unless that would be more than `MOST_VISITS_A_SECOND`.
 const PERIOD: Duration = Duration::from_millis(1500);
-/// About 5 MB/s of pings, and a few percent of a core.
+/// A few percent of a core.
 const MOST_VISITS_A_SECOND: u32 = 20;
+/// Of the visits to hosts that are under no suspicion, about one in this time has pings: 0.5 MB/s.
+/// The same holds for members.
+const PINGING_INTERVAL: Duration = Duration::from_millis(500);
 /// A host that has not accepted a connection by then is out of reach.
 const DIAL_TIME: Duration = Duration::from_secs(2);
 /// After so many failed visits in a row, a site's leader gives a host no more work, whose outputs it
@@ -44,6 +50,11 @@ const TIGHT_PINGS: usize = 3;
 /// So does the traffic at either end, once so many pings have spanned enough time to show it. Pings
 /// are slow on a busy cable, and all sixteen would add 4 MB to its load at every visit.
 const PINGS_TO_SEE_TRAFFIC: usize = 4;
+/// A daemon that uses this much of a core reads and writes its pings between other work.
+const BUSY_CORES: f64 = 0.5;
+/// A member with a slow cable loses its rails and its lead, which costs more than a few seconds of
+/// slowness do. So that suspicion must last for this long.
+const MEMBERS_TRIAL: Duration = Duration::from_secs(4);
 const PING_INTERVAL: Duration = Duration::from_millis(50);
 /// If every ping is slow, this gateway's own cable is. Pings then take one part in so many of it.
 const REST_PER_PING: u32 = 50;
@@ -70,6 +81,14 @@ struct Record {
     suspected: BTreeMap<HostPart, Instant>,
 }
 
+/// What one end of a visit did during its pings.
+struct Load {
+    /// In the busier direction of its interface.
+    carried: Rate,
+    /// Its daemon's.
+    cores: f64,
+}
+
 /// What this gateway knows of its site's health.
 #[derive(Default)]
 pub struct Checkups(Mutex<State>);
@@ -92,20 +111,28 @@ impl State {
         self.hosts().filter(|host| host.failures == 0).count()
     }
 
+    fn suspects_cable(&self, neighbour: Neighbour) -> bool {
+        let record = self.records.get(&neighbour);
+        record.is_some_and(|record| record.suspected.contains_key(&HostPart::Cable))
+    }
+
     fn note_ping(&mut self, neighbour: Neighbour, took: Duration) {
         let rate = Rate::of(PROBE_BYTES as u64, took).bytes_per_second as u64;
         self.records.entry(neighbour).and_modify(|it| it.best_ping = it.best_ping.max(rate));
     }
 
-    /// Judges a visit whose pings were all slow, by the best of them and by what the two interfaces
-    /// carried meanwhile. Pings are slow whenever a cable at either end is full.
-    fn blames_cable(&self, ping: Rate, here: Rate, there: Rate) -> bool {
+    /// Judges a visit whose pings were all slow, by the best of them and by what the two ends
+    /// did meanwhile. Pings are slow whenever a cable at either end is full, or a daemon is busy.
+    fn blames_cable(&self, ping: Rate, here: Load, there: Load) -> bool {
         let known = self.records.values().map(|record| record.best_ping).filter(|rate| *rate > 0);
         let mut known = Vec::from_iter(known);
         known.sort_unstable();
         let usual = known.get(known.len() / 2).copied().unwrap_or(0) as f64;
-        there < QUICK_CABLE
-            && [ping, here, there].iter().all(|rate| rate.bytes_per_second < PART_OF_USUAL * usual)
+        there.carried < QUICK_CABLE
+            && here.cores.max(there.cores) < BUSY_CORES
+            && [ping, here.carried, there.carried]
+                .iter()
+                .all(|rate| rate.bytes_per_second < PART_OF_USUAL * usual)
     }
 }
 
@@ -177,17 +204,18 @@ async fn visit_in_turn(
     is_of_kind: fn(&Neighbour) -> bool,
 ) {
     let state = || context.checkups.0.lock().unwrap();
-    loop {
+    for round in 0.. {
         let neighbours = list();
         state().records.retain(|known, _| !is_of_kind(known) || neighbours.contains_key(known));
         neighbours.keys().for_each(|&neighbour| _ = state().records.entry(neighbour).or_default());
         let pause = PERIOD / (neighbours.len() as u32 + 1);
         let pause = pause.max(Duration::from_secs(1) / MOST_VISITS_A_SECOND);
-        for (neighbour, address) in neighbours {
+        for (place, (neighbour, address)) in neighbours.into_iter().enumerate() {
+            let is_due = is_due_for_pings(round, place, pause);
             let begin =
                 |record: &mut Record| !std::mem::replace(&mut record.is_being_visited, true);
             if state().records.get_mut(&neighbour).is_some_and(begin) {
-                tokio::spawn(visit(context.clone(), neighbour, address));
+                tokio::spawn(visit(context.clone(), neighbour, address, is_due));
             }
             sleep(pause).await;
         }
@@ -195,8 +223,20 @@ async fn visit_in_turn(
     }
 }
 
-async fn visit(context: Arc<Context>, neighbour: Neighbour, address: Option<SocketAddr>) {
-    let outcome = examine(&context, neighbour, address).await;
+/// The turns are spread over each round, since a slow ping counts only beside a recent quick one.
+fn is_due_for_pings(round: usize, place: usize, pause: Duration) -> bool {
+    (round + place).is_multiple_of((PINGING_INTERVAL.div_duration_f64(pause) as usize).max(1))
+}
+
+async fn visit(
+    context: Arc<Context>,
+    neighbour: Neighbour,
+    address: Option<SocketAddr>,
+    is_due_for_pings: bool,
+) {
+    let has_pings =
+        is_due_for_pings || context.checkups.0.lock().unwrap().suspects_cable(neighbour);
+    let outcome = examine(&context, neighbour, address, has_pings).await;
     let mut state = context.checkups.0.lock().unwrap();
     let (last_quick_ping, hosts_in_reach) = (state.last_quick_ping, state.hosts_in_reach());
     let Some(record) = state.records.get_mut(&neighbour) else { return };
@@ -216,11 +256,16 @@ async fn visit(context: Arc<Context>, neighbour: Neighbour, address: Option<Sock
     if record.confirm(HostPart::NodeNetwork, is_cut_off).is_some() {
         record.sick.push((HostPart::NodeNetwork, true));
     }
-    // A quick ping to somebody else since then shows that this end is not the slow one.
     let slow_since = record.confirm(HostPart::Cable, has_slow_cable);
-    if slow_since.is_some() && last_quick_ping > slow_since {
+    if slow_since.is_some_and(|since| is_convicted(neighbour, since, last_quick_ping)) {
         record.sick.push((HostPart::Cable, false));
     }
+}
+
+/// A quick ping to somebody else since the suspicion began shows that this end is not the slow one.
+fn is_convicted(neighbour: Neighbour, since: Instant, last_quick_ping: Option<Instant>) -> bool {
+    last_quick_ping > Some(since)
+        && (matches!(neighbour, Neighbour::Host(_)) || since.elapsed() >= MEMBERS_TRIAL)
 }
 
 impl Record {
@@ -237,6 +282,7 @@ async fn examine(
     context: &Context,
     neighbour: Neighbour,
     address: Option<SocketAddr>,
+    has_pings: bool,
 ) -> io::Result<(Examination, bool)> {
     let fabric = &context.fabric;
     let call = async {
@@ -258,7 +304,8 @@ async fn examine(
     let mut stream = within(DIAL_TIME, call).await?;
     let examination: Examination = within(2 * INTRA_SITE_STALL, wire::read(&mut stream)).await?;
     let is_starved = examination.sick.iter().any(|&(part, _)| part == HostPart::Processor);
-    let is_slow = !is_starved && is_slow(&context.checkups, neighbour, &mut stream).await?;
+    let is_slow =
+        has_pings && !is_starved && is_slow(&context.checkups, neighbour, &mut stream).await?;
     within(INTRA_SITE_STALL, stream.shutdown()).await?;
     Ok((examination, is_slow))
 }
@@ -275,7 +322,7 @@ async fn is_slow(
     }
     let (ping, limit) = (vec![0; PROBE_BYTES], QUICK_CABLE.time_for(PROBE_BYTES as u64));
     let (mut pongs, mut quickest) = (Vec::new(), Duration::MAX);
-    let mut own_bytes = None;
+    let mut own_counters = None;
     for _ in 0..PINGS {
         let began = Instant::now();
         within(INTRA_SITE_STALL, stream.write_all(&ping)).await?;
@@ -297,11 +344,11 @@ async fn is_slow(
         if pongs.iter().filter(|(_, pong)| pong.spread < limit).count() == TIGHT_PINGS {
             return Ok(false);
         }
-        let first_own_bytes = *own_bytes.get_or_insert_with(health::interface_bytes);
+        let first_own = *own_counters.get_or_insert_with(|| vitals::pong(Duration::ZERO));
         if pongs.len() >= PINGS_TO_SEE_TRAFFIC {
             let (began, first) = pongs[0];
-            let here = carried(first_own_bytes, health::interface_bytes(), now - began);
-            let there = carried(first.interface_bytes, pong.interface_bytes, now - began);
+            let here = Load::between(first_own, vitals::pong(Duration::ZERO), now - began);
+            let there = Load::between(first, pong, now - began);
             if !state().blames_cable(Rate::of(PROBE_BYTES as u64, quickest), here, there) {
                 return Ok(false);
             }
@@ -311,10 +358,18 @@ async fn is_slow(
     Ok(true)
 }
 
-/// The busier direction of an interface, between two readings of its counters.
-fn carried(first: [u64; 2], last: [u64; 2], elapsed: Duration) -> Rate {
-    let bytes = |way: usize| last[way].saturating_sub(first[way]);
-    Rate::of(bytes(0).max(bytes(1)), elapsed)
+impl Load {
+    fn between(first: Pong, last: Pong, elapsed: Duration) -> Self {
+        let bytes =
+            |way: usize| last.interface_bytes[way].saturating_sub(first.interface_bytes[way]);
+        Self {
+            carried: Rate::of(bytes(0).max(bytes(1)), elapsed),
+            cores: last
+                .processor_time
+                .saturating_sub(first.processor_time)
+                .div_duration_f64(elapsed),
+        }
+    }
 }
 
 #[cfg(test)]
@@ -325,7 +380,7 @@ mod tests {
 
     #[test]
     fn a_cable_is_judged_against_the_others_of_its_site() {
-        let is_blamed = |cables_mbit: [f64; 4], seen_mbit: [f64; 3]| {
+        let is_blamed_at = |cores: f64, cables_mbit: [f64; 4], seen_mbit: [f64; 3]| {
             let mut state = State::default();
             for (mbit, id) in cables_mbit.into_iter().zip(0..) {
                 let host = Neighbour::Host(HostId(id));
@@ -333,8 +388,13 @@ mod tests {
                 state.note_ping(host, Rate::from_mbit(mbit).time_for(PROBE_BYTES as u64));
             }
             let [ping, here, there] = seen_mbit.map(Rate::from_mbit);
-            state.blames_cable(ping, here, there)
+            state.blames_cable(
+                ping,
+                Load { carried: here, cores: 0.1 },
+                Load { carried: there, cores },
+            )
         };
+        let is_blamed = |cables_mbit, seen_mbit| is_blamed_at(0.1, cables_mbit, seen_mbit);
         // One neighbour at the thin site is on the gateway's own machine.
         let (thick, thin) = ([900.0, 900.0, 900.0, 90.0], [200.0, 200.0, 200.0, 9000.0]);
         assert!(is_blamed(thick, [90.0, 100.0, 100.0]));
@@ -343,6 +403,26 @@ mod tests {
         assert!(!is_blamed(thin, [40.0, 190.0, 30.0]));
         assert!(!is_blamed(thin, [40.0, 30.0, 190.0]));
         assert!(is_blamed(thin, [10.0, 30.0, 10.0]));
+        assert!(!is_blamed_at(0.75, thick, [90.0, 100.0, 100.0]), "its daemon is busy");
+    }
+
+    #[test]
+    fn a_members_cable_is_not_condemned_for_a_bad_moment() {
+        let (site, name) = ("north".parse().unwrap(), "g0".parse().unwrap());
+        let member = Neighbour::Member(Peer { site, role: Role::Gateway, name });
+        let now = Instant::now();
+        assert!(!is_convicted(member, now - PERIOD, Some(now)));
+        assert!(is_convicted(member, now - MEMBERS_TRIAL, Some(now)));
+        assert!(is_convicted(Neighbour::Host(HostId(1)), now - PERIOD, Some(now)));
+    }
+
+    #[test]
+    fn every_host_gets_pings_in_its_turn_and_few_do_in_one_round() {
+        let (hosts, pause) = (30, Duration::from_millis(50));
+        for round in 0..10 {
+            assert_eq!((0..hosts).filter(|&host| is_due_for_pings(round, host, pause)).count(), 3);
+        }
+        assert!((0..hosts).all(|host| (0..10).any(|round| is_due_for_pings(round, host, pause))));
     }
 
     #[test]

@@ -23,6 +23,7 @@ use gridspan_transport::{Fabric, Stream, wire};
 use rustix::{
     fs::{Advice, fadvise, major, minor},
     io::Errno,
+    time::{ClockId, clock_gettime},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -330,10 +331,16 @@ pub async fn answer(stream: &mut Stream, mut examination: Examination) -> io::Re
     while within(INTRA_SITE_STALL, stream.read_u8()).await.is_ok() {
         let began = Instant::now();
         within(INTRA_SITE_STALL, stream.read_exact(&mut rest)).await?;
-        let pong = Pong { spread: began.elapsed(), interface_bytes: health::interface_bytes() };
+        let pong = pong(began.elapsed());
         within(INTRA_SITE_STALL, wire::write(stream, &pong)).await?;
     }
     within(INTRA_SITE_STALL, stream.shutdown()).await
+}
+
+/// This daemon's counters as they are now.
+pub fn pong(spread: Duration) -> Pong {
+    let processor_time = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+    Pong { spread, interface_bytes: health::interface_bytes(), processor_time }
 }
 
 #[cfg(test)]
