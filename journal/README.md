@@ -30,6 +30,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Packing short rows](packing-short-rows.md)
 - [Long runs](long-runs.md)
 - [Who reads each file](who-reads-each-file.md)
+- [Loading a node's next chunk ahead](loading-ahead.md)
 - [One import for all jobs](one-import-for-all-jobs.md)
 - [Every gateway carries bulk](every-gateway-carries-bulk.md)
 - [Finding sick parts, and going round them](sick-parts.md)

@@ -64,3 +64,9 @@ An earlier pair of `ring` at a load of 228, of which the later build was only li
 - A stream that starves for 4 s behind higher priorities is still resent by a timer. That may be the 0.6 to 0.8 GB that store hosts resent in `offsets`.
 - *Relayed* in a job's table includes the hop between a gateway and its own store hosts, at both ends of a link. So "half of the gateways' bytes were relayed" did not mean detours.
 - In `offsets`, gateways sent 23 GB of probes, and in `quick` 64. Pings on a busy cable are slow, and a visit then sent all sixteen. It now ends after four if the traffic at either end explains them. That has not been measured at full size.
+
+## The tests' bounds on the queue
+
+`overload_tests.rs` allows 20 MiB behind the thin cable, and 192 MiB when the cable and the reports stop together. Neither figure has changed in the history. They were reviewed by reading, and not by measuring again.
+The first lies well between the 14 MB seen and the 142 to 151 MB without credit or without measured hops. The second is one and a half times the relay's room, where 1.13 was seen, and it is loose:
+what guards that test is its check that nothing was dropped.

@@ -98,3 +98,16 @@ late because few pings to anybody are quick on so busy a machine. TCP's own deli
 Twenty nights with new data and a blip of 3 s at a random link and time (`bench soak --fault 'link: blips'`; three labs with seven, seven and
 six nights back to back) took 1.074 to 1.126 floors, with a median of 1.108. Three missed the target of 1.12. The cores were 93% busy, and the
 time did not depend on where the blip fell, so one lab alone should be tried next.
+
+## A busy leader, and too many pings
+
+[At full size](the-third-table-at-full-size.md) a leader was replaced for a slow cable, and the verdict was withdrawn 1.5 s later. In such runs its daemon used three quarters of a core, on a machine with a fifth of its time stolen.
+A ping on a new connection needs several turns of the reader, since the window opens only as it reads. So a busy daemon probably lengthens the spread too, and not only the round trip. That verdict was not reproduced.
+
+- A pong now says how much processor time its daemon has used. Half a core at either end explains slow pings, as traffic already did.
+- A member's cable must be slow for 4 s, where two visits did. That is the price of a true verdict coming about 3 s later. A compute host's verdict only names it, and is as quick as before.
+- **Not built:** TCP's own rate of delivery. A shaper's burst would make a slow cable look quick in 256 kB. Stolen time as an excuse would hide every slow cable on a crowded machine for good.
+
+The 7 to 64 GB of probes in a job were no fault: 20 visits a second with one ping each are 5 MB/s for each gateway, which is why ending slow visits early changed nothing.
+Now about two visits a second to hosts have pings, and as many to members, and so does every visit to a suspect. By count, that is about 1 MB/s for a gateway that sent 5 to 7.
+Each of 28 hosts gets a ping from each gateway every 14 s, so its slow cable is named later. The turns are spread evenly, since a slow ping counts only within 3 s of a quick one.

@@ -8,7 +8,7 @@ A gateway that did not see a file asked all of its site's hosts for it. Four thi
 3. A refusal ended its connection, and 27 of 28 answers were refusals. So a file cost about 28 TLS handshakes.
 4. Every gateway of the site did all this for itself.
 
-The confirmation of a cached chunk takes the same path, so this is probably also why a second `stage` kept the leader's thread at 90%.
+The confirmation of a cached chunk takes the same path, so this is probably also why a second `stage` kept the leader at 90% of a core.
 
 ## Options
 
