@@ -12,7 +12,7 @@ The figures stay in the finished job's record, so the log has no new state, and 
 | --- | --- |
 | The speeds that divisible jobs have measured | They are of another program. A site with GPUs is fast for one and not for the next. |
 | The program's latest job | A job that leaves a slow site out would make the next one forget it, and try it again. Uneven remainders also skew a job of many ranks by a shot in nine. |
-| **The latest job that measured the most sites** | Chosen. Jobs after the measuring one get the same placement, and so the same bits, for as long as the free slots are the same. |
+| **The latest job that measured the most sites** | Chosen, and one that told speeds apart before one that did not. Jobs after the measuring one get the same placement, and so the same bits, for as long as the free slots are the same. |
 
 Times count as speeds only if they are over a second, and if each site's ranks agree within a factor of two. A rank 0 that writes all the files would otherwise make its site seem slow.
 

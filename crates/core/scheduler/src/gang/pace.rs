@@ -39,7 +39,8 @@ pub fn measure(ranks: u32, sites: &BTreeMap<Site, Waiting>) -> Option<Pace> {
 }
 
 /// Of the user's recent jobs of this program, the one that measured the most of these sites, and of
-/// those the latest. So a job that leaves a slow site out does not make the next one forget it.
+/// those the latest that told their speeds apart. So neither a job that leaves a slow site out, nor
+/// one that is too short to show speeds, makes the next one forget them.
 pub fn recall(view: View, user: Peer, work: &Mpi, sites: &[Site]) -> Option<Pace> {
     let latest = view.catalog.of_class(Class::Of(user)).rev().take(SEARCHED_JOBS);
     let paces = Vec::from_iter(latest.filter_map(|(_, entry)| {
@@ -49,7 +50,8 @@ pub fn recall(view: View, user: Peer, work: &Mpi, sites: &[Site]) -> Option<Pace
         (is_recent && program(earlier) == program(work)).then_some(pace)
     }));
     let known = |pace: &Pace| sites.iter().filter(|site| pace.busy.contains_key(site)).count();
-    let widest = paces.iter().rev().max_by_key(|pace| known(pace))?;
+    let has_speeds = |pace: &Pace| pace.busy.values().min() != pace.busy.values().max();
+    let widest = paces.iter().rev().max_by_key(|pace| (known(pace), has_speeds(pace)))?;
     let rank_memory_bytes = paces.iter().map(|pace| pace.memory_on(widest.ranks)).max()?;
     (known(widest) > 0).then(|| Pace { rank_memory_bytes, ..Pace::clone(widest) })
 }
