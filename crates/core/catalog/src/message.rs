@@ -1,5 +1,6 @@
 //! The envelope in which the state machines of gateways and replicas reach each other.
 
+pub use gridspan_consensus::SiteWitness;
 use gridspan_protocol::{
     carried::Carried,
     lineage::{Assurance, Doubt},
@@ -43,6 +44,9 @@ pub enum Message {
     /// From a gateway to a replica whose directive it does not obey.
     Doubt(Doubt),
     Assurance(Assurance),
+    /// From a replica to the gateways of its site, about its disk, and their answer.
+    Note(gridspan_consensus::Note),
+    Receipt(gridspan_consensus::Receipt),
 }
 
 /// The driver's name for one request, never used twice in a process.

@@ -9,6 +9,7 @@ use crate::{
     durable::{Entry, Index, Log, Position, Snapshot, follow},
     incarnations::Incarnations,
     members::Identity,
+    summary::Summary,
 };
 
 /// A message between replicas, with its sender's identity and the incarnations that it knows.
@@ -96,6 +97,8 @@ pub struct Answer {
     /// The sender has restarted too, so its own disk may be old.
     #[serde(default)]
     pub is_suspect: bool,
+    /// The sender's log is empty, because this one of its earlier identity was damaged.
+    pub damaged: Option<Summary>,
 }
 
 /// The kinds of Raft's messages that cross the network.

@@ -85,7 +85,11 @@ impl MessageSender {
             return;
         }
         let bytes = wire::encode(message);
-        let Message::Consensus(envelope) = message else { return self.fabric.send(to, bytes) };
+        let envelope = match message {
+            Message::Consensus(envelope) => envelope,
+            Message::Note(_) => return self.fabric.send_vital(to, bytes),
+            _ => return self.fabric.send(to, bytes),
+        };
         if envelope.is_heartbeat() {
             self.heartbeats.lock().unwrap().note(Instant::now(), to, bytes.clone());
         }

@@ -106,6 +106,8 @@ impl World {
                 listed,
                 disk,
                 trust_disk,
+                damaged: None,
+                site: None,
                 disk_current_at: None,
                 clocks: <_>::default(),
                 seed,

@@ -294,3 +294,47 @@ fn an_operator_can_found_anew_on_one_survivor() {
     world.commit(2);
     assert_eq!(world.history, [1, 7, 2]);
 }
+
+#[test]
+fn a_power_cut_that_damages_one_log_of_three_needs_no_operator() {
+    for damaged in 0..3 {
+        let mut world = settled(3, 0);
+        (0..3).for_each(|host| world.start(host));
+        world.restart_damaged(damaged);
+        world.commit(2);
+        world.until(|world| world.voting() == 3 && world.list(damaged) == Some(&[1, 2]));
+    }
+}
+
+#[test]
+fn a_damaged_log_shows_that_another_disk_is_old() {
+    let mut world = settled(3, 0);
+    let leader = world.leader().unwrap();
+    let [forgetful, other] = all_but(&world, leader)[..] else { unreachable!() };
+    let old = world.hosts[forgetful].disk.clone();
+    world.partition(&[other]);
+    world.commit(2);
+    world.restart_damaged(leader);
+    world.restart_from(forgetful, old);
+    world.start(other);
+    world.cut.clear();
+    world.run(60_000);
+    assert_eq!(world.leader(), None);
+}
+
+#[test]
+fn two_of_three_that_have_gone_back_wait_for_the_third_and_lose_nothing() {
+    for sound in 0..3 {
+        let mut world = settled(3, 0);
+        let forgetful = all_but(&world, sound);
+        let backups = Vec::from_iter(forgetful.iter().map(|&host| world.hosts[host].disk.clone()));
+        world.commit(2);
+        world.partition(&[sound]);
+        forgetful.iter().zip(backups).for_each(|(&host, old)| world.restart_from(host, old));
+        world.run(60_000);
+        assert_eq!(world.leader(), None);
+        world.cut.clear();
+        world.commit(3);
+        world.until(|world| (0..3).all(|host| world.list(host) == Some(&[1, 2, 3])));
+    }
+}

@@ -43,7 +43,7 @@ use gridspan_catalog::{
 };
 use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{
-    Durable, HEARTBEAT, Readings, Start, Write, WriteNumber, objection_to_retiring,
+    Durable, HEARTBEAT, Readings, SiteAtStart, Start, Write, WriteNumber, objection_to_retiring,
 };
 use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 use gridspan_protocol::{
@@ -135,6 +135,14 @@ impl Environment {
     }
 }
 
+/// The gateways of a replica's site, who witness its writes.
+pub fn gateways_beside(replica: Peer, membership: &Membership) -> Vec<Peer> {
+    let listed = membership.gateways().map(|(gateway, _)| gateway);
+    listed
+        .filter(|&gateway| gateway.site == replica.site && membership.has_joined(gateway))
+        .collect()
+}
+
 impl Replica {
     pub fn new(now: Time, start: Start) -> Self {
         let mut replica = Self {
@@ -170,7 +178,8 @@ impl Replica {
     pub fn handle_one_of_many(&mut self, now: Time, event: Event) {
         let is_of_log = matches!(
             event,
-            Event::Persisted(_) | Event::Message { message: Message::Consensus(_), .. }
+            Event::Persisted(_)
+                | Event::Message { message: Message::Consensus(_) | Message::Receipt(_), .. }
         );
         if !is_of_log && self.log.state().is_some() && self.applied != self.log.applied() {
             self.settle(now);
@@ -198,6 +207,10 @@ impl Replica {
             Event::Membership(membership) => {
                 self.environment.draining = membership.draining.clone();
                 self.environment.members = membership.members.iter().map(|it| it.peer).collect();
+                if membership.site(self.me.site).is_some() {
+                    let gateways = gateways_beside(self.me, &membership);
+                    self.log.handle(now, consensus::Event::Gateways(gateways));
+                }
                 self.environment.membership = Some(membership);
             }
             Event::Message { from, message } => self.receive(now, from, message),
@@ -352,6 +365,9 @@ impl Replica {
             (Message::HostRoom(bytes), Role::Replica) => {
                 _ = self.environment.host_rooms.insert(from, bytes)
             }
+            (Message::Receipt(receipt), Role::Gateway) => {
+                self.log.handle(now, consensus::Event::Receipt { from, receipt })
+            }
             (Message::Stored(stored_through), Role::Replica)
                 if self.roll_calls.roll.is_older(from) =>
             {
@@ -419,6 +435,7 @@ impl Replica {
                 envelope.roll_calls = roll_calls;
                 Effect::Send(to, Message::Consensus(envelope))
             }
+            consensus::Effect::Tell(gateway, note) => Effect::Send(gateway, Message::Note(note)),
             consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
         }));
         while let Some(output) = self.reducer.as_mut().and_then(Reducer::poll) {

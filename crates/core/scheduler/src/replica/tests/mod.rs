@@ -81,6 +81,8 @@ impl Cluster {
                     listed: peers.into(),
                     disk,
                     trust_disk: false,
+                    damaged: None,
+                    site: None,
                     disk_current_at: None,
                     clocks: <_>::default(),
                     seed,
