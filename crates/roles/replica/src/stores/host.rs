@@ -54,7 +54,10 @@ use crate::{
 };
 
 /// In the data folder: the replica whose pieces these are.
-const REPLICA_FILE: &str = "replica";
+const REPLICA_FILE: &str = ".gridspan-replica";
+
+/// Until 0.6 this had the bare name. It is never changed, since it may be somebody else's file.
+const EARLIER_REPLICA_FILE: &str = "replica";
 
 /// Keeps an answer small. One missing file already shows that the replica is not whole.
 const MOST_MISSING: usize = 1000;
@@ -372,15 +375,15 @@ fn list_partials(all: &Path) -> Vec<(JobId, PartialId, u64)> {
 
 /// A disk serves one replica for good. Otherwise two could count the same copy.
 fn bind_to_replica(home: &Home, data: &ClaimedFolder, named: Option<Name>) -> anyhow::Result<Peer> {
-    // It needs no claim, since only a damaged one is replaced.
-    let file = &data.top().join(REPLICA_FILE);
+    let file = &data.entry(REPLICA_FILE);
     let site = home.credentials.peer().site;
     let listed = home.config.site(site).map_or(&[][..], |site| &site.replicas);
-    let bytes = match fs::read(file) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        bytes => bytes.with_context(|| file.display().to_string())?,
+    let read = |file: &Path| match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        bytes => bytes.with_context(|| file.display().to_string()),
     };
-    let bound = bound_replica(&bytes);
+    let bytes = read(file)?;
+    let bound = bound_replica(&bytes, &read(&data.top().join(EARLIER_REPLICA_FILE))?);
     let name = match (bound, named, listed) {
         (Some(bound), Some(named), _) if bound != named => {
             bail!("this folder holds pieces of the replica {bound}: give {named} an empty one")
@@ -399,11 +402,9 @@ fn bind_to_replica(home: &Home, data: &ClaimedFolder, named: Option<Name>) -> an
     Ok(Peer { site, role: Role::Replica, name })
 }
 
-/// `None` if the file is damaged. Until 0.6 it held the bare name.
-fn bound_replica(bytes: &[u8]) -> Option<Name> {
-    let bare = || str::from_utf8(bytes).ok()?.strip_suffix('\n')?.parse().ok();
-    // A record's first bytes can pass for a bare name.
-    if bytes.starts_with(b"gridrec") { records::read(bytes).next() } else { bare() }
+/// `None` if both files are missing or damaged.
+fn bound_replica(record: &[u8], earlier: &[u8]) -> Option<Name> {
+    records::read(record).next().or_else(|| str::from_utf8(earlier).ok()?.trim().parse().ok())
 }
 
 #[cfg(test)]
@@ -414,11 +415,17 @@ mod tests {
     fn a_damaged_file_names_no_replica_and_never_another() {
         let name: Name = "replica0".parse().unwrap();
         let sound = records::encode(&name);
-        assert_eq!([&sound[..], b"replica0\n"].map(bound_replica), [Some(name); 2]);
+        assert_eq!(
+            [bound_replica(&sound, b"\xff"), bound_replica(b"", b"replica0\n")],
+            [Some(name); 2]
+        );
         for bit in 0..8 * sound.len() {
             let mut damaged = sound.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!([&damaged[..], &sound[..bit / 8]].map(bound_replica), [None; 2]);
+            assert_eq!(
+                [&damaged[..], &sound[..bit / 8]].map(|record| bound_replica(record, b"")),
+                [None; 2]
+            );
         }
     }
 }
