@@ -87,3 +87,9 @@ The simulator's time for tidying and the repeated submission in `only_the_output
 
 `a_browser_shows_a_running_job_and_then_its_report` holds one chunk at a gate, and expects the report to name the last chunks. In one whole run every spare slot had taken a second attempt at the two slow chunks, so none was idle.
 The report then called "work that was done again" the bottleneck, which would have sent a user looking for faults. Attempts in vain now count as the last chunks once every chunk has started. The test is unchanged.
+
+## A store host overwrote a stranger's draft
+
+`a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it` found a file `replica.draft` gone. The note of the host's replica had begun to be written through a draft of that name. It is now `.gridspan-replica`, and the test is unchanged.
+
+In the same run, at a load of 450 on 32 cores, three tests of `operator` gave up on a job of 1,500 chunks after 120 s, while it was still advancing steadily: those of a forwarded port, of an allocation that is cancelled, and of a revocation. The load is the likely cause, and that was not shown.
