@@ -14,6 +14,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A restart is a crash](a-restart-is-a-crash.md)
 - [Joining stores through a mapping](joining-stores-through-a-mapping.md)
 - [Python's state is exact, or refused](python-state-is-exact-or-refused.md)
+- [Python by name, and plain calls](python-by-name-and-plain-calls.md)
 - [Believing seismic headers](believing-seismic-headers.md)
 - [Landlock over the namespaces](landlock-over-the-namespaces.md)
 - [Tracing ranks](tracing-ranks.md)
@@ -29,6 +30,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Packing short rows](packing-short-rows.md)
 - [Long runs](long-runs.md)
 - [Who reads each file](who-reads-each-file.md)
+- [Loading a node's next chunk ahead](loading-ahead.md)
 - [One import for all jobs](one-import-for-all-jobs.md)
 - [Every gateway carries bulk](every-gateway-carries-bulk.md)
 - [Finding sick parts, and going round them](sick-parts.md)
@@ -88,6 +90,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Small files and results ride in the log](small-blobs-ride-in-the-log.md)
 - [A short job repeats nothing](a-short-job-repeats-nothing.md)
 - [A warm job's timeline](a-warm-jobs-timeline.md)
+- [Two writes a job, and why unsaved steps keep their own path](two-writes-a-job.md)
+- [A round too many](a-round-too-many.md)
 - [A survey's index](a-surveys-index.md)
 - [A lease is a job that computes nothing](a-lease-is-a-job-that-computes-nothing.md)
 
@@ -139,6 +143,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A break for the fixes](a-break-for-the-fixes.md)
 - [A host stops counting before it leaves](a-host-stops-counting-before-it-leaves.md)
 - [Witnesses of a start](witnesses-of-a-start.md)
+- [Gateways vouch for a disk](gateways-vouch-for-a-disk.md)
+- [A job that cannot run gives way](a-job-that-cannot-run-gives-way.md)
 - [A stage that loses copies](a-stage-that-loses-copies.md)
 - [Reopening a job](reopening-a-job.md)
 - [The closing check](the-closing-check.md)
@@ -177,6 +183,9 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## MPI
 
+- [Ranks' bulk on every gateway, and what a gateway's death still costs](ranks-bulk-on-every-gateway.md)
+- [Placing ranks by speed](placing-ranks-by-speed.md)
+- [Legs, and mappings that are refused](legs-and-refused-mappings.md)
 - [The leftovers of a cancel](leftovers-of-a-cancel.md)
 - [Scratch of ranks that work in place](scratch-of-ranks-in-place.md)
 - [Races in the MPI tests](races-in-the-mpi-tests.md)

@@ -128,6 +128,7 @@ fn mpi() -> Work {
         inherited: Default::default(),
         in_place: None,
         counts_restarts_anew: Default::default(),
+        rerun_code: None,
         umask: Default::default(),
         stack_bytes: Default::default(),
         software_essence: Default::default(),
@@ -156,7 +157,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         listed: [me].into(),
         disk,
         trust_disk: false,
-        disk_current_at: None,
+        damaged: None, site: None, disk_current_at: None,
         clocks: <_>::default(),
         seed: 0,
     };

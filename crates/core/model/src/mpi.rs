@@ -15,6 +15,9 @@ use crate::{Digest, HostId, Needs, Peer, Site, folder::SharedFolder, job::Blob};
 /// The name among an MPI job's files of its packed software, if it brings any. No host has this path.
 pub const SOFTWARE_PATH: &str = "/proc/gridspan/software";
 
+/// Why ranks halt that have asked for another run. It is no fault, and spends none of the job's restarts.
+pub const RERUN: &str = "its ranks asked to be run again";
+
 /// A rank of `MPI_COMM_WORLD`.
 pub type Rank = u32;
 
@@ -81,12 +84,15 @@ pub struct Mpi {
     /// The sites' own builds of the programs and libraries that ranks use are equivalent.
     #[serde(default)]
     pub site_builds: bool,
+    /// The exit code by which a rank asks for the job's folder to be saved, and for another run.
+    #[serde(default)]
+    pub rerun_code: Option<u8>,
 }
 
 /// The terms of a job whose ranks work directly in their site's own file system.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InPlace {
-    /// The working directory and the folders of `--share`. Each holds the job's mark, as do `readable`.
+    /// The working directory and the folders of `--share`. Each holds `mark`, as do `readable`.
     pub writable: Vec<PathBuf>,
     /// The user's own software.
     pub readable: Vec<PathBuf>,
@@ -94,6 +100,9 @@ pub struct InPlace {
     /// The user's home. A rank's own has links to whatever is writable there.
     #[serde(default)]
     pub home: Option<PathBuf>,
+    /// The name of the link in each of those folders. Earlier releases' jobs use [`Mpi::mark`].
+    #[serde(default)]
+    pub mark: Option<String>,
 }
 
 /// The hosts of a site that cannot see a job's folders, and so get none of its ranks.
@@ -156,6 +165,8 @@ pub enum MapBy {
     RoundRobin,
     /// Takes one site if the job fits, the user's own first, and else the nearest set of sites.
     Nearest,
+    /// By the program's [`Pace`], with several ranks on a fast slot. Without one, as `Nearest`.
+    Speed,
 }
 
 /// A family of MPI libraries that share one binary interface.
@@ -224,7 +235,7 @@ pub type Transcript = BTreeMap<Printer, Vec<Segment>>;
 pub struct Part {
     /// It carries the site's tunnels for as long as the incarnation lasts, whether or not it leads.
     pub gateway: Peer,
-    /// One for each rank, unless a restart has found too few.
+    /// One for each rank, unless they were placed by speed or a restart has found too few.
     pub slots: u32,
     pub ranks: u32,
 }
@@ -261,6 +272,31 @@ pub struct MpiProgress {
     /// For a cancelled job: the sites whose ranks' files could not be saved with the others'.
     #[serde(default)]
     pub leftovers: BTreeMap<Site, LeftoversStatus>,
+    /// For a job that is done, and had several sites.
+    #[serde(default)]
+    pub pace: Option<Pace>,
+}
+
+/// How fast a job's ranks went at each site, between `MPI_Init` and `MPI_Finalize`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pace {
+    pub ranks: u32,
+    /// The time that each site's slowest rank would have spent outside MPI with a slot to itself.
+    /// They are all the longest one's, unless they are evidence of the sites' speeds.
+    pub busy: BTreeMap<Site, Duration>,
+    /// The least time that any rank spent in MPI, which was therefore no wait for a slower one.
+    pub communication: Duration,
+    /// The most that any rank had at once.
+    pub rank_memory_bytes: u64,
+}
+
+impl Pace {
+    /// What each of so many ranks may need. Fewer may have to divide the same data, and more may
+    /// each have all of it.
+    pub fn memory_on(&self, ranks: u32) -> u64 {
+        let in_all = self.rank_memory_bytes.saturating_mul(self.ranks.into());
+        self.rank_memory_bytes.max(in_all / u64::from(ranks.max(1)))
+    }
 }
 
 /// What has become of the files that one site saves apart.
@@ -275,6 +311,12 @@ pub enum LeftoversStatus {
 /// Whether a folder may have a file of this name.
 pub fn stays_inside(path: &Path) -> bool {
     path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
+}
+
+impl IncarnationRecord {
+    pub fn has_asked_for_rerun(&self) -> bool {
+        self.halted.as_deref() == Some(RERUN)
+    }
 }
 
 impl MapBy {

@@ -13,6 +13,7 @@ fn a_job_stays_at_home_if_it_can_and_gets_the_folders_that_its_user_names() {
     assert_eq!(user.mpirun("-n 2 printenv GRIDSPAN_SITE"), ["west"; 2]);
     a_spread_job_says_what_that_cost_it(user);
     a_job_in_place_works_in_the_sites_own_file_system(user);
+    a_refused_job_leaves_the_marks_of_another_of_its_id(user);
     shares_are_read_and_written_but_show_nothing_beside_them(user);
 }
 
@@ -20,7 +21,7 @@ fn a_spread_job_says_what_that_cost_it(user: &User) {
     let program = "from mpi4py import MPI\nfor step in range(50): MPI.COMM_WORLD.Barrier()";
     fs::write(user.path("steps.py"), program).unwrap();
     let said = user.run(
-        "gridspan mpirun --id spread -n 2 --map-by round-robin /usr/bin/python3 steps.py 2>&1",
+        "gridspan mpirun --id spread -n 2 --sites north,west --map-by round-robin /usr/bin/python3 steps.py 2>&1",
     );
     assert!(said.contains("% of the time. `--sites west` would probably be faster"), "{said}");
     user.run("gridspan report spread && grep -q 'probably be faster' spread.html");
@@ -60,6 +61,21 @@ fn a_job_in_place_works_in_the_sites_own_file_system(user: &User) {
     assert_eq!(on_one_host(2).status.code(), Some(2));
 }
 
+fn a_refused_job_leaves_the_marks_of_another_of_its_id(user: &User) {
+    let wait = format!("echo up; until [ -e {} ]; do sleep 0.05; done", user.gate());
+    let script = format!("{}; cat data/model", at_first(&wait));
+    let options = "--in-place --max-restarts 1 -n 1";
+    user.run("echo model >data/model");
+    let mut job = user.start("twin", &format!("{options} --share data sh -c '{script}'"));
+    job.wait_for_lines(1);
+    let twin = format!("cd job; gridspan mpirun --id twin {options} --share .. true || echo $?");
+    assert_eq!(user.run(&twin), "2\n");
+    user.open_gate();
+    job.expect_exit(0);
+    assert_eq!(job.output(), "model\n");
+    assert_eq!(user.run("find . -name '.gridspan-job-*'"), "");
+}
+
 fn shares_are_read_and_written_but_show_nothing_beside_them(user: &User) {
     let ranks = "cat ~/.solverrc ~/data/in; ls -A $0 | xargs; echo again >>~/.solverrc
                  mkdir ../data/new; echo out >../data/new/out; rm ../data/in; ! cat $0/diary ../data/.ssh/id";
@@ -81,4 +97,36 @@ fn an_urgent_job_for_a_drained_site_holds_up_no_ranks() {
     assert!(drain.status().unwrap().success());
     user.run("gridspan submit --sites west --priority 1 --tasks 4 --reduce concat -- echo shot");
     user.run("timeout 60 gridspan mpirun -n 2 --sites north true");
+}
+
+#[test]
+fn a_program_that_has_been_measured_gets_more_ranks_where_it_ran_faster() {
+    let topology = r#"
+        site = [
+          { name = "slow", nodes = 1, speed = 0.25, replicas = 1 },
+          { name = "fast", nodes = 1, speed = 8.0, replicas = 1 },
+          { name = "side", nodes = 0, replicas = 1 },
+        ]
+        link = [
+          { between = ["slow", "fast"], mbit = 200, rtt_ms = 10 },
+          { between = ["slow", "side"], mbit = 200, rtt_ms = 10 },
+        ]"#;
+    let user = User::on(topology, "slow");
+    let program = "import os, sys, time\nfrom mpi4py import MPI\n\
+                   speed = float(os.environ['GRIDSPAN_LAB_SPEED'])\n\
+                   time.sleep(float(sys.argv[1]) / speed)\n\
+                   MPI.COMM_WORLD.Barrier()\n\
+                   print(os.environ['GRIDSPAN_SITE'], speed)";
+    fs::write(user.path("shots.py"), program).unwrap();
+    let ranks = |options: &str, seconds| {
+        user.mpirun(&format!("{options} /usr/bin/python3 shots.py {seconds}"))
+    };
+    assert_eq!(ranks("--id first -n auto", 1.5), ["fast 8.0", "slow 0.25"]);
+    // The same command attaches, although it would now get another number of ranks.
+    assert_eq!(ranks("--id first -n auto", 1.5), ["fast 8.0", "slow 0.25"]);
+    let second = ranks("-n auto", 0.0);
+    assert!(2 * second.iter().filter(|it| it.starts_with("fast")).count() > second.len());
+    assert_eq!(ranks("-n 2 --map-by speed", 0.0), ["fast 4.0"; 2]);
+    assert_eq!(ranks("-n 2", 0.0), ["fast 8.0", "slow 0.25"]);
+    user.fails("-n auto --map-by site true", 2, "leave --map-by out");
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Peer, Time,
-    mpi::{Mpi, Part},
+    Peer, Site, Time,
+    mpi::{Mpi, Part, RERUN},
     planted::Bug,
 };
 
@@ -80,8 +80,12 @@ impl LiveIncarnation {
         self.all(|status| status.stopped)
     }
 
-    pub fn waiting(&self) -> Waiting {
-        self.statuses().map(|status| status.waiting).sum()
+    pub fn waiting(&self) -> BTreeMap<Site, Waiting> {
+        let waiting = |member: &Member| member.status.as_ref().map(|status| status.waiting);
+        self.sites
+            .iter()
+            .map(|(at, member)| (at.site, waiting(member).unwrap_or_default()))
+            .collect()
     }
 
     /// Each gateway, and for how long it has not reported.
@@ -120,6 +124,9 @@ impl LiveIncarnation {
         }
         if let Some(why) = self.loss(now) {
             return Some(Verdict::Commit(Step::Halt(why)));
+        }
+        if first.is_none() && self.all(|it| it.rerun_from == Some(record.checkpoint.number)) {
+            return Some(Verdict::Commit(Step::Halt(RERUN.into())));
         }
         let is_stopped = self.has_stopped();
         self.command = match (first, record.draft.as_ref()) {

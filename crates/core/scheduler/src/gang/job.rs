@@ -6,7 +6,7 @@ use gridspan_catalog::{Command, Ending, View, tuning::SLOW_ROUND};
 use gridspan_model::{
     JobId, Peer, Time,
     job::JobSpec,
-    mpi::{Incarnation, MapBy, Mpi, MpiProgress},
+    mpi::{Incarnation, MapBy, Mpi, MpiProgress, Part},
     status::{JobRecord, Note, NoteKind, Outcome},
 };
 use gridspan_protocol::gang::{
@@ -15,9 +15,11 @@ use gridspan_protocol::gang::{
 };
 
 use super::{
-    availability::{AvailabilityTable, FRESHNESS},
+    advice::advice,
+    availability::{AvailabilityTable, FRESHNESS, FreeSlots},
+    balance::{Balance, Choice, Offer},
     incarnation::{LiveIncarnation, Verdict},
-    placement,
+    pace, placement,
 };
 use crate::{scheduler::dismissals, stopwatch::Stopwatch};
 
@@ -29,6 +31,9 @@ const COUNTING_TIME: Duration = Duration::from_secs(6);
 
 /// Ends a program that takes a checkpoint and is killed at every start, and never gets further.
 const MOST_RESTARTS: usize = 100;
+
+/// Ends a program that always asks to be run again. Each run adds to the job's record in the log.
+const MOST_RERUNS: usize = 1000;
 
 /// A cancelled job whose ranks come no nearer to stopping for this long is disbanded. The
 /// saving that follows takes as long as the links need.
@@ -50,6 +55,8 @@ pub struct GangJob {
     /// When there was last a slot in reach for every rank, and whether there ever has been.
     fitted: Time,
     has_fitted: bool,
+    /// The slots that it would take by speed of these, since that is too slow to work out in each round.
+    balanced: Option<(Vec<Offer>, u32)>,
     /// It was accepted under an earlier scheduler, which may have seen it fit.
     is_inherited: bool,
     /// The gateways whose full disks have halted it, with the first and the latest such incarnation.
@@ -87,6 +94,7 @@ impl GangJob {
             stopwatch: Stopwatch::default(),
             fitted: now,
             has_fitted: false,
+            balanced: None,
             is_inherited,
             full_gateways: BTreeMap::new(),
             needs_full_gateway: false,
@@ -102,7 +110,8 @@ impl GangJob {
 
     /// A job that has been placed before goes first, and then one of a higher priority.
     pub fn rank_in_queue(&self, view: View) -> impl Ord + use<> {
-        let is_new = self.placed.is_none() && self.job_record.notes.is_empty();
+        let is_new = self.placed.is_none()
+            && self.job_record.progress.mpi.as_ref().is_none_or(|it| it.incarnations.is_empty());
         (is_new, std::cmp::Reverse(self.priority(view)))
     }
 
@@ -177,7 +186,8 @@ impl GangJob {
         }
         self.stopwatch.follow(now, wall_clock);
         let at_s = self.stopwatch.elapsed_s(self.spec.submitted_at, wall_clock);
-        let halts = record.incarnations.iter().filter_map(|it| it.halted.as_ref());
+        let faulted = record.incarnations.iter().filter(|it| !it.has_asked_for_rerun());
+        let halts = faulted.filter_map(|it| it.halted.as_ref());
         let note = |text| Note { at_s, site: None, kind: NoteKind::Fault, text };
         let new = halts.skip(self.job_record.notes.len()).map(|why| note(format!("halted: {why}")));
         self.job_record.notes.extend(new);
@@ -194,6 +204,7 @@ impl GangJob {
             has_outputs: record.outputs.is_some(),
             shortfall: record.shortfall.clone(),
             advice: None,
+            pace: None,
             leftovers: record.leftovers_status(),
         });
     }
@@ -209,8 +220,7 @@ impl GangJob {
         let record = &view.catalog.job(self.id)?.gang;
         let obstacle = record.is_cancelled.then(|| self.obstacle_to_saving(now, record)).flatten();
         if record.outputs.is_some() {
-            let advice = self.advice(view, availabilities, record);
-            self.job_record.progress.mpi.get_or_insert_default().advice = advice;
+            self.note_pace(now, view, availabilities);
         }
         let command = match (&record.outputs, obstacle, &self.run) {
             (Some(outputs), ..) => match record.lost.clone() {
@@ -236,17 +246,54 @@ impl GangJob {
         Some(command)
     }
 
-    fn advice(
-        &self,
+    /// For when the ranks have finished.
+    fn note_pace(
+        &mut self,
+        now: Time,
         view: View,
         availabilities: &AvailabilityTable,
-        record: &Record,
-    ) -> Option<String> {
-        let ((_, run), (_, live)) = (self.run.as_ref()?, record.live()?);
-        let capacities = availabilities.capacities(view, &self.work);
-        let best =
-            placement::nearest(self.work.ranks, &capacities, self.work.origin(), view.network);
-        placement::advice(run.waiting(), &live.parts, &capacities, &best)
+    ) -> Option<()> {
+        let sites = self.run.as_ref()?.1.waiting();
+        let pace = pace::measure(self.work.ranks, &sites)?;
+        let found = availabilities.free_slots(now, view, (self.id, self.spec.owner), &self.work);
+        let waiting = sites.into_values().sum();
+        let mpi = self.job_record.progress.mpi.get_or_insert_default();
+        mpi.advice = Some(advice(&self.work, waiting, &pace, &found.capacities, view.network));
+        mpi.pace = Some(pace);
+        Some(())
+    }
+
+    /// How many slots its first start waits for. By speed, that may be fewer than its ranks.
+    fn slots_wanted(&mut self, view: View, found: &FreeSlots) -> u32 {
+        if self.work.map_by != MapBy::Speed {
+            return self.work.ranks;
+        }
+        if self.balanced.as_ref().is_none_or(|(capacities, _)| *capacities != found.capacities) {
+            let slots = self.balance(view, found, &found.capacities).map(|best| best.slots());
+            self.balanced = Some((found.capacities.clone(), slots.unwrap_or(self.work.ranks)));
+        }
+        self.balanced.as_ref().map_or(self.work.ranks, |&(_, slots)| slots)
+    }
+
+    fn balance(&self, view: View, found: &FreeSlots, offers: &[Offer]) -> Option<Choice> {
+        let pace = pace::recall(view, self.spec.owner, &self.work, &found.sites())?;
+        Balance::new(&self.work, &pace, offers, view.network).best_for(self.work.ranks)
+    }
+
+    fn place(&self, view: View, found: FreeSlots) -> Vec<Part> {
+        let Mpi { ranks, map_by, .. } = *self.work;
+        if map_by == MapBy::Speed
+            && let Some(best) = self.balance(view, &found, &found.free_offers())
+        {
+            return best.parts;
+        }
+        let offers = match map_by {
+            MapBy::Nearest | MapBy::Speed => {
+                placement::nearest(ranks, &found.offers, self.work.origin(), view.network)
+            }
+            MapBy::Site | MapBy::RoundRobin => found.offers,
+        };
+        placement::place(ranks, map_by, &offers)
     }
 
     /// Why a cancelled job cannot save its files as a whole, if it cannot. It waits for a silent site
@@ -355,10 +402,17 @@ impl GangJob {
         record: &Record,
         is_next: bool,
     ) -> Option<Command> {
-        let Mpi { ranks, map_by, max_restarts, .. } = *self.work;
+        let max_restarts = self.work.max_restarts;
         let halted = record.incarnations.last().and_then(|it| it.halted.as_ref());
-        if let Some(why) = halted.filter(|_| self.counted_halts(record) > max_restarts as usize) {
-            let mut why = format!("{why}, and --max-restarts {max_restarts} allows no more");
+        let is_rerun = record.incarnations.last().is_some_and(|it| it.has_asked_for_rerun());
+        let limit = match is_rerun {
+            true => (record.incarnations.len() > MOST_RERUNS)
+                .then(|| format!("no job is started again more than {MOST_RERUNS} times")),
+            false => (self.counted_halts(record) > max_restarts as usize)
+                .then(|| format!("--max-restarts {max_restarts} allows no more")),
+        };
+        if let Some((why, limit)) = halted.zip(limit) {
+            let mut why = format!("{why}, and {limit}");
             if record.checkpoint.contents.changes.manifest.is_some() {
                 why += &format!(". Its files are those of checkpoint {}", record.checkpoint.number);
             }
@@ -367,21 +421,24 @@ impl GangJob {
         if let Some(why) = dismissals::of_all(view, &self.work.sites) {
             return Some(self.end(Outcome::Failed(why), 1));
         }
-        let mut found = availabilities.free_slots(now, view, self.id, &self.work);
+        let mut found =
+            availabilities.free_slots(now, view, (self.id, self.spec.owner), &self.work);
+        let wanted = self.slots_wanted(view, &found);
         self.avoid_full_gateways(&mut found.offers);
         self.needs_full_gateway =
             found.offers.iter().any(|(leader, _)| self.full_gateways.contains_key(leader));
         // A site's hours may yet come, and so may the nodes that it asks for, however long that takes.
-        let awaits_site = (found.slots + 1..=found.slots + found.promised).contains(&ranks);
+        let awaits_site = (found.slots + 1..=found.slots + found.promised).contains(&wanted);
         if awaits_site {
             // Or a moment in which that site is not heard from would seem an outage of all this time.
             self.fitted = now;
         }
         let needed = match halted {
             Some(_) => 1,
-            None if awaits_site => ranks,
+            None if awaits_site => wanted,
             None => match self.slots_needed(
                 now,
+                wanted,
                 found.slots,
                 availabilities.most_slots(view, &self.work),
             ) {
@@ -404,24 +461,20 @@ impl GangJob {
         self.job_record.progress.is_queued = !is_short;
         self.job_record.progress.waiting_for = Some(match () {
             _ if is_short => {
-                let why = found.promise.map(|why| format!(": {why}")).unwrap_or_default();
+                let why = found.promise.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
                 format!("{} of the {needed} slots that it needs are in reach{why}", found.slots)
             }
             _ if !is_next => "other jobs are ahead of it".into(),
             _ if found.free < needed => {
                 format!("{} of the {needed} slots that it needs are free", found.free)
             }
-            _ if halted.is_some() && waited < RESTART_PAUSE => "it is about to restart".into(),
+            _ if halted.is_some() && !is_rerun && waited < RESTART_PAUSE => {
+                "it is about to restart".into()
+            }
             _ if found.is_changing && waited < COUNTING_TIME => "nodes are being counted".into(),
             _ => {
                 self.placed = Some(record.next());
-                let offers = match map_by {
-                    MapBy::Nearest => {
-                        placement::nearest(ranks, &found.offers, self.work.origin(), view.network)
-                    }
-                    MapBy::Site | MapBy::RoundRobin => found.offers,
-                };
-                let step = Step::Start(placement::place(ranks, map_by, &offers));
+                let step = Step::Start(self.place(view, found));
                 return Some(Command::Gang(
                     GangId { job: self.id, incarnation: record.next() },
                     step,
@@ -445,12 +498,12 @@ impl GangJob {
     /// The halts that count against `--max-restarts`. Unless the user has given that, they are only
     /// those since the last new checkpoint: a long job on many nodes meets any number of faults.
     fn counted_halts(&self, record: &Record) -> usize {
-        let all = record.incarnations.len();
+        let newest_first = record.incarnations.iter().rev().filter(|it| !it.has_asked_for_rerun());
+        let all = newest_first.clone().count();
         // A program that is allowed no restart may not be able to make one.
         if all > MOST_RESTARTS || self.work.max_restarts == 0 {
             return all;
         }
-        let newest_first = record.incarnations.iter().rev();
         let faulted = newest_first.filter(|it| it.halted.as_deref() != Some(EXPORT_CLOSED));
         let halts = faulted.clone().count();
         if !self.work.counts_restarts_anew {
@@ -464,20 +517,26 @@ impl GangJob {
     /// How many slots its first start needs, or why it fails. There are `slots` in reach, and at
     /// `most` so many with those that are away. These are awaited for as long as running ranks would
     /// await them. A job that has fitted then does without them, as it would in a restart.
-    fn slots_needed(&mut self, now: Time, slots: u32, most: Option<u64>) -> Result<u32, String> {
+    fn slots_needed(
+        &mut self,
+        now: Time,
+        wanted: u32,
+        slots: u32,
+        most: Option<u64>,
+    ) -> Result<u32, String> {
         let Mpi { ranks, outage_limit, .. } = *self.work;
-        if slots >= ranks {
+        if slots >= wanted {
             (self.fitted, self.has_fitted) = (now, true);
         }
         let short_for = now - self.fitted;
         let too_many = |slots: u64| {
             format!("too many ranks: {ranks} were asked for, and there are {slots} slots")
         };
-        let may_fit = self.has_fitted || most.is_none_or(|most| most >= ranks.into());
+        let may_fit = self.has_fitted || most.is_none_or(|most| most >= wanted.into());
         match () {
-            _ if short_for <= COUNTING_TIME => Ok(ranks),
+            _ if short_for <= COUNTING_TIME => Ok(wanted),
             _ if !may_fit => Err(too_many(most.unwrap_or(slots.into()))),
-            _ if short_for <= outage_limit => Ok(ranks),
+            _ if short_for <= outage_limit => Ok(wanted),
             _ if self.has_fitted || self.is_inherited => Ok(1),
             _ => Err(too_many(slots.into())
                 + " in reach. The rest did not come back within --outage-limit"),

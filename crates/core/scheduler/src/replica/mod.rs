@@ -5,6 +5,7 @@ mod backlog;
 mod carrying;
 mod chains;
 mod doubts;
+mod drafts;
 mod inbox;
 mod interface;
 mod kept_work;
@@ -42,7 +43,7 @@ use gridspan_catalog::{
 };
 use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{
-    Durable, HEARTBEAT, Readings, Start, Write, WriteNumber, objection_to_retiring,
+    Durable, HEARTBEAT, Readings, SiteAtStart, Start, Write, WriteNumber, objection_to_retiring,
 };
 use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 use gridspan_protocol::{
@@ -102,9 +103,10 @@ struct LeaderState {
     term: u64,
     scheduler: Scheduler,
     /// The scheduler's commands, which wait while the log tries to hand its lead to another.
-    unproposed: VecDeque<Command>,
+    unproposed: Vec<Command>,
     seals: Seals,
     doubts: doubts::Doubts,
+    drafts: drafts::Drafts,
     has_proposed_takeover: bool,
     has_fresh_numbers: bool,
     requests: Requests,
@@ -131,6 +133,14 @@ impl Environment {
             wall_clock: *wall_clock,
         })
     }
+}
+
+/// The gateways of a replica's site, who witness its writes.
+pub fn gateways_beside(replica: Peer, membership: &Membership) -> Vec<Peer> {
+    let listed = membership.gateways().map(|(gateway, _)| gateway);
+    listed
+        .filter(|&gateway| gateway.site == replica.site && membership.has_joined(gateway))
+        .collect()
 }
 
 impl Replica {
@@ -168,7 +178,8 @@ impl Replica {
     pub fn handle_one_of_many(&mut self, now: Time, event: Event) {
         let is_of_log = matches!(
             event,
-            Event::Persisted(_) | Event::Message { message: Message::Consensus(_), .. }
+            Event::Persisted(_)
+                | Event::Message { message: Message::Consensus(_) | Message::Receipt(_), .. }
         );
         if !is_of_log && self.log.state().is_some() && self.applied != self.log.applied() {
             self.settle(now);
@@ -196,6 +207,10 @@ impl Replica {
             Event::Membership(membership) => {
                 self.environment.draining = membership.draining.clone();
                 self.environment.members = membership.members.iter().map(|it| it.peer).collect();
+                if membership.site(self.me.site).is_some() {
+                    let gateways = gateways_beside(self.me, &membership);
+                    self.log.handle(now, consensus::Event::Gateways(gateways));
+                }
                 self.environment.membership = Some(membership);
             }
             Event::Message { from, message } => self.receive(now, from, message),
@@ -310,6 +325,7 @@ impl Replica {
             self.apply_membership(now);
             self.pass_time(now);
             self.release_carried(now);
+            self.lead.iter_mut().for_each(|lead| lead.drafts.review(now, &mut self.log));
         }
         if let (Some(lead), Some((catalog, _))) = (&mut self.lead, self.log.state()) {
             let progress = |job| Some((job, &lead.scheduler.job_record(job)?.progress));
@@ -348,6 +364,9 @@ impl Replica {
             (Message::Room(bytes), Role::Replica) => _ = self.environment.rooms.insert(from, bytes),
             (Message::HostRoom(bytes), Role::Replica) => {
                 _ = self.environment.host_rooms.insert(from, bytes)
+            }
+            (Message::Receipt(receipt), Role::Gateway) => {
+                self.log.handle(now, consensus::Event::Receipt { from, receipt })
             }
             (Message::Stored(stored_through), Role::Replica)
                 if self.roll_calls.roll.is_older(from) =>
@@ -416,6 +435,7 @@ impl Replica {
                 envelope.roll_calls = roll_calls;
                 Effect::Send(to, Message::Consensus(envelope))
             }
+            consensus::Effect::Tell(gateway, note) => Effect::Send(gateway, Message::Note(note)),
             consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
         }));
         while let Some(output) = self.reducer.as_mut().and_then(Reducer::poll) {
@@ -464,9 +484,10 @@ impl Replica {
         let next = self.log.leading().map(|term| LeaderState {
             term,
             scheduler: Scheduler::new(now, term),
-            unproposed: VecDeque::new(),
+            unproposed: Vec::new(),
             seals: Seals::default(),
             doubts: <_>::default(),
+            drafts: self.catalog().map(drafts::Drafts::inherited).unwrap_or_default(),
             has_proposed_takeover: false,
             has_fresh_numbers: false,
             requests: Requests::default(),
@@ -515,16 +536,20 @@ impl Replica {
                         lead.unproposed
                             .extend((!result.is_empty()).then_some(Command::Carry(result)));
                     }
-                    lead.unproposed.push_back(command);
+                    lead.unproposed.push(command);
                 }
             }
         }
         // A seal that cannot be proposed at once is dropped. The scheduler asks for it again, and it
         // gets a new roll call.
         let released = lead.seals.release(now, view.catalog, &self.roll_calls);
-        while lead.unproposed.pop_front_if(|command| self.log.propose(command).is_some()).is_some()
-        {
-        }
+        // A result shares the write of the end that names it.
+        let is_carried = |command: &Command, _: &Command| matches!(command, Command::Carry(_));
+        let proposed = lead.unproposed.chunk_by(is_carried).map_while(|commands| {
+            lead.drafts.propose(&mut self.log, commands).map(|_| commands.len())
+        });
+        let proposed: usize = proposed.sum();
+        lead.unproposed.drain(..proposed);
         released.iter().for_each(|command| _ = self.log.propose(command));
         ended.into_iter().for_each(|(job, samples)| self.share_samples(job, samples.into()));
     }

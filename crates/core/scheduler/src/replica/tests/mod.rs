@@ -4,6 +4,7 @@ mod blob_store;
 mod bounds;
 mod carrying;
 mod copies;
+mod drafts;
 mod expiry;
 mod fit;
 mod long_queue;
@@ -80,6 +81,8 @@ impl Cluster {
                     listed: peers.into(),
                     disk,
                     trust_disk: false,
+                    damaged: None,
+                    site: None,
                     disk_current_at: None,
                     clocks: <_>::default(),
                     seed,
