@@ -17,15 +17,15 @@ It must come from the replica's own site, since a tile that waits for a thin lin
 
 A huge output is also taken in by several threads. Half of the node's time for 1 GB was Linux preparing fresh pages, on one thread.
 
-| 32 quiet cores, d8465afa and this in turn, six jobs each | before | after |
+| 32 quiet cores, d8465afa and an early form of this in turn, six jobs each | before | after |
 | --- | --- | --- |
 | last chunk to saved, 1 GB dense: the median | 3.7 s | **2.7 s** |
 | the range | 3.0 to 4.0, and 9.9 on fresh memory | 2.4 to 3.4 |
 | of that, the upload | 1.3 to 2.0 | 1.9 to 2.5 |
 
-The two changes were not timed apart. **1.6 s is missed.** The upload and the tiles now run together, and slow each other: both pass through one gateway and one replica.
+That form also had the deletion below, and told of an arriving partial a moment before it told of its maker. The changes were not timed apart. **1.6 s is missed.** The upload and the tiles now run together, and slow each other: both pass through one gateway and one replica.
 For the one GB that gateway takes 5 to 11 core-seconds and the replica 6, where copies of memory and fresh pages lead the profile. Those are what is left to remove.
-The simulator lets a partial be read from the start of its upload, without waiting. It checks the logic, and says nothing of the gain.
+In the seeds with sliding outputs a partial can be read from the start of its upload, which checks the logic. Simulated nights have none of this, and are still charged for a whole seal.
 
 ## The seal
 
@@ -35,13 +35,14 @@ The seal reads the younger ones as it did, so a short save costs the disk nothin
 **What that gives up.** A tile that rots between its check and the seal now counts, as a result does that rots just after its seal. Readers' checksums and the scrub find both.
 **What it gains** was not timed. The seal of 1 GB took only 0.04 to 0.06 s from the cache. It is for results that exceed memory, whose seal read the disk for as long as the writing had taken.
 
-## One way fewer
+## One way fewer: built, and not merged
 
-A replica used to make all tiles alone if partials were small, if the job was of a series, or if its save was stuck. Now every result of cells from 4 MiB on is made in shared tiles, and a stuck replica falls back as one with a failing disk does.
-Simulated with two seeds, before the other changes: `night`, `bad-night`, `salt` and `batches` did not move, and the later runs of `remigration` took 0.1 to 0.6% longer.
-The partials of a series now have a second copy only from the keeper, as those of a dense series had. So a replica that is lost between two jobs can cost the second some reuse.
+A replica makes all tiles alone if partials are small, if the job is of a series, or if its save is stuck. 230c55c2 deletes that: every result of cells from 4 MiB on is made in shared tiles, and a stuck replica falls back as one with a failing disk does.
+Simulated, `night`, `bad-night`, `salt` and `batches` did not move, and the later runs of `remigration` took 0.1 to 0.6% longer. 47 lab tests of replicas, store hosts and series passed before its last two fixes.
+Those mend one mistake: a replica described its partials before it had said that it makes tiles, so two owners fetched the same slices. A test of the simulator caught it.
+**It lacks a whole run of the simulator's tests, and new ratios.** Its price is that a series' partials get a second copy only from the keeper.
 
-**Two ways remain.** Small results, concatenations and sums of traces are made whole by each reducer, and the last two still pass through the log host. A concatenation has no layout until its last chunk is in, and sorted traces have no tiles.
+**Even then two ways remain.** Small results, concatenations and sums of traces are made whole by each reducer, and the last two still pass through the log host. A concatenation has no layout until its last chunk is in, and sorted traces have no tiles.
 `SPREAD_BYTES`, and the 32 MiB from which a far gateway asks for a store host, are still fixed sizes.
 
 ## The save that stood at 92%

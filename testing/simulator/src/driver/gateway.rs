@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use gridspan_catalog::{homes::Homes, message::Message, tuning::PASSED_ON_BYTES};
+use gridspan_catalog::{homes::Homes, message::Message};
 use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
 use gridspan_protocol::{gang::GangId, message::priority_of_partial};
 use gridspan_site::gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault};
@@ -276,8 +276,8 @@ impl World {
         }
         let replica = self.processes[self.members[&to]].incarnation;
         let replica = self.host_for_partial(replica, job, bytes);
-        // The seeds' partials are small, so some pass on all of theirs.
-        if (PASSED_ON_BYTES.contains(&bytes) || self.has_sliding_outputs)
+        // No read waits for its bytes here, which would flatter a night. So only some seeds do this.
+        if self.has_sliding_outputs
             && to.site == self.processes[gateway.pid].peer.site
             && value.sound
             && self.is_alive(replica)

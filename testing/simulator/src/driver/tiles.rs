@@ -5,7 +5,6 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use gridspan_catalog::tuning::TILE_SETTLING;
 use gridspan_model::{
     ChunkSet, InputDigest, JobId, PartialId, Peer, Priority,
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName},
@@ -21,8 +20,6 @@ use crate::{hardware::Pass, job::Partial, net::StreamId, process::Incarnation, w
 pub struct Tiles {
     slices: BTreeMap<Slice, Partial>,
     tiles: BTreeMap<Tile, (TileName, Parts)>,
-    /// When each was last written.
-    written_at: BTreeMap<Tile, Duration>,
     fetches: BTreeMap<Wanted, StreamId>,
     /// The partials that can be read for as long as their uploads go on. No read waits for its bytes.
     arriving: BTreeMap<PartialId, (StreamId, Partial)>,
@@ -100,13 +97,6 @@ impl World {
 
     fn tiles(&mut self, replica: Incarnation, job: JobId) -> &mut Tiles {
         self.replica(replica).tiles.entry(job).or_default()
-    }
-
-    fn keep_tile(&mut self, replica: Incarnation, job: JobId, tile: Tile, made: (TileName, Parts)) {
-        let now = self.now;
-        let held = self.tiles(replica, job);
-        held.tiles.insert(tile, made);
-        held.written_at.insert(tile, now);
     }
 
     fn layout(&mut self, replica: Incarnation, job: JobId) -> ResultTiles {
@@ -189,7 +179,7 @@ impl World {
                     Wanted::Tile(tile, name) => {
                         world.totals.tiles.add(bytes);
                         world.charge_result(replica, bytes);
-                        world.keep_tile(replica, job, tile, (name, parts));
+                        world.tiles(replica, job).tiles.insert(tile, (name, parts));
                     }
                 }
                 Ok(())
@@ -233,8 +223,8 @@ impl World {
         self.after_disk(replica, reading.max(writing), tile_bytes, move |world| {
             let outcome = parts.and_then(|parts| {
                 world.has_room(replica).map_err(TileFault::Disk)?;
-                if world.replica(replica).tiles.contains_key(&job) {
-                    world.keep_tile(replica, job, tile, (name, parts));
+                if let Some(tiles) = world.replica(replica).tiles.get_mut(&job) {
+                    tiles.tiles.insert(tile, (name, parts));
                 }
                 Ok(())
             });
@@ -275,11 +265,7 @@ impl World {
         let blob = simulated.blob(&result);
         self.count_note("a result was sealed from tiles");
         let hosts = self.hosts_with_tiles(replica, job);
-        // The older tiles have been read back already. Nothing is charged for that.
-        let now = self.now;
-        let written_at = self.tiles(replica, job).written_at.values();
-        let unchecked = written_at.filter(|&&at| now - at < TILE_SETTLING).count() as u64;
-        let share_bytes = blob.bytes / tiles.len() as u64 * unchecked / hosts.len() as u64;
+        let share_bytes = blob.bytes / hosts.len() as u64;
         let seal =
             |host| self.charge_pass(host, Pass::Copy, share_bytes).max(self.charge_disk(host, 0));
         let sealing = hosts.into_iter().map(seal).max().unwrap_or_default();

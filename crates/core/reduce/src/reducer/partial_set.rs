@@ -132,10 +132,12 @@ impl PartialSet {
             self.partials.values().map(|(_, extent)| extent).chain(self.arriving.values());
         let own_nan = extents.filter_map(|extent| extent.first_nan).min();
         let combined_nan = self.heard_nan.filter(|_| result.is_some() || self.tiling.steps > 0);
+        // The others deal the tiles once they know all partials, and must know their makers by then.
+        let arriving = self.arriving.iter().filter(|_| self.tiling.is_tiled);
         Holding {
             partials: self.ids(),
             described: if self.tiling.is_tiled { self.described() } else { Vec::new() },
-            arriving: self.arriving.iter().map(|(&id, extent)| self.describe(id, extent)).collect(),
+            arriving: arriving.map(|(&id, extent)| self.describe(id, extent)).collect(),
             tiles: self.tiling.held(),
             tile_steps: self.tiling.steps,
             least_bytes: self.least_bytes,
