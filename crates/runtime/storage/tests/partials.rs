@@ -601,6 +601,41 @@ fn a_tile_that_has_changed_on_the_disk_is_not_saved() {
     assert_eq!(owner.seal(&names).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
 }
 
+#[test]
+fn a_tile_is_made_from_a_partial_that_is_still_arriving_but_never_from_bytes_that_have_not() {
+    const TILE_BYTES: usize = 1 << 20;
+    let values = Vec::from_iter((0..3 * TILE_BYTES / 4).map(|cell| value(0, cell)));
+    let output = sums(values.len() as u64, true);
+    let (id, (_folder, node)) = (PartialId::leaf(0), node(1, output.clone(), 100 << 20));
+    compute(&node, 0, &window(0, &values));
+    let mut file = sent(&node, id);
+    let index = node.index_of(id, &node.outgoing(id).unwrap()).unwrap();
+    let (folder, partials) = store(1, output);
+    let blob_store = BlobStore::open(&folder.path().join("saved")).unwrap();
+    let result = Arc::new(TiledResult::new(&partials, &blob_store, folder.path()).unwrap());
+    let mut scratch = partials.scratch().unwrap();
+    let (arrival, extent) =
+        partials.begin_arrival(id, scratch.as_file(), file.len() as u64, &index).unwrap();
+    assert!(extent.tiles.tiles().eq(0..3));
+    let ingredients = [Ingredient::Whole(PartialVersion { id, digest: extent.digest })];
+    let make = |tile| result.writer(tile).unwrap().make(&ingredients);
+    file[3 * TILE_BYTES / 2] ^= 1;
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| make(0));
+        for step in file[..5 * TILE_BYTES / 2].chunks(100_000) {
+            scratch.write_all(step).unwrap();
+            arrival.advance(step.len() as u64);
+        }
+        waiting.join().unwrap().unwrap();
+    });
+    let name = [extent.digest].into_iter().sum();
+    assert!(result.read_block(0, name, 0).unwrap() == window(0, &values)[16..][..TILE_BYTES]);
+    assert!(matches!(make(1), Err(Error::Unreadable(_))), "it has arrived damaged");
+    assert!(matches!(make(2), Err(Error::Unreadable(_))), "its sender has stalled");
+    drop(arrival);
+    assert!(matches!(make(0), Err(Error::Unreadable(_))));
+}
+
 /// A check speaks for one writing of a tile, and only until a reader finds otherwise.
 #[test]
 fn the_seal_reads_a_tile_unless_it_has_been_found_sound_as_it_is() {
@@ -687,6 +722,18 @@ fn an_output_that_waits_to_be_taken_in_is_checked_and_can_no_longer_change() {
     let (output, extent) = check(&window(3, &[1.0, 2.0])).unwrap();
     assert!(output.file().set_len(0).is_err() && output.file().write_all(b"late").is_err());
     assert_eq!(node.adopt_leaf(0, Digest([0; 32]), output, &mut <_>::default()).unwrap(), extent);
+}
+
+/// Two threads share it, and their border lies within a page, a window and a cell.
+#[test]
+fn a_huge_output_is_taken_in_whole_and_searched_to_its_end() {
+    const CELLS: usize = 33 << 20;
+    let (_folder, node) = node(1, sums(CELLS as u64 + 9, true), 1 << 30);
+    let long = Vec::from_iter((0..CELLS).map(|cell| value(0, cell)));
+    let written = [window(0, &long), window(CELLS as u64 + 3, &[f32::NEG_INFINITY])].concat();
+    assert_eq!(compute(&node, 0, &written).first_nan, Some(0));
+    let held = node.resident(PartialId::leaf(0)).unwrap().cells().concat();
+    assert!(held == [&written[16..][..4 * CELLS], &written[written.len() - 4..]].concat());
 }
 
 /// A replica that holds none of the partials.

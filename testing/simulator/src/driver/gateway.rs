@@ -276,6 +276,14 @@ impl World {
         }
         let replica = self.processes[self.members[&to]].incarnation;
         let replica = self.host_for_partial(replica, job, bytes);
+        // No read waits for its bytes here, which would flatter a night. So only some seeds do this.
+        if self.has_sliding_outputs
+            && to.site == self.processes[gateway.pid].peer.site
+            && value.sound
+            && self.is_alive(replica)
+        {
+            self.begin_arrival(replica, (job, partial), stream, &value);
+        }
         let transfer = Transfer {
             priority: priority_of_partial(bytes),
             from: gateway,

@@ -21,6 +21,8 @@ pub struct Tiles {
     slices: BTreeMap<Slice, Partial>,
     tiles: BTreeMap<Tile, (TileName, Parts)>,
     fetches: BTreeMap<Wanted, StreamId>,
+    /// The partials that can be read for as long as their uploads go on. No read waits for its bytes.
+    arriving: BTreeMap<PartialId, (StreamId, Partial)>,
 }
 
 type Parts = Vec<(PartialId, Partial)>;
@@ -48,6 +50,38 @@ impl World {
                 }
             }
         }
+    }
+
+    pub(super) fn begin_arrival(
+        &mut self,
+        replica: Incarnation,
+        (job, partial): (JobId, PartialId),
+        stream: StreamId,
+        value: &Partial,
+    ) {
+        let Some(open) = self.replica(replica).jobs.get(&job) else { return };
+        let extent = Some(open.file_extent(partial, value));
+        self.tiles(replica, job).arriving.insert(partial, (stream, value.clone()));
+        self.tell_reducer(replica, Event::Arriving { job, partial, extent });
+        self.watch_arrival(replica, (job, partial), stream);
+    }
+
+    /// Nobody is told when a stream is closed.
+    fn watch_arrival(&mut self, replica: Incarnation, name: (JobId, PartialId), stream: StreamId) {
+        self.later(replica, Duration::from_millis(500), move |world| {
+            let (job, partial) = name;
+            if world.is_stream_open(stream) {
+                return world.watch_arrival(replica, name, stream);
+            }
+            world.tell_reducer(replica, Event::Arriving { job, partial, extent: None });
+        });
+    }
+
+    fn read_arriving(&mut self, replica: Incarnation, job: JobId, slice: Slice) -> Option<Partial> {
+        let PartialVersion { id, digest } = slice.partial;
+        let (stream, value) = self.replica(replica).tiles.get(&job)?.arriving.get(&id)?.clone();
+        let is_whole = self.disk(replica).partials.contains_key(&(job, id));
+        (self.is_stream_open(stream) && !is_whole && value.digest(id) == digest).then_some(value)
     }
 
     pub(super) fn tile_count(&mut self, replica: Incarnation, job: JobId) -> usize {
@@ -80,6 +114,10 @@ impl World {
     ) -> Option<(u64, Partial)> {
         let PartialVersion { id: partial, digest } = slice.partial;
         self.replica(replica).jobs.get(&job)?;
+        if let Some(value) = self.read_arriving(replica, job, slice) {
+            self.count_note("a partial was read while it arrived");
+            return Some((self.bytes_in(replica, job, slice.tile, &value), value));
+        }
         let event = match self.read_partial(replica, job, partial).filter(|(_, value)| value.sound)
         {
             Some((extent, value)) if extent.digest == digest => {

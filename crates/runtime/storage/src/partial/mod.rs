@@ -3,6 +3,7 @@
 //! Everything here blocks, streams in bounded memory, and checks each byte that it reads. Nothing
 //! is synced, since a lost partial is recomputed.
 
+mod arrival;
 mod boxes;
 mod cursor;
 mod draft;
@@ -40,6 +41,7 @@ use tempfile::NamedTempFile;
 
 pub use self::largest::Largest;
 pub use self::{
+    arrival::Arrival,
     boxes::Boxes,
     guard::Guard,
     nan::spoils,
@@ -47,14 +49,13 @@ pub use self::{
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},
     set::{Fetched, Outgoing, PartialSet},
-    source::{Elsewhere, RemoteFile},
+    source::{Elsewhere, RemoteFile, Source},
     tiled::{TileWriter, TiledResult},
 };
 use self::{
     format::{Contents, Partial},
     merge::Merge,
     nan::NanScan,
-    source::Source,
     writer::Writer,
 };
 use crate::room::{Claim, Room};
@@ -85,6 +86,7 @@ pub struct Partials {
     /// `None` except on a replica.
     room: Option<Room>,
     elsewhere: Option<Arc<dyn Elsewhere>>,
+    arrivals: arrival::Arrivals,
 }
 
 /// Pairs of places in a list of parts: the second is combined into the first, in this order.
@@ -106,6 +108,7 @@ impl Partials {
             sections: sections.map(Arc::new),
             room: None,
             elsewhere: None,
+            arrivals: <_>::default(),
         })
     }
 
