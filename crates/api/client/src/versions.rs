@@ -16,6 +16,7 @@ use gridspan_model::{
     job::{JobSpec, Work},
 };
 use gridspan_protocol::{
+    pins::Pins,
     reads::{Depth, Reads, Use},
     request::{JobStatus, Request, Response},
 };
@@ -88,13 +89,18 @@ impl Client {
         &self,
         spec: &JobSpec,
         files: BTreeMap<RawPath, Digest>,
+        pins: Pins,
     ) -> bool {
         let differs = |(path, theirs): (&RawPath, &Digest)| {
             own_digest(path).is_some_and(|own| own != *theirs)
         };
-        !files.is_empty()
+        let submitted_at = spec.submitted_at;
+        !(files.is_empty() && pins.is_empty())
             && self.is_for_here(spec)
-            && blocking(move || files.iter().any(differs)).await
+            && blocking(move || {
+                files.iter().any(differs) || first_served_otherwise(&pins, submitted_at).is_some()
+            })
+            .await
     }
 
     async fn require_own_versions_of(&self, status: &JobStatus) -> Result<(), Error> {
@@ -105,7 +111,13 @@ impl Client {
         }
         let reads = self.reads_of(status).await?;
         let submitted_at = spec.submitted_at;
-        let search = move || first_that_differs_here(&reads, submitted_at, is_for_here);
+        let search = move || {
+            let served =
+                || first_served_otherwise(&reads.pins, submitted_at).filter(|_| is_for_here);
+            first_that_differs_here(&reads, submitted_at, is_for_here)
+                .map(|used| used.to_string())
+                .or_else(served)
+        };
         let Some(used) = blocking(search).await else { return Ok(()) };
         let found = format!(
             "has read {used} on the nodes, and this machine has another version of that file"
@@ -152,6 +164,15 @@ fn was_here(path: &Path, submitted_at: Duration) -> bool {
         file.is_file()
             && Duration::new(file.ctime() as u64, file.ctime_nsec() as u32) < submitted_at
     })
+}
+
+/// A file of the view of which this machine has another version. It blocks.
+fn first_served_otherwise(pins: &Pins, submitted_at: Duration) -> Option<String> {
+    let own = |path: &Path| {
+        let real = path.canonicalize().ok().filter(|real| was_here(real, submitted_at))?;
+        gridspan_storage::base::original(&real).ok()?
+    };
+    gridspan_view::first_that_differs_here(pins, own).map(|path| path.display().to_string())
 }
 
 /// Unless the job `is_for_here`, only the calling rank's folder is compared. It blocks.

@@ -120,7 +120,7 @@ def test_an_unsaved_step_fails_as_a_saved_one_does_if_this_machine_has_another_v
     table.write_text("old")
     script = f"""import gridspan
 with gridspan.lease(slots=1, sites="north") as lease:
-    step = lease.submit(lambda _: [len(open({str(table)[::-1]!r}[::-1]).read())], save=False, site_files=True, **{ONE})
+    step = lease.submit(lambda _: [len(open({str(table)[::-1]!r}[::-1]).read())], save=False, **{ONE})
     print(step.result()[0])"""
     for own, words in ("old", "3\n"), ("newer", "this machine has another version"):
         Path("steps-own").write_text(own)

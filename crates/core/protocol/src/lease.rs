@@ -63,7 +63,8 @@ pub struct Compared {
     lone: BTreeSet<u128>,
     /// Every file of data, for the client to hold against its own.
     pub data: BTreeMap<RawPath, Digest>,
-    pins: Pins,
+    /// All that the view has served, for the same.
+    pub pins: Pins,
 }
 
 pub fn is_step(job: JobId) -> bool {

@@ -15,6 +15,7 @@ mod cache;
 mod facts;
 mod fuse;
 mod mounts;
+mod own;
 mod spool;
 mod tree;
 mod view;
@@ -24,5 +25,6 @@ pub use self::{
     cache::{Cache, Upstream},
     facts::first_broken,
     mounts::Mounts,
+    own::first_that_differs_here,
     view::View,
 };

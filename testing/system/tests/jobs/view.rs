@@ -237,3 +237,17 @@ fn an_interpreter_that_is_upgraded_under_a_job_is_not_mixed() {
     upgrade("newer");
     job.expect("old");
 }
+
+#[test]
+fn the_user_is_told_if_their_machine_has_another_version_of_a_file_that_was_served() {
+    let sites = Sites::new();
+    sites.install("apps/table", "new\n");
+    sites.install("apps/same", "same\n");
+    sites.at("north", "apps", &[("table", "old\n"), ("same", "same\n")]);
+    sites.kernel("cat $apps/apps/$1");
+    let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout";
+    assert_eq!(sites.workstation.run(&format!("{run} -- ./kernel same")), "same\n");
+    let words = ["apps/table on the nodes, and this machine has another version"];
+    sites.workstation.fails(&format!("{run} --id stale -- ./kernel table"), 1, &words);
+    assert_eq!(sites.workstation.run("gridspan fetch stale -o /dev/stdout"), "old\n");
+}

@@ -269,7 +269,7 @@ impl Client {
         drop(parts);
         lease.note_step(began);
         let data = std::mem::take(&mut register.data);
-        if self.has_other_version(&step.spec, data).await {
+        if self.has_other_version(&step.spec, data, std::mem::take(&mut register.pins)).await {
             return Err(Error::Unavailable("this machine has another version of a file".into()));
         }
         let confirmed = lease.confirmed.lock().unwrap();

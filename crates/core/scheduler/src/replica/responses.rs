@@ -86,7 +86,7 @@ impl LeaderView<'_> {
         {
             let reads = catalog.reads_of(&entry.kept);
             let uses: usize = reads.sites.values().map(|table| table.len()).sum();
-            status.reads = (uses <= MOST_USES_UNASKED).then_some(reads);
+            status.reads = (uses + reads.pins.len() <= MOST_USES_UNASKED).then_some(reads);
         }
         response
     }
