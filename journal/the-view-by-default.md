@@ -21,6 +21,13 @@
 | Checkpoints, `--nodes`, images | The refusals went. Each already passes `judge`, which saves the pins. | |
 | Nodes without FUSE | `--site-files` takes the place of `--allow-untraced`: no view, and the site's own folders, traced. | |
 
+A first landing lost the check of the user's own machine: with another version of an exported file there, `run` exited with 0. A test of leases showed it. The client now holds the pins against its own files, and reads only those whose stamps are not the served ones.
+
+## What a start costs
+
+`gridspan run` of two `echo` tasks at the user's site, in a lab of three sites on an idle machine, with release programs. Each figure is the median of 40 jobs, and the builds took turns.
+Before (c782280f): 106, 104 and 142 ms. With the view (417b6e69): 100, 109 and 149 ms. That shows no difference, in a test too noisy to show one of under 5%. A warm Python job was not timed.
+
 ## Software on a node's search paths, and `writable` folders
 
 The view cannot serve these, and a first draft (the parent of "Trace a kernel only where its node shows what no view serves") simply stopped tracing them. That would have mixed two sites' versions of NumPy with exit 0, and ended all reuse on a node with a `writable` folder.
