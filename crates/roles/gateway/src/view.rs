@@ -1,4 +1,4 @@
-//! Serves the view of a job with `--view`: to this site's nodes, and at the submitter's site to all sites.
+//! Serves a job's view: to this site's nodes, and at the submitter's site to all sites.
 
 use std::{
     collections::HashMap,
