@@ -318,3 +318,12 @@ fn a_new_leader_that_has_yet_to_hear_of_its_share_sends_no_fragments() {
     let (told_at_once, told_late) = (uploads(&[leader]), uploads(&[leader, "what = 'scheduler'"]));
     assert!(told_late < told_at_once * 3 / 2, "{told_late} uploads, against {told_at_once}");
 }
+
+/// Most chunks run at three sites at one end of a chain, and most replicas lie at the other. Dealt by
+/// the replicas' links, the slices of 24 partials crossed 70 Mb/s, and the night took over four floors.
+#[test]
+fn a_dense_result_is_added_up_before_a_thin_link_from_few_partials() {
+    let workload = gridspan_floor::dense_workload(70005).unwrap().shrink(20.0).thin(30);
+    let night = Night::simulate(&workload, 0, Trace::Off, false).unwrap();
+    assert!(night.ratio() < 1.6 && night.uploads.count <= 10, "{night}");
+}

@@ -39,6 +39,7 @@ impl InitialState {
     pub(crate) fn problem(&self) -> Problem {
         let all = self.sources.iter().flat_map(|source| source.chunks.ranges());
         Problem {
+            is_dense: false,
             network: self.network.clone(),
             link_share: 1.0,
             chunk_bytes: self.chunk_bytes,

@@ -4,12 +4,14 @@
 //! For a given finishing time each site can start so many whole chunks of each cost (`slots`) and
 //! each link can carry so many, and whether all the remaining chunks fit is a linear program
 //! (`program`). Bisection finds the earliest time at which they do. `assign` turns that answer into
-//! ranges of chunks, or `longest_first` does if they are few. `learn` finds out what chunks cost. `layout` says where a survey should lie
+//! ranges of chunks, or `longest_first` does if they are few, or `few_blocks` if partials are dense.
+//! `tile_owners` says which replicas add those up. `learn` finds out what chunks cost. `layout` says where a survey should lie
 //! between jobs. On a map, `footprint` says how large partials grow, and `patches` keeps several holders' chunks together.
 
 mod assign;
 mod blocks;
 mod bottleneck;
+mod few_blocks;
 mod finale;
 mod flows;
 mod footprint;
@@ -25,6 +27,7 @@ mod slots;
 mod supply;
 #[cfg(test)]
 mod tests;
+mod tile_owners;
 pub mod tuning;
 
 use std::collections::BTreeMap;
@@ -44,6 +47,7 @@ pub use routes::open_links;
 use serde::Serialize;
 pub use slots::Slots;
 use supply::Supply;
+pub use tile_owners::deal_tiles;
 
 /// What is left of a job, and what there is to do it with.
 #[derive(Clone, Debug)]
@@ -62,6 +66,8 @@ pub struct Problem {
     pub costs: Costs,
     /// Whether the chunks are so few, and their costs so well known, that each is placed by itself.
     pub is_listed: bool,
+    /// Whether every partial is about as large as the result, and shares can still be whole blocks.
+    pub is_dense: bool,
     pub sites: BTreeMap<Site, Slots>,
 }
 
@@ -145,7 +151,12 @@ impl Problem {
         let supply = Supply::of(self);
         let (mut plan, quotas) = program::solve(self, &supply, guess_s);
         assert!(plan.finish_s.is_finite() && plan.finish_s >= 0.0);
-        plan.moves = assign::moves(self, &supply, &quotas, plan.finish_s);
+        let has_few_blocks =
+            supply.stranded.is_empty() && few_blocks::is_called_for(self, plan.finish_s);
+        plan.moves = match has_few_blocks {
+            true => few_blocks::moves(self, plan.finish_s),
+            false => assign::moves(self, &supply, &quotas, plan.finish_s),
+        };
         if self.is_listed {
             plan.moves.retain(|it| it.from.is_none());
             (plan.finish_s, plan.moves) = longest_first::schedule(self, &plan.moves);

@@ -213,6 +213,7 @@ fn moves_from(first: u64, is_informed: bool) -> Vec<Move> {
     let own = if is_informed { 0..first } else { 0..0 };
     let problem = Problem {
         is_listed: false,
+        is_dense: false,
         network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
@@ -249,6 +250,7 @@ fn replan(job: &InitialState, is_informed: bool, assigned: ChunkSet) -> Plan {
     sites.get_mut(&site("far")).unwrap().assigned.update(&assigned);
     let problem = Problem {
         is_listed: false,
+        is_dense: false,
         network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
@@ -278,6 +280,7 @@ fn a_blind_plan_assigns_chunks_that_fill_no_block() {
     let job = job(&[("home", "far", 1e3)], &[("home", 64), ("far", 64)]);
     let problem = Problem {
         is_listed: false,
+        is_dense: false,
         network: job.network.clone(),
         link_share: 1.0,
         chunk_bytes: 1,
@@ -365,6 +368,7 @@ fn listed(costs: &[f64]) -> Plan {
     let mut sites: BTreeMap<_, _> = sites.collect();
     sites.get_mut(&site("far")).unwrap().assigned.update(&all);
     let problem = Problem {
+        is_dense: false,
         network: job.network,
         link_share: 1.0,
         chunk_bytes: 1,

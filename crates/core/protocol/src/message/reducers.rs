@@ -22,6 +22,8 @@ pub struct Reducers {
     pub able: Vec<Peer>,
     /// The one of the needed that keeps a second copy of the partials of tiled jobs.
     pub keeper: Option<Peer>,
+    /// The proportions in which they own the tiles of dense results. Empty while there are none.
+    pub stripes: BTreeMap<Peer, u32>,
 }
 
 /// What one replica has of each open job.

@@ -10,7 +10,7 @@ use gridspan_catalog::{
 };
 use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
 use gridspan_planner::{FinaleChoice, Flows, Footprint, Move, Plan, Problem, Slots, open_links};
-use gridspan_protocol::message::LARGE_BYTES;
+use gridspan_protocol::message::{LARGE_BYTES, is_dense};
 
 use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
 
@@ -87,6 +87,7 @@ impl ScheduledJob {
         let slots = |(site, share)| (site, self.slots_at(now, &routes, site, share, fraction));
         let problem = Problem {
             is_listed,
+            is_dense: self.is_dense() && !self.has_regained_site,
             network: network.clone().into_owned(),
             link_share: fraction,
             chunk_bytes: self.sent_bytes(),
@@ -103,7 +104,17 @@ impl ScheduledJob {
 
     fn choose_finales(&mut self, unstarted: &ChunkSet, fraction: f64, is_listed: bool) {
         let costs = &self.learner.estimate().costs;
-        for share in self.shares.values_mut() {
+        let is_dense = self.is_dense();
+        for (&site, share) in &mut self.shares {
+            // Partials that outlast a round must be far apart, so all of the largest block runs last.
+            if is_dense && share.report.pace.is_none_or(|pace| share.saving_time > pace.mean) {
+                let blocks = self.tree.subtrees(&self.ledger.share(site));
+                let blocks = blocks.into_iter().map(|id| self.tree.span(id));
+                let open = blocks.filter(|block| unstarted.touches(block));
+                let largest = open.max_by_key(|it| (it.end - it.start, *it == share.finale));
+                share.finale = largest.unwrap_or_default();
+                continue;
+            }
             let waiting = &ChunkSet::from_iter(share.queue.among(unstarted));
             let slots = (share.report.slots as f64 * fraction) as u64;
             let choice = FinaleChoice {
@@ -241,6 +252,16 @@ impl ScheduledJob {
     pub(super) fn output_bytes(&self) -> u64 {
         let earlier = self.earlier.as_ref().map_or(0, |earlier| earlier.output_bytes);
         self.shares.values().map(|share| share.report.output_bytes).fold(earlier, u64::max)
+    }
+
+    pub(super) fn is_dense(&self) -> bool {
+        let bytes = self.output_bytes();
+        bytes >= LARGE_BYTES && is_dense(bytes, self.work.output.sections().map(|it| it.bytes()))
+    }
+
+    /// Its shares may still be far from what they will be, and few of its partials have left.
+    pub(super) fn is_young(&self) -> bool {
+        self.ledger.unstarted().count() > self.tree.chunks() / 4 * 3
     }
 
     pub(super) fn footprint(&self) -> Footprint {

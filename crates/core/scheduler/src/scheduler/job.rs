@@ -77,6 +77,8 @@ pub struct ScheduledJob {
     asked_at: Option<Time>,
     /// How many subtrees of chunks have moved from one site to another.
     pub(super) moved_blocks: u64,
+    /// A site has been absent and has come back, so its work lies in pieces among the others'.
+    pub(super) has_regained_site: bool,
     pub(super) fruitless_moves: Option<FruitlessMoves>,
     /// Some open job has a lower priority.
     pub(super) may_preempt: bool,
@@ -161,6 +163,7 @@ impl ScheduledJob {
             plan_pause: Duration::ZERO,
             asked_at: None,
             moved_blocks: 0,
+            has_regained_site: false,
             waited_for_timing: Duration::ZERO,
             fruitless_moves: None,
             may_preempt: false,
@@ -327,6 +330,7 @@ impl ScheduledJob {
             |report: &JobReport| (report.pace.is_some(), report.has_files, report.slots == 0);
         self.plan_is_stale |=
             !(share.has_reported && share.present) || news(&share.report) != news(&report);
+        self.has_regained_site |= share.has_reported && !share.present;
         let had_chunks = !self.ledger.waiting(site).is_empty();
         let has_given_up = self.ledger.note_report(site, &report.started, &report.share);
         // It is about to drop what has moved away, and moving that back would only fetch it again.

@@ -419,6 +419,11 @@ impl Scheduler {
         });
         let stuck = self.jobs.values().any(|run| run.is_stuck_saving(now));
         self.selection.revise(now, view, &work.collect(), stuck);
+        let dense = Vec::from_iter(self.jobs.values().filter(|run| run.is_dense()));
+        let expected = |&site| (site, dense.iter().map(|run| run.expected_of(site)).sum());
+        let is_young = dense.iter().any(|run| run.is_young());
+        let work = site_cores.keys().map(expected).collect();
+        self.selection.deal_tiles(now, view.network, &work, is_young);
     }
 
     fn direct(&mut self, now: Time, view: View) {

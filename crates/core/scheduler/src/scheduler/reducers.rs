@@ -6,7 +6,7 @@ use std::{
 };
 
 use gridspan_catalog::{View, copies::is_saved, tuning::SLOW};
-use gridspan_model::{ChunkSet, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
+use gridspan_model::{ChunkSet, Network, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
 use gridspan_protocol::message::Reducers;
 use gridspan_reduce::reducer::Inventory;
 
@@ -20,6 +20,9 @@ const TRICKLE: Rate = Rate { bytes_per_second: 125e3 };
 /// Links congest under partials that are so large that their round trips do not matter.
 const LARGE_PARTIAL_BYTES: u64 = 1 << 30;
 
+/// Dense partials take so long that a near replica is preferred only within this factor of the best.
+const ALIKE_FOR_DENSE: f64 = 1.1;
+
 /// The chosen reducers, and the rates by which they were chosen.
 #[derive(Default)]
 pub struct ReducerSelection {
@@ -29,6 +32,7 @@ pub struct ReducerSelection {
     /// From each site to each other.
     round_trips: BTreeMap<Site, BTreeMap<Site, Duration>>,
     next_flows: Time,
+    next_dealing: Time,
     /// The sites whose turn it has yet to be.
     stale: Vec<Site>,
 }
@@ -70,7 +74,34 @@ impl ReducerSelection {
         // A congested site sends one copy only, to the first reducer, which must pass it on.
         let all = needed.clone();
         needed.sort_by_key(|reducer| self.spreading_time(reducer, &all, LARGE_PARTIAL_BYTES));
-        self.reducers = Reducers { needed, reserve, able, keeper };
+        let is_alike = BTreeSet::from_iter(&able) == BTreeSet::from_iter(&self.reducers.able);
+        let stripes =
+            if is_alike { std::mem::take(&mut self.reducers.stripes) } else { BTreeMap::new() };
+        self.reducers = Reducers { needed, reserve, able, keeper, stripes };
+    }
+
+    /// Deals the tiles of the jobs with dense results, which have so much `work` at each site. Slices
+    /// that have crossed would cross again to a new owner, so that is revised only while one `is_young`.
+    pub fn deal_tiles(
+        &mut self,
+        now: Time,
+        network: &Network,
+        work: &BTreeMap<Site, u64>,
+        is_young: bool,
+    ) {
+        let total: u64 = work.values().sum();
+        if total == 0 {
+            return self.reducers.stripes.clear();
+        }
+        if now >= self.next_dealing && (is_young || self.reducers.stripes.is_empty()) {
+            self.next_dealing = now + FLOW_INTERVAL;
+            // A site with a mean share makes about two.
+            let partials = |chunks| 0.5 + 1.5 * work.len() as f64 * chunks as f64 / total as f64;
+            let busy = work.iter().filter(|&(_, &chunks)| chunks > 0);
+            let partials = busy.map(|(&site, &chunks)| (site, partials(chunks))).collect();
+            let Reducers { able, needed, stripes, .. } = &mut self.reducers;
+            *stripes = gridspan_planner::deal_tiles(network, &partials, able, needed);
+        }
     }
 
     fn refresh_flows(&mut self, now: Time, view: View, sites: impl Iterator<Item = Site>) {
@@ -104,11 +135,18 @@ impl ReducerSelection {
         // A tiled job's partial goes on once, in slices to all. Sites spread their partials over the
         // replicas by each taking the nearest that is not plainly slower.
         let able = &self.reducers.able;
+        let stripes = &self.reducers.stripes;
         let time = |first: &Peer| {
+            let slices = stripes
+                .iter()
+                .map(|(owner, &count)| self.transfer_time(first.site, owner, bytes) * count);
+            let slicing = slices.sum::<Duration>().checked_div(stripes.values().sum());
             self.transfer_time(site, first, bytes)
-                + self.spreading_time(first, able, bytes) / able.len() as u32
+                + slicing
+                    .unwrap_or_else(|| self.spreading_time(first, able, bytes) / able.len() as u32)
         };
-        let longest_s = SLOW * able.iter().map(time).min().unwrap_or_default().as_secs_f64();
+        let longest_s = (if stripes.is_empty() { SLOW } else { ALIKE_FOR_DENSE })
+            * able.iter().map(time).min().unwrap_or_default().as_secs_f64();
         reducers.able.sort_by_cached_key(|first| {
             (
                 first.site != site,

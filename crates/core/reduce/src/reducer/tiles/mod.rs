@@ -319,7 +319,8 @@ impl Tiles {
             let having = makers.iter().filter(|(_, held)| held.names[tile] == Some(wanted.name));
             let having = Vec::from_iter(having.map(|&(peer, _)| peer));
             let is_owner = having.is_empty()
-                && owners::owner(tile, recipe, able, is_dense, result_bytes) == Some(self.me);
+                && owners::owner(tile, recipe, able, is_dense, &reducers.stripes, result_bytes)
+                    == Some(self.me);
             let has_all = recipe.parts_of(tile).all(|part| self.has(part, tile));
             if is_owner && !has_all {
                 self.want_slices(ways, recipe, tile);

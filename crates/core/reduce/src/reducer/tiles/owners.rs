@@ -3,6 +3,8 @@
 //! Each replica works this out from what all have said, so they soon agree. Until then a tile may have
 //! two owners or none, which costs only bytes or time.
 
+use std::collections::BTreeMap;
+
 use gridspan_model::{Peer, tiles::Tile};
 use gridspan_protocol::message::{HeldTiles, is_tiled};
 
@@ -17,12 +19,13 @@ const PLAINLY_WIDER: f64 = 1.5;
 /// The one of the `makers` to which sites have sent all of the tile's parts, or most of them if all
 /// are narrow. Other tiles are dealt in proportion to the makers' links, so that a late wide partial
 /// leaves by all of them at once. A dense result would all go to whoever had the first partial, so it
-/// is dealt from the start.
+/// is dealt from the start, by the scheduler's `stripes`.
 pub fn owner(
     tile: Tile,
     recipe: &Recipe,
     makers: &[(Peer, &HeldTiles)],
     is_dense: bool,
+    stripes: &BTreeMap<Peer, u32>,
     result_bytes: u64,
 ) -> Option<Peer> {
     let parts = recipe.parts_of(tile);
@@ -35,7 +38,11 @@ pub fn owner(
     {
         return Some(home);
     }
-    let weight = |(_, held): &(Peer, &HeldTiles)| f64::from(held.inbound_mbit.max(1));
+    let is_striped = is_dense && makers.iter().any(|(maker, _)| stripes.contains_key(maker));
+    let weight = |(maker, held): &(Peer, &HeldTiles)| match is_striped {
+        true => f64::from(stripes.get(maker).copied().unwrap_or(0)),
+        false => f64::from(held.inbound_mbit.max(1)),
+    };
     let mut ahead = makers.iter().map(weight).sum::<f64>() * (tile as f64 * GOLDEN_RATIO).fract();
     let dealt = makers.iter().find(|maker| {
         ahead -= weight(maker);
