@@ -50,6 +50,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Leaves in the order of their places](leaves-in-the-order-of-their-places.md)
 - [Handing over a chunk that moves](handing-over-a-chunk.md)
 - [Partials behind thin links, and costs that spread](partials-behind-thin-links.md)
+- [Dense results behind thin links](dense-results-behind-thin-links.md)
 - [The fixed tree, or an exact sum](the-fixed-tree-or-an-exact-sum.md)
 - [A broadcast travels on many trees](many-broadcast-trees.md)
 - [A cache that asks before each use](a-cache-that-asks-first.md)
