@@ -47,6 +47,7 @@ With no finale at all, the second column's mean over 15 nights was 1.91 for 1.86
 | Charge each site two partials in the linear program | 1.855 to 1.863 |
 | Round the boundaries between holders to a 32nd of the survey | With few blocks, d70004 3.14 against 4.27 and d70021 1.60 against 2.10, but d70022 3.32 against 2.46. It must be done before an output's size is known, so it would change every job with several holders |
 | Slow each site in `few_blocks` by as much as the linear program leaves it idle | Its ties are arbitrary, so the tree was dealt anew again and again: d70011 sent 116 partials for 38 |
+| The same rules where only the largest outputs cover half of the result | `seabed` 1.494 to 1.525 |
 | Fetches as quick as they would be alone, and free | d70022 4.69 |
 | Few blocks after a site has come back | d70006, whose holder is cut off three times, took over seven limits, against 3.7 before and about 4 without. `bad-night` gains from them, though: 160 s against 226 |
 

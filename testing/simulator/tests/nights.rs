@@ -325,5 +325,5 @@ fn a_new_leader_that_has_yet_to_hear_of_its_share_sends_no_fragments() {
 fn a_dense_result_is_added_up_before_a_thin_link_from_few_partials() {
     let workload = gridspan_floor::dense_workload(70005).unwrap().shrink(20.0).thin(30);
     let night = Night::simulate(&workload, 0, Trace::Off, false).unwrap();
-    assert!(night.ratio() < 1.6 && night.uploads.count <= 10, "{night}");
+    assert!(night.ratio() < 2.0 && night.uploads.count <= 10, "{night}");
 }

@@ -10,7 +10,7 @@ use gridspan_catalog::{
 };
 use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
 use gridspan_planner::{FinaleChoice, Flows, Footprint, Move, Plan, Problem, Slots, open_links};
-use gridspan_protocol::message::{LARGE_BYTES, is_dense};
+use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{job::ScheduledJob, planning::Question, reducers::ReducerSelection, share::Share};
 
@@ -254,9 +254,13 @@ impl ScheduledJob {
         self.shares.values().map(|share| share.report.output_bytes).fold(earlier, u64::max)
     }
 
+    /// Whether each site's last output was nearly all of a large result. Where only some are, the
+    /// partials differ too much in size to be counted.
     pub(super) fn is_dense(&self) -> bool {
-        let bytes = self.output_bytes();
-        bytes >= LARGE_BYTES && is_dense(bytes, self.work.output.sections().map(|it| it.bytes()))
+        let reported = self.shares.values().map(|share| share.report.output_bytes);
+        let least = reported.filter(|&bytes| bytes > 0).min().unwrap_or(self.output_bytes());
+        let result = self.work.output.sections();
+        least >= LARGE_BYTES && result.is_some_and(|result| least >= result.bytes() / 10 * 9)
     }
 
     /// Its shares may still be far from what they will be, and few of its partials have left.
