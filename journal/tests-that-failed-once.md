@@ -4,7 +4,7 @@ Every failure of a test that anybody has seen since 4d12ccf8, with its cause. Le
 
 | test | seen | cause | since |
 | --- | --- | --- | --- |
-| `a_program_that_has_been_measured…` | once in 20, at a load of 430 | A product bug, found by elimination: its second job had a rank at the slow site too, was too short to show speeds, and took the place of the first one's measurement. | A job that told speeds apart is preferred. |
+| `a_program_that_has_been_measured…` | once in 28, at a load of 430 | A product bug, found by elimination: its second job had a rank at the slow site too, was too short to show speeds, and took the place of the first one's measurement. | A job that told speeds apart is preferred. |
 | `damaged_copies_are_pieced_together_over_slow_links_too` | once, at a load of 300 | **Not found.** The scheduler did not answer a fetch twice within 5 s, over full links of 10 Mb/s, and was not deposed. The stalled `ring` night ends with the same words. [The queue on the way back](the-queue-on-the-way-back.md) may be the cause. | It runs in the quiet lane, and the limit of 5 s is gone. |
 | `links_choked_in_mid_reduce…` | once, after 20 clean runs and one more | **Not found.** [The fix of Raft's patience](a-queue-that-the-receiver-sees.md) is not enough at 1 Mb/s. | [Control now passes such links](control-always-passes.md). It is back, after 21 clean runs. |
 | two tests of `gridspan.Lab` | always | Nodes had begun to refuse an export above their keys, and `$TMPDIR` lay in it. | The lab puts its folder elsewhere. |
