@@ -3,7 +3,7 @@
 **The problem.** Random nights in which every chunk writes all of a result of 1, 2 or 4% of the survey took a median of 2.3 times their limits. Three of 24 had not ended after ten floors.
 [Earlier attempts](partials-behind-thin-links.md) all changed the shares. But in a third of the bad nights, most of the time went by after the last partial had arrived.
 
-All figures are simulated and over the limit, with one seed. The nights are `d70000` to `d70023` at `--shrink 20 --thin 30`. **The rules were chosen on these nights, and no fresh ones were run.**
+All figures are simulated and over the limit, with one seed. The nights are `d70000` to `d70023` at `--shrink 20 --thin 30`. The rules were chosen on these.
 A night with faults moves by a floor or more under any change.
 
 ## Three causes
@@ -39,6 +39,9 @@ A night with faults moves by a floor or more under any change.
 Owners and finales were not timed apart. The time after the last partial shows the owners' part: 2.7 limits to 0.16 in d70005, 2.4 to 0.6 in d70007, and 0.8 to 0.08 in d70014.
 With no finale at all, the second column's mean over 15 nights was 1.91 for 1.86. `bad-night` with 8 GB took 213 s without few blocks, and 160 s with them throughout.
 
+**On 16 fresh nights,** `d71000` to `d71015`, the mean is 1.59 and the worst 2.70. That one had not ended after ten floors before, and the other 15 went from 1.81 to 1.51.
+Three got slower: d71002 from 1.69 to 1.91, d71010 from 1.22 to 1.29, and d71001 by 0.02.
+
 ## What was tried and not kept
 
 | | measured |
@@ -55,7 +58,7 @@ The variants were environment variables, and were not committed.
 
 ## What stands between this and the aims
 
-**A mean of 1.4 and a worst of 2 are missed, and so is 1.45 for the dense `night`,** which took about 1.6 before and after, at `--shrink 10` and unlike thinnings.
+**A mean of 1.4 and a worst of 2 are missed, and so is 1.45 for the dense `night`,** which went from 1.64 to 1.67 at `--shrink 10 --thin 10`.
 
 - **In `night` the nodes bind.** Taking in a whole result for each chunk makes the last chunk end at 1.22 limits. A site's last combines then follow one another for about 0.2 more. Sharing a combine by tile was not built.
 - **In d70004 one partial takes 0.9 limits on the thinnest link,** and a site's first, blind round is already a partial. Computing such pieces again elsewhere would be nearly free, but a site cannot be told to drop finished work.
