@@ -177,6 +177,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## MPI
 
+- [Legs, and mappings that are refused](legs-and-refused-mappings.md)
 - [The leftovers of a cancel](leftovers-of-a-cancel.md)
 - [Scratch of ranks that work in place](scratch-of-ranks-in-place.md)
 - [Races in the MPI tests](races-in-the-mpi-tests.md)

@@ -13,3 +13,5 @@ Under another name, an open file to which nothing has been written may have rows
 **Test.** `checkpoints::no_checkpoint_lacks_the_rows_of_an_archive_or_an_asynchronous_unit`.
 
 **Cost.** A program that never closes such a file restarts from its beginning.
+
+**Later.** The stock MPI does the same after a crash at that instant, and `--rerun-on` is exact: see [Legs, and mappings that are refused](../legs-and-refused-mappings.md).

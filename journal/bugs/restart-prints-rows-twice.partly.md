@@ -13,3 +13,5 @@ The rows still come twice. A program that prints step 5's row and then writes st
 **Test.** `rows::the_rows_of_all_ranks_are_cut_just_before_the_next_restart_file`, and `crashes.rs`.
 
 **Cost.** A program that prints its progress, as LAMMPS does, exits with 5 after such a restart.
+
+**Later.** The stock MPI does the same after a crash at that instant, and `--rerun-on` is exact: see [Legs, and mappings that are refused](../legs-and-refused-mappings.md).

@@ -13,3 +13,5 @@ What is left is a plain `write()` with no sync, close or lock before the other n
 **Test.** `offsets_dates_and_locks_are_right_after_another_nodes_turn` in `testing/system/tests/folder`.
 
 **Cost.** Each write with `O_DSYNC`, and so each of MPI-IO on several nodes, asks its own gateway once more. Not measured.
+
+**Later.** A store to bytes of such a plain `write()` now [fails the job](../legs-and-refused-mappings.md).

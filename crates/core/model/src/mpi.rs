@@ -15,6 +15,9 @@ use crate::{Digest, HostId, Needs, Peer, Site, folder::SharedFolder, job::Blob};
 /// The name among an MPI job's files of its packed software, if it brings any. No host has this path.
 pub const SOFTWARE_PATH: &str = "/proc/gridspan/software";
 
+/// Why ranks halt that have asked for another run. It is no fault, and spends none of the job's restarts.
+pub const RERUN: &str = "its ranks asked to be run again";
+
 /// A rank of `MPI_COMM_WORLD`.
 pub type Rank = u32;
 
@@ -81,12 +84,15 @@ pub struct Mpi {
     /// The sites' own builds of the programs and libraries that ranks use are equivalent.
     #[serde(default)]
     pub site_builds: bool,
+    /// The exit code by which a rank asks for the job's folder to be saved, and for another run.
+    #[serde(default)]
+    pub rerun_code: Option<u8>,
 }
 
 /// The terms of a job whose ranks work directly in their site's own file system.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct InPlace {
-    /// The working directory and the folders of `--share`. Each holds the job's mark, as do `readable`.
+    /// The working directory and the folders of `--share`. Each holds `mark`, as do `readable`.
     pub writable: Vec<PathBuf>,
     /// The user's own software.
     pub readable: Vec<PathBuf>,
@@ -94,6 +100,9 @@ pub struct InPlace {
     /// The user's home. A rank's own has links to whatever is writable there.
     #[serde(default)]
     pub home: Option<PathBuf>,
+    /// The name of the link in each of those folders. Earlier releases' jobs use [`Mpi::mark`].
+    #[serde(default)]
+    pub mark: Option<String>,
 }
 
 /// The hosts of a site that cannot see a job's folders, and so get none of its ranks.
@@ -275,6 +284,12 @@ pub enum LeftoversStatus {
 /// Whether a folder may have a file of this name.
 pub fn stays_inside(path: &Path) -> bool {
     path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
+}
+
+impl IncarnationRecord {
+    pub fn has_asked_for_rerun(&self) -> bool {
+        self.halted.as_deref() == Some(RERUN)
+    }
 }
 
 impl MapBy {

@@ -167,8 +167,9 @@ pub enum FolderCall {
 /// What one node has changed, and Linux may still have as it was on the others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Recall {
-    /// A rank has synced its stores to this range of a mapped file. Those pages are to be dropped.
-    Pages(InodeId, Range<u64>),
+    /// A rank has synced its stores to these ranges of a mapped file, in order. Their pages are to be
+    /// dropped, with those between.
+    Pages(InodeId, Vec<Range<u64>>),
     /// The same for what it has written by other means. Only nodes that may map the file are told.
     Written(InodeId, Range<u64>),
     /// The same for one write with `O_DSYNC`. The file's maker is not told for that alone, or each

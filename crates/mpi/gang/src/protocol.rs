@@ -67,7 +67,12 @@ pub enum ChannelToProxy {
     /// This rank is in `gridspan_checkpoint()`, perhaps with a reason to take none. Answered with
     /// `()` when it may go on.
     Arrive(Rank, Option<String>),
-    /// A rank will call that no more. Not answered.
+    /// The node's ranks have all exited, in a job that may be run again. It says whether one has asked
+    /// for that, and is answered with the checkpoint of the next run, if there is to be one.
+    Exit {
+        wants_rerun: bool,
+    },
+    /// A rank will call `gridspan_checkpoint()` no more. Not answered.
     Leave,
     /// A rank's latest collective calls within the site, to be compared with other ranks'.
     Calls(Rank, Vec<RecentCall>),
@@ -121,14 +126,30 @@ pub enum Sweep {
     Skipped,
 }
 
-/// What one site proxy asks of another about checkpoints. Each is answered with the callee's clock,
-/// and with what its nodes have answered to a sweep.
+/// What one site proxy asks of another about checkpoints. Each gets a [`CutAnswer`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CutCall {
     /// As [`ChannelToProxy::Arrive`], with a clock that covers what the rank has written.
     Arrive(Rank, Option<String>, Clock),
     Leave,
     Sweep(Sweep),
+    /// As [`ChannelToProxy::Exit`], for so many ranks, with a clock that covers what they have written.
+    Exit {
+        ranks: usize,
+        wants_rerun: bool,
+        clock: Clock,
+    },
+}
+
+/// What a site proxy answers to a [`CutCall`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CutAnswer {
+    /// Covers all that its nodes have published.
+    pub clock: Clock,
+    /// What one of them has answered to a sweep.
+    pub objection: Option<String>,
+    /// For ranks that have exited: the checkpoint from which they are to be run again.
+    pub rerun_from: Option<u64>,
 }
 
 /// All that a rank launcher needs to know to start its ranks.
@@ -172,6 +193,8 @@ pub enum FromRankLauncher {
     Listed(FileSet, Contents),
     /// Every rank here has exited with success.
     Finished(Waiting),
+    /// All the job's ranks have exited, and are to be run again from this checkpoint.
+    Rerun(u64),
     Failed(Failure),
     Lost(String),
     Stopped,

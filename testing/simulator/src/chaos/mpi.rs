@@ -98,6 +98,7 @@ pub fn arrive_as(
         inherited: Default::default(),
         in_place: None,
         counts_restarts_anew: Default::default(),
+        rerun_code: None,
         umask: Default::default(),
         stack_bytes: Default::default(),
         software_essence: Default::default(),

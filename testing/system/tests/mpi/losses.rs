@@ -194,9 +194,7 @@ fn a_file_that_arrives_after_ranks_in_place_have_started_is_kept_if_they_move_it
     ] {
         user.run("rm -rf late left-by-job-*");
         let wait = "echo up; until [ -e lat[e] ]; do sleep 0.05; done";
-        // Another lab's job of this id would share its mark in the machine's folders of software.
-        let options = "--in-place --software none -n 1";
-        let mut job = user.start(id, &format!("{options} sh -ec '{wait}; {script}'"));
+        let mut job = user.start(id, &format!("--in-place -n 1 sh -ec '{wait}; {script}'"));
         job.wait_for_lines(1);
         user.run("mkdir coming; echo shots >coming/survey; mv coming late");
         job.expect_exit(0);

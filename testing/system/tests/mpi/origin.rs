@@ -74,7 +74,7 @@ fn a_fetch_gives_a_linked_input_and_removes_only_copies(user: &User) {
 }
 
 fn wait_clears_up_after_a_killed_command(user: &User) {
-    user.mpirun("--id here --in-place --software none -n 1 true");
+    user.mpirun("--id here --in-place -n 1 true");
     user.run("ln -s ada .gridspan-job-here; mkdir .gridspan-job-tidy+files");
     user.run("gridspan wait here && gridspan wait tidy");
     assert_eq!(user.run("ls -A | grep gridspan-job || true"), "");

@@ -13,6 +13,7 @@ fn a_job_stays_at_home_if_it_can_and_gets_the_folders_that_its_user_names() {
     assert_eq!(user.mpirun("-n 2 printenv GRIDSPAN_SITE"), ["west"; 2]);
     a_spread_job_says_what_that_cost_it(user);
     a_job_in_place_works_in_the_sites_own_file_system(user);
+    a_refused_job_leaves_the_marks_of_another_of_its_id(user);
     shares_are_read_and_written_but_show_nothing_beside_them(user);
 }
 
@@ -58,6 +59,21 @@ fn a_job_in_place_works_in_the_sites_own_file_system(user: &User) {
     };
     assert_eq!(String::from_utf8_lossy(&on_one_host(1).stdout).trim(), host.hostname());
     assert_eq!(on_one_host(2).status.code(), Some(2));
+}
+
+fn a_refused_job_leaves_the_marks_of_another_of_its_id(user: &User) {
+    let wait = format!("echo up; until [ -e {} ]; do sleep 0.05; done", user.gate());
+    let script = format!("{}; cat data/model", at_first(&wait));
+    let options = "--in-place --max-restarts 1 -n 1";
+    user.run("echo model >data/model");
+    let mut job = user.start("twin", &format!("{options} --share data sh -c '{script}'"));
+    job.wait_for_lines(1);
+    let twin = format!("cd job; gridspan mpirun --id twin {options} --share .. true || echo $?");
+    assert_eq!(user.run(&twin), "2\n");
+    user.open_gate();
+    job.expect_exit(0);
+    assert_eq!(job.output(), "model\n");
+    assert_eq!(user.run("find . -name '.gridspan-job-*'"), "");
 }
 
 fn shares_are_read_and_written_but_show_nothing_beside_them(user: &User) {

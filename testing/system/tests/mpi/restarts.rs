@@ -6,7 +6,7 @@ use gridspan_lab::testing::wait_until;
 use gridspan_model::Role;
 use serde_json::Value;
 
-use crate::{Running, User, signal};
+use crate::{Running, SOURCES, User, signal};
 
 const RANKS: u64 = 6;
 const STEPS: u64 = 20;
@@ -274,4 +274,17 @@ fn unchanged_files_are_sent_once_and_removed_in_the_end() {
     fs::write(end, "").unwrap();
     job.expect_exit(0);
     wait_until("the checkpoints are removed", || in_blob_stores() == 0);
+}
+
+#[test]
+fn a_program_that_asks_to_be_run_again_loses_and_repeats_nothing_when_a_rank_is_killed() {
+    let user = User::at("east");
+    user.run(&format!("cp {SOURCES}/legs.py ."));
+    let options = "--rerun-on 85 --max-restarts 1 -n 3 --map-by round-robin";
+    user.run(&format!("timeout 300 gridspan mpirun {options} /usr/bin/python3 legs.py >rows"));
+    assert_eq!(user.run("xargs <rows"), "1 2 3 4 5 6 7 8 9\n");
+    let tables = user.run("for table in table.?; do zcat <$table | xargs; done");
+    assert_eq!(tables, "3 6 9 12 15 18 21 24 27\n".repeat(3));
+    let one_fails = "sh -c 'exit $((GRIDSPAN_RANK == 2 ? 3 : 85))'";
+    user.fails(&format!("{options} {one_fails}"), 3, "rank 2 at west exited with code 3");
 }

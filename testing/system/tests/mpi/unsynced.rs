@@ -1,6 +1,6 @@
 //! What ranks have written counts, as on one machine, although they have not closed or synced it.
 
-use crate::User;
+use crate::{SOURCES, User};
 
 fn user_with_solver() -> User {
     let user = User::at("north");
@@ -14,6 +14,16 @@ fn a_copy_of_a_mapped_file_has_its_stores() {
     user.mpirun("-n 1 ./solver copy");
     assert_eq!(user.run("tr -cd x <copy | wc -c"), "1048576\n");
     assert_eq!(user.run("tar -xOf archive | tr -cd x | wc -c"), "1048576\n");
+}
+
+#[test]
+fn a_store_to_bytes_that_another_node_has_not_synced_fails_the_job_and_one_beside_them_counts() {
+    let user = User::at("north");
+    user.run(&format!("cp {SOURCES}/turns.py .; head -c 4096 /dev/zero | tr '\\0' a >counter"));
+    let job = "-n 2 --map-by round-robin /usr/bin/python3 turns.py";
+    user.mpirun(&format!("{job} 1"));
+    assert_eq!(user.run("head -c 4 counter"), "abca");
+    user.fails(&format!("{job} 2"), 1, "counter cannot be kept coherent");
 }
 
 #[test]

@@ -225,6 +225,7 @@ impl WaitReporter {
         for why in mpi
             .incarnations
             .iter()
+            .filter(|incarnation| !incarnation.has_asked_for_rerun())
             .filter_map(|incarnation| incarnation.halted.as_ref())
             .skip(self.halts)
         {

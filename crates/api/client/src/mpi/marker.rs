@@ -22,8 +22,8 @@ pub struct DirectoryMarker {
     pub is_in_use: bool,
     is_new: bool,
     user: Option<Peer>,
-    /// The folders that have such a link.
-    folders: Vec<PathBuf>,
+    /// It, and the links of a job that works in place.
+    links: Vec<PathBuf>,
 }
 
 impl Client {
@@ -46,9 +46,9 @@ impl Client {
             Err(error) => return Err(Error::in_file(name.as_ref(), error)),
         };
         marker.is_in_use = !marker.is_new;
+        marker.links.push(name.clone().into());
         marker.name = Some(name);
         marker.user = Some(user);
-        marker.folders.push(".".into());
         Ok(marker)
     }
 }
@@ -69,22 +69,28 @@ impl DirectoryMarker {
         self.is_new
     }
 
-    /// Marks these folders too, which proves to nodes that the user may write in them.
-    pub(super) fn extend(&mut self, folders: Vec<PathBuf>) -> Result<Marks, Error> {
+    /// Marks these folders too, which proves to nodes that the user may write in them. Jobs of one
+    /// id may share folders, such as those of software, so each has links of its own name.
+    pub(super) fn extend(
+        &mut self,
+        directory: &Path,
+        folders: Vec<PathBuf>,
+    ) -> Result<Marks, Error> {
         let needs = "--in-place needs folders in which you may write";
         let (name, user) = self.name.clone().zip(self.user).ok_or(Error::Invalid(needs.into()))?;
+        let job = blake3::hash(format!("{user} {}", directory.display()).as_bytes());
+        let name = format!("{name}+{}", &job.to_hex()[..12]);
         for folder in &folders {
             mark(folder, &name, user)
                 .map_err(|error| Error::in_file(folder, format!("{error}: {needs}")))?;
-            self.folders.push(folder.clone());
+            self.links.push(folder.join(&name));
         }
         Ok(Marks { folders, name, user })
     }
 
     pub fn remove(&self) {
-        for (folder, name) in self.folders.iter().filter_map(|it| Some(it).zip(self.name.as_ref()))
-        {
-            let _ = fs::remove_file(folder.join(name));
+        for link in &self.links {
+            let _ = fs::remove_file(link);
         }
     }
 }

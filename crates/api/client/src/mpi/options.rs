@@ -88,6 +88,10 @@ pub struct MpiOptions {
     /// More files or folders that belong to the restart state, and that a step changes before its restart file
     #[arg(long, value_name = "GLOB", requires = "trigger")]
     restart_files: Vec<String>,
+    /// If a rank exits with this code and none fails, save the folder as a checkpoint and run the program again
+    #[arg(long, value_name = "CODE", value_parser = clap::value_parser!(u8).range(1..126),
+        conflicts_with_all = ["trigger", "in_place", "no_shared_folder"])]
+    rerun_on: Option<u8>,
     /// How often to restart after losing a rank, a node or a site [default: 5 since the last new checkpoint, or 0 with --in-place]
     #[arg(long, value_name = "N")]
     max_restarts: Option<u32>,
@@ -253,6 +257,7 @@ impl Client {
             umask: umask().filter(|_| !sharing.in_place),
             stack_bytes: Some(getrlimit(Resource::Stack).current.unwrap_or(u64::MAX)),
             software_essence,
+            rerun_code: options.rerun_on,
         })))
     }
 

@@ -133,9 +133,10 @@ impl Client {
                 secret.display()
             )));
         }
-        let marks = marker.extend([&writable[..], &readable].concat())?;
+        let marks = marker.extend(directory, [&writable[..], &readable].concat())?;
         let named =
             Vec::from_iter(marks.folders.iter().map(|it| it.display().to_string())).join(" and ");
+        let mark = Some(marks.name.clone());
         let request = ApiRequest::BlindHosts(marks, needs.clone());
         let (blind, slots): (BlindHosts, u32) =
             self.retry_from_start(|| self.gateways.call_in_bulk(&request)).await?;
@@ -146,7 +147,7 @@ impl Client {
                 self.site
             )));
         }
-        Ok(InPlace { writable, readable, blind, home: folder.home.clone() })
+        Ok(InPlace { writable, readable, blind, home: folder.home.clone(), mark })
     }
 }
 

@@ -188,6 +188,8 @@ pub struct GangStatus {
     pub stopping_progress: u32,
     /// How far the site has come in saving its own files, once it has been told to.
     pub leftovers: Option<Leftovers>,
+    /// All the job's ranks have exited, and are to be run again once this checkpoint is saved.
+    pub rerun_from: Option<u64>,
 }
 
 /// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`, added up.

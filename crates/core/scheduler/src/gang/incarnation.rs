@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
     Peer, Time,
-    mpi::{Mpi, Part},
+    mpi::{Mpi, Part, RERUN},
     planted::Bug,
 };
 
@@ -120,6 +120,9 @@ impl LiveIncarnation {
         }
         if let Some(why) = self.loss(now) {
             return Some(Verdict::Commit(Step::Halt(why)));
+        }
+        if first.is_none() && self.all(|it| it.rerun_from == Some(record.checkpoint.number)) {
+            return Some(Verdict::Commit(Step::Halt(RERUN.into())));
         }
         let is_stopped = self.has_stopped();
         self.command = match (first, record.draft.as_ref()) {

@@ -30,6 +30,9 @@ const COUNTING_TIME: Duration = Duration::from_secs(6);
 /// Ends a program that takes a checkpoint and is killed at every start, and never gets further.
 const MOST_RESTARTS: usize = 100;
 
+/// Ends a program that always asks to be run again. Each run adds to the job's record in the log.
+const MOST_RERUNS: usize = 1000;
+
 /// A cancelled job whose ranks come no nearer to stopping for this long is disbanded. The
 /// saving that follows takes as long as the links need.
 const CANCELLING_TIME: Duration = Duration::from_secs(60);
@@ -102,7 +105,8 @@ impl GangJob {
 
     /// A job that has been placed before goes first, and then one of a higher priority.
     pub fn rank_in_queue(&self, view: View) -> impl Ord + use<> {
-        let is_new = self.placed.is_none() && self.job_record.notes.is_empty();
+        let is_new = self.placed.is_none()
+            && self.job_record.progress.mpi.as_ref().is_none_or(|it| it.incarnations.is_empty());
         (is_new, std::cmp::Reverse(self.priority(view)))
     }
 
@@ -177,7 +181,8 @@ impl GangJob {
         }
         self.stopwatch.follow(now, wall_clock);
         let at_s = self.stopwatch.elapsed_s(self.spec.submitted_at, wall_clock);
-        let halts = record.incarnations.iter().filter_map(|it| it.halted.as_ref());
+        let faulted = record.incarnations.iter().filter(|it| !it.has_asked_for_rerun());
+        let halts = faulted.filter_map(|it| it.halted.as_ref());
         let note = |text| Note { at_s, site: None, kind: NoteKind::Fault, text };
         let new = halts.skip(self.job_record.notes.len()).map(|why| note(format!("halted: {why}")));
         self.job_record.notes.extend(new);
@@ -357,8 +362,15 @@ impl GangJob {
     ) -> Option<Command> {
         let Mpi { ranks, map_by, max_restarts, .. } = *self.work;
         let halted = record.incarnations.last().and_then(|it| it.halted.as_ref());
-        if let Some(why) = halted.filter(|_| self.counted_halts(record) > max_restarts as usize) {
-            let mut why = format!("{why}, and --max-restarts {max_restarts} allows no more");
+        let is_rerun = record.incarnations.last().is_some_and(|it| it.has_asked_for_rerun());
+        let limit = match is_rerun {
+            true => (record.incarnations.len() > MOST_RERUNS)
+                .then(|| format!("no job is started again more than {MOST_RERUNS} times")),
+            false => (self.counted_halts(record) > max_restarts as usize)
+                .then(|| format!("--max-restarts {max_restarts} allows no more")),
+        };
+        if let Some((why, limit)) = halted.zip(limit) {
+            let mut why = format!("{why}, and {limit}");
             if record.checkpoint.contents.changes.manifest.is_some() {
                 why += &format!(". Its files are those of checkpoint {}", record.checkpoint.number);
             }
@@ -411,7 +423,9 @@ impl GangJob {
             _ if found.free < needed => {
                 format!("{} of the {needed} slots that it needs are free", found.free)
             }
-            _ if halted.is_some() && waited < RESTART_PAUSE => "it is about to restart".into(),
+            _ if halted.is_some() && !is_rerun && waited < RESTART_PAUSE => {
+                "it is about to restart".into()
+            }
             _ if found.is_changing && waited < COUNTING_TIME => "nodes are being counted".into(),
             _ => {
                 self.placed = Some(record.next());
@@ -445,12 +459,12 @@ impl GangJob {
     /// The halts that count against `--max-restarts`. Unless the user has given that, they are only
     /// those since the last new checkpoint: a long job on many nodes meets any number of faults.
     fn counted_halts(&self, record: &Record) -> usize {
-        let all = record.incarnations.len();
+        let newest_first = record.incarnations.iter().rev().filter(|it| !it.has_asked_for_rerun());
+        let all = newest_first.clone().count();
         // A program that is allowed no restart may not be able to make one.
         if all > MOST_RESTARTS || self.work.max_restarts == 0 {
             return all;
         }
-        let newest_first = record.incarnations.iter().rev();
         let faulted = newest_first.filter(|it| it.halted.as_deref() != Some(EXPORT_CLOSED));
         let halts = faulted.clone().count();
         if !self.work.counts_restarts_anew {

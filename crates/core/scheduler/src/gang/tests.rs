@@ -76,6 +76,7 @@ impl Consortium {
             inherited: Default::default(),
             in_place: None,
             counts_restarts_anew: true,
+            rerun_code: None,
             umask: Default::default(),
             stack_bytes: Default::default(),
             software_essence: Default::default(),
@@ -288,6 +289,20 @@ fn a_closed_export_spends_no_restart() {
         all.pass(3);
     }
     assert_eq!((all.outcome(), all.launches(0).len()), (None, 9));
+}
+
+#[test]
+fn ranks_are_run_again_only_once_their_folder_is_saved_and_that_spends_no_restart() {
+    let mut all = Consortium::running();
+    for number in 1..=120 {
+        (0..2).for_each(|site| all.set_status(site, |it| it.rerun_from = Some(number)));
+        assert_eq!(all.launches(0).len() as u64, number);
+        all.save(number);
+        assert_eq!(all.launches(0).last(), Some(&(number as u32, number)));
+    }
+    all.set_status(0, |it| it.loss = Some("a node died".into()));
+    all.pass(3);
+    assert_eq!((all.outcome(), all.launches(0).last()), (None, Some(&(121, 120))));
 }
 
 #[test]

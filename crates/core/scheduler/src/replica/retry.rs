@@ -182,6 +182,7 @@ fn of_mpi(earlier: &Mpi, now: &Mpi) -> Option<String> {
     if let (Some(now), Some(earlier)) = (&mut now.in_place, &earlier.in_place) {
         now.readable.clone_from(&earlier.readable);
         now.blind.clone_from(&earlier.blind);
+        now.mark.clone_from(&earlier.mark);
         now.home.clone_from(&earlier.home);
     }
     (*earlier != now).then(|| "its program, arguments, folder or options differ".into())

@@ -21,6 +21,22 @@ pub async fn join(launcher: &RankLauncher, rank: Rank) {
     let Ok(()) = meet.await else { return std::future::pending().await };
 }
 
+/// For when all the ranks here have exited and their files are published. Returns the checkpoint from
+/// which the job is to be run again, if a rank anywhere has asked for that.
+pub async fn exit(launcher: &RankLauncher, wants_rerun: bool) -> Option<u64> {
+    launcher.spec.work.rerun_code?;
+    for &rank in launcher.spec.ranks.keys() {
+        if let Err(error) = snapshots::take(launcher, rank).await {
+            give_up(launcher, error).await;
+        }
+    }
+    let exit = ChannelToProxy::Exit { wants_rerun };
+    let meet = async { wire::read(&mut launcher.mux.open(&exit).await?).await };
+    // Without its site proxy, the rank launcher is about to end.
+    let Ok(rerun_from) = meet.await else { return std::future::pending().await };
+    rerun_from
+}
+
 async fn hand_in(launcher: &RankLauncher, rank: Rank) -> Result<()> {
     require_room(launcher).await?;
     if launcher.spec.work.trigger == Trigger::Call {

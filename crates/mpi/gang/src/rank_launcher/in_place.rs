@@ -24,7 +24,8 @@ const MOST_WITHHELD: usize = 1000;
 /// Opens to the ranks the folders that their user has marked, and so may write.
 /// Returns the working directory.
 pub async fn grant(launcher: &RankLauncher, terms: &InPlace, policy: &mut Policy) -> Result<File> {
-    let name = launcher.spec.work.mark.clone().context("the job's folders are not marked")?;
+    let name = terms.mark.as_ref().or(launcher.spec.work.mark.as_ref());
+    let name = name.cloned().context("the job's folders are not marked")?;
     let folders = [&terms.writable[..], &terms.readable].concat();
     for folder in &folders {
         ensure!(

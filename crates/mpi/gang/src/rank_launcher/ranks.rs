@@ -34,8 +34,17 @@ use crate::{
 /// Signals that come from outside. Any other is the program's own crash.
 const OUTSIDE_SIGNALS: [i32; 3] = [libc::SIGKILL, libc::SIGTERM, libc::SIGHUP];
 
-/// One task for each running rank. Each yields its rank, and whether that exited with success.
-type RankTasks<'a> = FuturesUnordered<BoxFuture<'a, (Rank, bool)>>;
+/// One task for each running rank. Each yields its rank, and how that ended.
+type RankTasks<'a> = FuturesUnordered<BoxFuture<'a, (Rank, Exit)>>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Exit {
+    Success,
+    /// With the code of `--rerun-on`.
+    Rerun,
+    /// The site proxy has been told why, unless the rank launcher itself has killed the rank.
+    Failure,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -136,6 +145,7 @@ async fn run_ranks<'a>(
     }
     let stages = launcher.spec.ranks.keys().map(|&rank| (rank, Stage::Started)).collect();
     let mut ranks = LocalRanks { launcher, stages, waiting: VecDeque::new(), absent: None };
+    let mut wants_rerun = false;
     while ranks.stages.values().any(|&stage| stage != Stage::Exited) {
         tokio::select! {
             // A rank's last request comes before its exit.
@@ -146,7 +156,10 @@ async fn run_ranks<'a>(
                 launcher.give_up(error).await;
                 std::future::pending().await
             },
-            Some((rank, succeeded)) = tasks.next() => if succeeded { ranks.retire(rank).await },
+            Some((rank, exit)) = tasks.next() => if exit != Exit::Failure {
+                wants_rerun |= exit == Exit::Rerun;
+                ranks.retire(rank).await
+            },
             else => break,
         }
         ranks.check_all_called_init().await;
@@ -154,7 +167,10 @@ async fn run_ranks<'a>(
     drop(charge);
     tokio::join!(launcher.publish_files(), reads::finish(launcher, sandbox));
     let waiting = lock(&launcher.waiting).values().copied().sum();
-    launcher.say(FromRankLauncher::Finished(waiting)).await;
+    let rerun_from = super::cuts::exit(launcher, wants_rerun).await;
+    launcher
+        .say(rerun_from.map_or(FromRankLauncher::Finished(waiting), FromRankLauncher::Rerun))
+        .await;
     Ok(())
 }
 
@@ -281,7 +297,7 @@ fn supervise(
     launcher: &RankLauncher,
     rank: Rank,
     mut process: Process,
-) -> BoxFuture<'_, (Rank, bool)> {
+) -> BoxFuture<'_, (Rank, Exit)> {
     let [stdout, stderr] = process.outputs.take().expect("a process is supervised once");
     let ended = CancellationToken::new();
     let stdout = printing::forward(launcher, stdout, Some(rank), ended.clone());
@@ -293,7 +309,7 @@ fn supervise(
         ended.cancel();
         match ending {
             Some(ending) => report_ending(launcher, rank, ending, hidden).await,
-            None => false,
+            None => Exit::Failure,
         }
     };
     async move { (rank, tokio::join!(ending, stdout, stderr).0) }.boxed()
@@ -359,11 +375,11 @@ async fn report_ending(
     rank: Rank,
     ending: Ending,
     behind_script: Option<u32>,
-) -> bool {
+) -> Exit {
     let (name, status) = (launcher.name(rank), ending.status());
     if let Some(excess) = ending.excess {
         launcher.blame_rank(1, format!("{name}, with the others on its node, {excess}")).await;
-        return false;
+        return Exit::Failure;
     }
     // The program may have passed over the error, and gone on without its lock.
     if lock(&launcher.directory).firewall.has_refused_folder_lock() {
@@ -372,16 +388,19 @@ async fn report_ending(
              nodes for a program that is static or has dropped LD_PRELOAD: lock a file in that folder"
         );
         launcher.blame_rank(1, why).await;
-        return false;
+        return Exit::Failure;
     }
     if behind_script.is_some_and(|id| !ending.has_cleared(id))
         && was_killed_behind_script(launcher, rank)
     {
         launcher.say(FromRankLauncher::Lost(format!("{name} was killed (SIGKILL)"))).await;
-        return false;
+        return Exit::Failure;
     }
     match (status.code(), status.signal()) {
-        (Some(0), _) => {}
+        (Some(0), _) => return Exit::Success,
+        (Some(code), _) if launcher.spec.work.rerun_code.map(i32::from) == Some(code) => {
+            return Exit::Rerun;
+        }
         _ if lock(&launcher.directory).firewall.has_run_out_of_descriptors() => {
             let error = std::io::Error::from_raw_os_error(libc::EMFILE);
             service::fail_if_exhausted(launcher, Err(error)).await;
@@ -407,7 +426,7 @@ async fn report_ending(
                 .await;
         }
     }
-    status.success()
+    Exit::Failure
 }
 
 impl RankLauncher {

@@ -200,6 +200,7 @@ impl<'a> Aggregator<'a> {
                     self.end_output();
                 }
             }
+            FromRankLauncher::Rerun(checkpoint) => self.status.rerun_from = Some(checkpoint),
             FromRankLauncher::Failed(failure) => {
                 self.status.failure = self.status.failure.take().into_iter().chain([failure]).min();
             }

@@ -24,7 +24,7 @@ use tokio::{
 use super::{SiteProxy, folder::sequencer};
 use crate::{
     lock,
-    protocol::{ChannelToLauncher, CutCall, Sweep},
+    protocol::{ChannelToLauncher, CutAnswer, CutCall, Sweep},
 };
 
 /// One site's part in a gang's checkpoints.
@@ -40,19 +40,38 @@ pub struct Cuts {
     /// A rank of this site has said so.
     has_left: AtomicBool,
     has_explained: AtomicBool,
+    exits: watch::Sender<Exits>,
+    /// The checkpoint that is taken once all ranks have exited.
+    rerun_from: sync::OnceCell<u64>,
+}
+
+/// The ranks that have exited, in a job that may be run again.
+#[derive(Default)]
+struct Exits {
+    ranks: usize,
+    wants_rerun: bool,
 }
 
 impl Cuts {
     pub fn new(checkpoint: u64) -> Self {
         let (arrived, objection, has_left, has_explained) = Default::default();
         let (latest, meetings) = (sync::Mutex::new(checkpoint), watch::Sender::new(Some(0)));
-        Self { latest, arrived, objection, meetings, has_left, has_explained }
+        let exits = watch::Sender::default();
+        let rerun_from = sync::OnceCell::new();
+        Self { latest, arrived, objection, meetings, has_left, has_explained, exits, rerun_from }
     }
 }
 
 /// Returns once the checkpoint for which this rank of the site has called is taken.
 pub async fn arrive(proxy: &Arc<SiteProxy>, rank: Rank, objection: Option<String>) {
     require(proxy, leader(proxy), CutCall::Arrive(rank, objection, clock(proxy))).await;
+}
+
+/// Returns once all the job's ranks have exited. If one has asked to be run again, the folder as they
+/// left it has been made a checkpoint, and this gives its number.
+pub async fn exit(proxy: &Arc<SiteProxy>, ranks: usize, wants_rerun: bool) -> Option<u64> {
+    let exit = CutCall::Exit { ranks, wants_rerun, clock: clock(proxy) };
+    require(proxy, leader(proxy), exit).await.rerun_from
 }
 
 pub async fn leave(proxy: &Arc<SiteProxy>) {
@@ -145,7 +164,8 @@ pub async fn serve(proxy: &Arc<SiteProxy>, from: Peer, mut stream: Stream) -> io
     stream.shutdown().await
 }
 
-async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> (Clock, Option<String>) {
+async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> CutAnswer {
+    let mut answer = CutAnswer::default();
     match call {
         CutCall::Arrive(rank, objection, clock) => {
             catch_up(proxy, &clock).await;
@@ -155,12 +175,26 @@ async fn answer(proxy: &Arc<SiteProxy>, call: CutCall) -> (Clock, Option<String>
             meet(proxy, rank).await;
         }
         CutCall::Leave => _ = proxy.cuts.meetings.send_replace(None),
-        CutCall::Sweep(sweep) => {
-            let objection = sweep_site(proxy, sweep).await;
-            return (clock(proxy), objection);
+        CutCall::Sweep(sweep) => answer.objection = sweep_site(proxy, sweep).await,
+        CutCall::Exit { ranks, wants_rerun, clock } => {
+            catch_up(proxy, &clock).await;
+            answer.rerun_from = await_exits(proxy, ranks, wants_rerun).await;
         }
     }
-    (clock(proxy), None)
+    CutAnswer { clock: clock(proxy), ..answer }
+}
+
+async fn await_exits(proxy: &Arc<SiteProxy>, ranks: usize, wants_rerun: bool) -> Option<u64> {
+    let Cuts { exits, rerun_from, .. } = &proxy.cuts;
+    exits.send_modify(|exits| {
+        exits.ranks += ranks;
+        exits.wants_rerun |= wants_rerun;
+    });
+    let are_all = |exits: &Exits| exits.ranks == proxy.launch.work.ranks as usize;
+    if !exits.subscribe().wait_for(are_all).await.ok()?.wants_rerun {
+        return None;
+    }
+    Some(*rerun_from.get_or_init(|| take(proxy)).await)
 }
 
 async fn meet(proxy: &Arc<SiteProxy>, rank: Rank) {
@@ -174,7 +208,11 @@ async fn meet(proxy: &Arc<SiteProxy>, rank: Rank) {
     if is_last {
         let proxy = proxy.clone();
         proxy.clone().spawn(async move {
-            take_called(&proxy).await;
+            let objection = lock(&proxy.cuts.objection).take();
+            match objection {
+                Some(why) => explain(&proxy, &why),
+                None => _ = take(&proxy).await,
+            }
             proxy.cuts.meetings.send_modify(|count| *count = count.map(|count| count + 1));
         });
     }
@@ -185,17 +223,15 @@ async fn meet(proxy: &Arc<SiteProxy>, rank: Rank) {
     }
 }
 
-/// Every rank has published its own files.
-fn take_called(proxy: &Arc<SiteProxy>) -> futures::future::BoxFuture<'_, ()> {
+/// Every rank has published its own files. Returns the checkpoint's number.
+fn take(proxy: &Arc<SiteProxy>) -> futures::future::BoxFuture<'_, u64> {
     Box::pin(async move {
-        if let Some(why) = lock(&proxy.cuts.objection).take() {
-            return explain(proxy, &why);
-        }
         let mut latest = proxy.cuts.latest.lock().await;
         if proxy.folder.is_some() {
             sequencer::cut(proxy, true).expect("no file spoils a checkpoint that ranks call for");
         }
         count(proxy, &mut latest).await;
+        *latest
     })
 }
 
@@ -215,7 +251,8 @@ fn explain(proxy: &SiteProxy, why: &str) {
 /// Gives the reason of any that objects to a cut.
 async fn sweep(proxy: &Arc<SiteProxy>, sweep: Sweep) -> Option<String> {
     let sites = proxy.launch.parts.iter().map(|part| async move {
-        let (clock, objection) = require(proxy, part.gateway, CutCall::Sweep(sweep)).await;
+        let CutAnswer { clock, objection, .. } =
+            require(proxy, part.gateway, CutCall::Sweep(sweep)).await;
         catch_up(proxy, &clock).await;
         objection
     });
@@ -242,9 +279,9 @@ async fn sweep_site(proxy: &SiteProxy, sweep: Sweep) -> Option<String> {
 }
 
 /// No checkpoint can be taken without the answer, so the job is halted if none comes.
-async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> (Clock, Option<String>) {
+async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> CutAnswer {
     match ask(proxy, gateway, call).await {
-        Ok(clock) => clock,
+        Ok(answer) => answer,
         Err(error) => {
             proxy.lose_path(gateway, Err(error));
             std::future::pending().await
@@ -252,11 +289,7 @@ async fn require(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> (Clock
     }
 }
 
-async fn ask(
-    proxy: &Arc<SiteProxy>,
-    gateway: Peer,
-    call: CutCall,
-) -> io::Result<(Clock, Option<String>)> {
+async fn ask(proxy: &Arc<SiteProxy>, gateway: Peer, call: CutCall) -> io::Result<CutAnswer> {
     if gateway == proxy.me() {
         return Ok(answer(proxy, call).await);
     }

@@ -79,6 +79,10 @@ async fn answer(proxy: Arc<SiteProxy>, node: NodeId, incoming: Incoming) -> io::
             wire::write(&mut channel, &()).await?
         }
         ChannelToProxy::Arrive(..) => return Err(io::ErrorKind::PermissionDenied.into()),
+        ChannelToProxy::Exit { wants_rerun } => {
+            let ranks = proxy.launchers[&node].ranks.len();
+            wire::write(&mut channel, &cuts::exit(&proxy, ranks, wants_rerun).await).await?
+        }
         ChannelToProxy::Leave => cuts::leave(&proxy).await,
         ChannelToProxy::Calls(rank, calls) => {
             let disagreement = lock(&proxy.calls).compare(rank, calls);

@@ -125,9 +125,10 @@ impl Client {
     fn unmark_in_place(&self, job: &JobStatus) {
         let Work::Mpi(work) = &job.spec.work else { return };
         let (Some(in_place), Some(name)) = (&work.in_place, marker_name(work)) else { return };
-        for folder in in_place.writable.iter().chain(&in_place.readable) {
-            let _ =
-                fs::read_link(folder.join(name)).and_then(|_| fs::remove_file(folder.join(name)));
+        let own_name = in_place.mark.as_deref().filter(|it| is_marker_name(it)).unwrap_or(name);
+        let links = in_place.writable.iter().chain(&in_place.readable).map(|it| it.join(own_name));
+        for link in links.chain([work.directory.join(name)]).filter(|link| link.is_symlink()) {
+            let _ = fs::remove_file(link);
         }
     }
 
@@ -312,5 +313,9 @@ fn marker(work: &Mpi) -> Option<PathBuf> {
 }
 
 fn marker_name(work: &Mpi) -> Option<&str> {
-    work.mark.as_deref().filter(|it| it.starts_with(STATE_PREFIX) && !it.contains('/'))
+    work.mark.as_deref().filter(|it| is_marker_name(it))
+}
+
+fn is_marker_name(name: &str) -> bool {
+    name.starts_with(STATE_PREFIX) && !name.contains('/')
 }

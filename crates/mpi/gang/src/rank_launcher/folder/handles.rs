@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -9,7 +10,10 @@ use fuser::Errno;
 use gridspan_folder::{Freed, InodeId, Intent, LockOwner, Refusal, Role, Stretch};
 use gridspan_model::mpi::Rank;
 
-use super::{Folder, Outcome, open_file::OpenFile};
+use super::{
+    Folder, Outcome,
+    open_file::{OpenFile, hull},
+};
 use crate::{
     folder_protocol::{Attributes, Recall, Request},
     lock,
@@ -262,15 +266,36 @@ impl Folder {
     /// Returns once no rank here can see what another node has changed as it was before.
     pub async fn obey(&self, recall: Recall) {
         let (inode, range) = match recall {
-            Recall::Pages(inode, range)
-            | Recall::Written(inode, range)
-            | Recall::Synced(inode, range) => (inode, range),
+            Recall::Pages(inode, stores) => {
+                self.require_coherence(inode, &stores).await;
+                (inode, hull(stores.into_iter()))
+            }
+            Recall::Written(inode, range) | Recall::Synced(inode, range) => (inode, Some(range)),
             Recall::Place(folder) => return self.follow(folder).await,
         };
         let file = lock(&self.handles).file(inode);
         if let Some(file) = file.filter(|_| self.compares_pages_of(inode)) {
             let _ = file.refresh(self).await;
-            file.drop_pages_in(Some(range)).await;
+            file.drop_pages_in(range).await;
+        }
+    }
+
+    /// Fails the job if another node's stores may have been made on a page that lacked what was written
+    /// here, or may be undone by it. Linux tells no mount of a mapping, so that cannot be refused sooner.
+    async fn require_coherence(&self, inode: InodeId, stores: &[Range<u64>]) {
+        let file = lock(&self.handles).file(inode);
+        if let Some((file, launcher)) = file.zip(self.launcher.upgrade())
+            && file.has_unsynced_writes(stores).await
+        {
+            let path = self.path_of(inode).await.unwrap_or_else(|| "a removed file".into());
+            let why = format!(
+                "the mapping of {} cannot be kept coherent: another node stored to bytes that the \
+                 node of {} had written and not synced. Call fsync after such writes, or open the \
+                 file with O_DSYNC",
+                path.display(),
+                launcher.name(self.first_rank())
+            );
+            launcher.fail(1, why).await;
         }
     }
 
@@ -297,6 +322,14 @@ impl Folder {
             self.finish(&file, rank).await;
         }
         self.unlock_at_release(file.id, number).await;
+        self.forget(&file, number);
+        // A mapping may have outlasted the last descriptor.
+        if file.has_unrecalled_stores().await {
+            file.recall_stores(self).await;
+        }
+    }
+
+    fn forget(self: &Arc<Self>, file: &OpenFile, number: u64) {
         let mut handles = lock(&self.handles);
         handles.handles.remove(&number);
         handles.files.entry(file.id).and_modify(|it| _ = it.handles.remove(&number));

@@ -74,6 +74,7 @@ impl Folder {
             if self.compares_pages_of(file.id) {
                 file.drop_pages().await;
             }
+            file.note_unlock().await;
             self.publish_ended_writes(&file).await;
         }))
         .await;

@@ -17,7 +17,7 @@ use gridspan_folder::{
     Refusal, Source, Store, Stretch, join,
 };
 use gridspan_model::{base, folder::Modified, mpi::Rank};
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use tokio::sync::{Mutex, RwLock, watch};
 
 use super::{Folder, Outcome, appends, handles::Handle};
@@ -36,6 +36,9 @@ const COPIED_AT_ONCE: usize = 16;
 
 /// A file that keeps changing while its length is looked up is not guarded by the lock in hand.
 const MOST_LOOKUPS: usize = 4;
+
+/// More runs of stores than this are recalled as one, since every node is sent them.
+const MOST_RECALLED_RUNS: usize = 4096;
 
 const REMOVED: &str = "a file that is open here was removed on another node, and as on NFS it can \
                        no longer be read: close it on all ranks before one removes it";
@@ -68,10 +71,12 @@ struct State {
     layout: Layout,
     /// The sources of the pages that Linux has been given, for a file that may be mapped.
     served: Layout,
-    /// Encloses the stores through mappings of which other nodes may still have older pages.
-    unrecalled: Option<Range<u64>>,
-    /// The same for what has been written by other means, but for appends.
+    /// The stores through mappings of which other nodes may still have older pages.
+    unrecalled: RangeSet<u64>,
+    /// Encloses the same of what has been written by other means, but for appends.
     written: Option<Range<u64>>,
+    /// What `write()` has changed since the last close, sync or lock. No other node need have seen it.
+    unsynced: RangeSet<u64>,
     /// How many separate runs of bytes those stores have changed.
     stores: usize,
     drafts: BTreeMap<Rank, Draft>,
@@ -258,8 +263,10 @@ impl OpenFile {
                 }
             }
             let all = changed.iter().chain(joined.iter().map(|(run, _)| run));
-            let all = all.cloned().chain(state.unrecalled.take());
-            state.unrecalled = hull(all);
+            state.unrecalled.extend(all.cloned());
+            if state.unrecalled.len() > MOST_RECALLED_RUNS {
+                state.unrecalled = hull(state.unrecalled.iter().cloned()).into_iter().collect();
+            }
         }
         let write = |state: &mut State, run: &Range<u64>| {
             let bytes = &pages[(run.start - offset) as usize..(run.end - offset) as usize];
@@ -280,15 +287,32 @@ impl OpenFile {
     pub async fn recall_stores(&self, folder: &Folder) {
         let _in_turn = self.recalling.lock().await;
         let mut state = self.state.lock().await;
-        let stored = state.unrecalled.take().map(|range| Recall::Pages(self.id, range));
+        let stored = Vec::from_iter(std::mem::take(&mut state.unrecalled));
+        let stored = (!stored.is_empty()).then_some(Recall::Pages(self.id, stored));
         let written = state.written.take().filter(|_| !folder.is_alone);
         let written = written.map(|range| Recall::Written(self.id, range));
         state.stores = 0;
+        state.unsynced.clear();
         drop(state);
         for recall in [stored, written].into_iter().flatten() {
             self.publish(folder, None).await;
             let _ = folder.proxy.recall(recall).await;
         }
+    }
+
+    pub async fn has_unrecalled_stores(&self) -> bool {
+        !self.state.lock().await.unrecalled.is_empty()
+    }
+
+    /// Whoever takes a lock next will see all that has been written.
+    pub async fn note_unlock(&self) {
+        self.state.lock().await.unsynced.clear();
+    }
+
+    /// Whether another node has stored to bytes of which it could not know that they were written here.
+    pub async fn has_unsynced_writes(&self, stores: &[Range<u64>]) -> bool {
+        let state = self.state.lock().await;
+        stores.iter().any(|run| state.unsynced.overlaps(run))
     }
 
     /// Changes the length, the mode or the time, after all that has been written.
@@ -570,7 +594,7 @@ impl OpenFile {
     }
 }
 
-fn hull(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
+pub fn hull(ranges: impl Iterator<Item = Range<u64>>) -> Option<Range<u64>> {
     ranges.reduce(|all, range| all.start.min(range.start)..all.end.max(range.end))
 }
 
@@ -662,7 +686,11 @@ impl State {
         offset: Option<u64>,
         bytes: &[u8],
     ) -> io::Result<()> {
-        self.note_written(offset.map(|start| start..start + bytes.len() as u64));
+        let range = offset.map(|start| start..start + bytes.len() as u64);
+        self.note_written(range.clone());
+        if !folder.is_alone && !handle.is_uncached() {
+            self.unsynced.extend(range.filter(|range| !range.is_empty()));
+        }
         self.may_go_on = offset.is_none() && !folder.is_alone && !appends::is_whole(bytes);
         let is_in_pages = !folder.bypasses_cache(handle.flags);
         self.write(folder, handle.file.id, handle.rank, offset, bytes, is_in_pages)
