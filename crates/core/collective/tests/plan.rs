@@ -50,6 +50,17 @@ fn run(
     brought: &[Vec<Option<Bytes>>],
     arithmetic: &impl Arithmetic,
 ) -> Vec<Vec<Option<Bytes>>> {
+    run_watched(random, trees, brought, arithmetic, |_, _| {})
+}
+
+/// The same, and tells `sent` the two ends of each message.
+fn run_watched(
+    random: &mut ChaCha8Rng,
+    trees: &Trees,
+    brought: &[Vec<Option<Bytes>>],
+    arithmetic: &impl Arithmetic,
+    mut sent: impl FnMut(usize, usize),
+) -> Vec<Vec<Option<Bytes>>> {
     let stripes = brought[0].len();
     let mut carriers = Vec::from_iter((0..brought.len()).map(|site| Carrier::new(trees, site)));
     let mut kept = vec![vec![None; stripes]; brought.len()];
@@ -72,6 +83,7 @@ fn run(
         while let Some(effect) = carrier.poll() {
             match effect {
                 Effect::Send { to, label, bytes, .. } => {
+                    sent(site, to);
                     events.push((to, Ok((site, label)), bytes))
                 }
                 Effect::Keep { stripe, bytes } => {
@@ -288,6 +300,36 @@ fn a_sum_fills_the_poorest_site_s_links_and_follows_a_drop() {
             assert!(bounds.contains(&prediction.seconds), "{mbit} Mb/s: {prediction:?}");
         }
     }
+}
+
+/// How many of a sum's sixty stripes of 1 MB each of halvard's sites sends to each.
+fn sent_of_sixty(network: &Network) -> [[usize; 6]; 6] {
+    let hops = hops(network, "bergen oslo aberdeen delft halifax luanda");
+    let traffic = Traffic::in_any_order(vec![Stripe { bytes: MB, flow: Flow::ToAll }; 60]);
+    let (Algorithm::OnTrees(trees), _) = choose(&hops, &traffic, ANY) else {
+        panic!("so long a sum goes on trees");
+    };
+    let brought = vec![vec![Some(Bytes::from_static(&[1])); 60]; 6];
+    let mut sent = [[0; 6]; 6];
+    let random = &mut ChaCha8Rng::seed_from_u64(0);
+    run_watched(random, &trees, &brought, &Sums(None), |from, to| sent[from][to] += 1);
+    sent
+}
+
+#[test]
+fn a_sum_is_split_over_the_poorest_site_s_links_by_their_rates_and_evenly_if_none_is_measured() {
+    const LUANDA: usize = 5;
+    // Its link to delft has twice the others' rate. It is also the shortest, which wins it one more stripe.
+    let sent = sent_of_sixty(&halvard());
+    assert_eq!(sent[LUANDA], [10, 9, 10, 21, 10, 0]);
+    assert_eq!(sent.map(|from| from[LUANDA]), [10, 9, 10, 21, 10, 0]);
+    assert_eq!(
+        sent_of_sixty(&halvard_with_luanda_to_delft_at(1.0))[LUANDA],
+        [15, 15, 15, 0, 15, 0]
+    );
+    // A stripe is sent ten times, and there are thirty links.
+    let even = std::array::from_fn(|from| std::array::from_fn(|to| 20 * usize::from(from != to)));
+    assert_eq!(sent_of_sixty(&Network::default()), even);
 }
 
 #[test]
