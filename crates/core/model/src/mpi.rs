@@ -165,6 +165,8 @@ pub enum MapBy {
     RoundRobin,
     /// Takes one site if the job fits, the user's own first, and else the nearest set of sites.
     Nearest,
+    /// By the program's [`Pace`], with several ranks on a fast slot. Without one, as `Nearest`.
+    Speed,
 }
 
 /// A family of MPI libraries that share one binary interface.
@@ -233,7 +235,7 @@ pub type Transcript = BTreeMap<Printer, Vec<Segment>>;
 pub struct Part {
     /// It carries the site's tunnels for as long as the incarnation lasts, whether or not it leads.
     pub gateway: Peer,
-    /// One for each rank, unless a restart has found too few.
+    /// One for each rank, unless they were placed by speed or a restart has found too few.
     pub slots: u32,
     pub ranks: u32,
 }
@@ -270,6 +272,31 @@ pub struct MpiProgress {
     /// For a cancelled job: the sites whose ranks' files could not be saved with the others'.
     #[serde(default)]
     pub leftovers: BTreeMap<Site, LeftoversStatus>,
+    /// For a job that is done, and had several sites.
+    #[serde(default)]
+    pub pace: Option<Pace>,
+}
+
+/// How fast a job's ranks went at each site, between `MPI_Init` and `MPI_Finalize`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pace {
+    pub ranks: u32,
+    /// The time that each site's slowest rank would have spent outside MPI with a slot to itself.
+    /// They are all the longest one's, unless they are evidence of the sites' speeds.
+    pub busy: BTreeMap<Site, Duration>,
+    /// The least time that any rank spent in MPI, which was therefore no wait for a slower one.
+    pub communication: Duration,
+    /// The most that any rank had at once.
+    pub rank_memory_bytes: u64,
+}
+
+impl Pace {
+    /// What each of so many ranks may need. Fewer may have to divide the same data, and more may
+    /// each have all of it.
+    pub fn memory_on(&self, ranks: u32) -> u64 {
+        let in_all = self.rank_memory_bytes.saturating_mul(self.ranks.into());
+        self.rank_memory_bytes.max(in_all / u64::from(ranks.max(1)))
+    }
 }
 
 /// What has become of the files that one site saves apart.

@@ -9,7 +9,7 @@ use std::{
 use gridspan_model::{
     Digest, FileId, JobId, Needs, Network, Peer, Resources, Site, User,
     job::{Blob, Glob, JobSpec},
-    mpi::{Folder, Transcript},
+    mpi::{Folder, Mpi, Transcript},
     status::{JobRecord, Outcome, Progress, Stall},
 };
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,8 @@ pub enum Request {
     ReadsAmong(String, BTreeSet<std::path::PathBuf>),
     /// A `Wait` by a rank of this MPI job, which then lends its nodes to the job that is awaited.
     WaitAmongRanks(String, JobId),
+    /// How many ranks should end this job soonest, whatever number it has. Answered with `Ranks`.
+    SuggestRanks(Arc<Mpi>),
 }
 
 /// What an operator asks about all users' jobs.
@@ -180,6 +182,11 @@ pub enum Response {
     Verdict(crate::reads::Verdict),
     /// `None` until the sites have said what they can give.
     Grant(Option<crate::lease::Grant>),
+    /// The number may yet change unless the nodes of all sites in reach have been counted.
+    Ranks {
+        count: u32,
+        are_counted: bool,
+    },
 }
 
 /// The open jobs, or those that have ended, as an operator sees them.

@@ -161,7 +161,7 @@ pub struct LaunchSpec {
     pub parts: Vec<Part>,
     /// The rank launcher's ranks, and the restart files of each.
     pub ranks: BTreeMap<Rank, Folder>,
-    /// How many of the node's slots they have: one each, unless a restart has found too few.
+    /// How many of the node's slots they have: one each, unless they were placed by speed or a restart has found too few.
     pub slots: usize,
     pub checkpoint: u64,
     /// Goes with the restart files in `ranks`.
@@ -169,6 +169,14 @@ pub struct LaunchSpec {
     pub layouts: BTreeMap<Rank, Layout>,
     /// Those of the job's first incarnation.
     pub first_parts: Vec<Part>,
+}
+
+impl LaunchSpec {
+    /// How many ranks are on this one's slot. They are dealt to the slots in turn.
+    pub fn sharers(&self, rank: Rank) -> u32 {
+        let slot = self.ranks.range(..rank).count() % self.slots;
+        (self.ranks.len() - slot).div_ceil(self.slots) as u32
+    }
 }
 
 /// A message from a site proxy on the control channel.

@@ -166,8 +166,15 @@ fn started() {
 
 fn finishing() {
     if let Some((process, (waited, elapsed))) = Process::get().zip(timing::so_far()) {
-        // Only advice depends on it.
-        let _ = process.node.ask::<()>(&Request::Finalizing { waited, elapsed });
+        // SAFETY: zeros are a valid `rusage`, which the call fills in.
+        let most_kib = unsafe {
+            let mut usage = std::mem::zeroed::<libc::rusage>();
+            libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+            usage.ru_maxrss
+        };
+        let most_memory_bytes = most_kib as u64 * 1024;
+        // Only advice and later jobs' placing depend on it.
+        let _ = process.node.ask::<()>(&Request::Finalizing { waited, elapsed, most_memory_bytes });
     }
 }
 

@@ -75,7 +75,7 @@ pub enum Request {
     /// The rank is entering `MPI_Init` with this MPI. Answered with `()`.
     Loaded(Build),
     /// The rank has `waited` for so much of the time since `MPI_Init`. Answered with `()`.
-    Finalizing { waited: Duration, elapsed: Duration },
+    Finalizing { waited: Duration, elapsed: Duration, most_memory_bytes: u64 },
     /// The rank is entering `MPI_Finalize`, and takes no more checkpoints. Answered with `()`.
     Leaving,
     /// The rank's latest collective calls within its site, oldest first. Answered with `()`. If

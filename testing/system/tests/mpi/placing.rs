@@ -21,7 +21,7 @@ fn a_spread_job_says_what_that_cost_it(user: &User) {
     let program = "from mpi4py import MPI\nfor step in range(50): MPI.COMM_WORLD.Barrier()";
     fs::write(user.path("steps.py"), program).unwrap();
     let said = user.run(
-        "gridspan mpirun --id spread -n 2 --map-by round-robin /usr/bin/python3 steps.py 2>&1",
+        "gridspan mpirun --id spread -n 2 --sites north,west --map-by round-robin /usr/bin/python3 steps.py 2>&1",
     );
     assert!(said.contains("% of the time. `--sites west` would probably be faster"), "{said}");
     user.run("gridspan report spread && grep -q 'probably be faster' spread.html");
@@ -97,4 +97,36 @@ fn an_urgent_job_for_a_drained_site_holds_up_no_ranks() {
     assert!(drain.status().unwrap().success());
     user.run("gridspan submit --sites west --priority 1 --tasks 4 --reduce concat -- echo shot");
     user.run("timeout 60 gridspan mpirun -n 2 --sites north true");
+}
+
+#[test]
+fn a_program_that_has_been_measured_gets_more_ranks_where_it_ran_faster() {
+    let topology = r#"
+        site = [
+          { name = "slow", nodes = 1, speed = 0.25, replicas = 1 },
+          { name = "fast", nodes = 1, speed = 8.0, replicas = 1 },
+          { name = "side", nodes = 0, replicas = 1 },
+        ]
+        link = [
+          { between = ["slow", "fast"], mbit = 200, rtt_ms = 10 },
+          { between = ["slow", "side"], mbit = 200, rtt_ms = 10 },
+        ]"#;
+    let user = User::on(topology, "slow");
+    let program = "import os, sys, time\nfrom mpi4py import MPI\n\
+                   speed = float(os.environ['GRIDSPAN_LAB_SPEED'])\n\
+                   time.sleep(float(sys.argv[1]) / speed)\n\
+                   MPI.COMM_WORLD.Barrier()\n\
+                   print(os.environ['GRIDSPAN_SITE'], speed)";
+    fs::write(user.path("shots.py"), program).unwrap();
+    let ranks = |options: &str, seconds| {
+        user.mpirun(&format!("{options} /usr/bin/python3 shots.py {seconds}"))
+    };
+    assert_eq!(ranks("--id first -n auto", 1.5), ["fast 8.0", "slow 0.25"]);
+    // The same command attaches, although it would now get another number of ranks.
+    assert_eq!(ranks("--id first -n auto", 1.5), ["fast 8.0", "slow 0.25"]);
+    let second = ranks("-n auto", 0.0);
+    assert!(2 * second.iter().filter(|it| it.starts_with("fast")).count() > second.len());
+    assert_eq!(ranks("-n 2 --map-by speed", 0.0), ["fast 4.0"; 2]);
+    assert_eq!(ranks("-n 2", 0.0), ["fast 8.0", "slow 0.25"]);
+    user.fails("-n auto --map-by site true", 2, "leave --map-by out");
 }

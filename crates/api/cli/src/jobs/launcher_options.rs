@@ -113,13 +113,13 @@ fn map_by(policy: &str) -> Result<Vec<String>, String> {
         None => (policy.to_owned(), Vec::new()),
     };
     let words = match Vec::from_iter(placement.split(':'))[..] {
-        ["site" | "round-robin"] => ["--map-by", &placement],
+        ["site" | "round-robin" | "speed"] => ["--map-by", &placement],
         ["core" | "slot"] => ["--map-by", "site"],
         ["ppr", count, "node"] => ["-N", count],
         _ => {
             return Err(format!(
-                "--map-by {policy} is not supported: use site or round-robin, with -N for the ranks \
-                 on each node and --cpus for the cores of each rank"
+                "--map-by {policy} is not supported: use site, round-robin or speed, with -N for the \
+                 ranks on each node and --cpus for the cores of each rank"
             ));
         }
     };

@@ -12,6 +12,7 @@ mod outputs;
 mod own_software;
 mod printed;
 mod programs;
+mod ranks;
 mod rollback;
 mod sharing;
 mod variables;

@@ -27,6 +27,7 @@ use rustix::process::{Resource, getrlimit};
 use super::{
     DirectoryMarker, named, own_software,
     programs::{Segment, exported},
+    ranks::Ranks,
     sharing::{SharingOptions, seen_by_ranks},
     variables::Variables,
 };
@@ -44,16 +45,17 @@ const USUAL_RESTARTS: u32 = 5;
 /// The options of `gridspan mpirun`, as the user wrote them.
 #[derive(Clone, Debug, clap::Args)]
 pub struct MpiOptions {
-    /// How many ranks; each takes one slot, or what --cpus says
-    #[arg(short = 'n', long = "np", value_name = "N")]
-    ranks: u32,
+    /// How many ranks; each takes one slot, or what --cpus says. `auto` takes as many, at such sites, as
+    /// should end the job soonest
+    #[arg(short = 'n', long = "np", value_name = "N|auto")]
+    ranks: Ranks,
     /// How many ranks go to each node [default: as many as fit]
     #[arg(short = 'N', value_name = "K")]
     ranks_per_node: Option<NonZeroU32>,
-    /// Fill the sites one after another, or assign ranks to the sites in turn [default: one site if
-    /// the job fits, yours first, and else the nearest set]
-    #[arg(long, value_parser = PossibleValuesParser::new(["site", "round-robin"])
-        .map(|order| if order == "site" { MapBy::Site } else { MapBy::RoundRobin }))]
+    /// Fill the sites one after another, assign ranks to the sites in turn, or go by the speeds at which
+    /// they have run this program [default: one site if the job fits, yours first, and else the nearest set]
+    #[arg(long, value_parser = PossibleValuesParser::new(["site", "round-robin", "speed"])
+        .map(|order| match &*order { "site" => MapBy::Site, "speed" => MapBy::Speed, _ => MapBy::RoundRobin }))]
     map_by: Option<MapBy>,
     #[command(flatten)]
     needs: NeedsOptions,
@@ -115,6 +117,7 @@ impl Client {
         let directory = env::current_dir().map_err(|error| Error::in_file(".".as_ref(), error))?;
         let (mut segments, mut needs) = (options.segments(&directory)?, options.needs.check()?);
         let trigger = options.trigger()?;
+        let map_by = options.ranks.map_by(options.map_by, segments.len())?;
         needs.ranks_per_node = options.ranks_per_node;
         let sharing = &options.sharing;
         needs.fuse = !sharing.in_place && !sharing.no_shared_folder;
@@ -225,11 +228,11 @@ impl Client {
             tokio::task::spawn_blocking(pinning).await.expect("hashing does not panic");
         pins.extend(self.without_outputs(id, further).await?);
         let files = try_join_all(paths.into_iter().map(|path| self.send_file(path))).await?;
-        Ok(Work::Mpi(Arc::new(Mpi {
+        let mut work = Mpi {
             ranks,
             needs,
             sites,
-            map_by: options.map_by.unwrap_or(MapBy::Nearest),
+            map_by,
             reproducible: options.reproducible,
             command: segments.into_iter().flat_map(|it| it.command).collect(),
             environment,
@@ -258,7 +261,11 @@ impl Client {
             stack_bytes: Some(getrlimit(Resource::Stack).current.unwrap_or(u64::MAX)),
             software_essence,
             rerun_code: options.rerun_on,
-        })))
+        };
+        if options.ranks == Ranks::Auto {
+            work.ranks = self.choose_ranks(id, &work).await?;
+        }
+        Ok(Work::Mpi(Arc::new(work)))
     }
 
     /// A word such as `out=image` may name a file that the job of this id has itself changed since it
@@ -316,8 +323,11 @@ fn pack(path: &Path) -> Result<Packed, Error> {
 impl MpiOptions {
     /// A program that is found only in the working directory is named by its path.
     fn segments(&self, directory: &Path) -> Result<Vec<Segment>, Error> {
-        let whole =
-            Segment { ranks: self.ranks, export: self.env.clone(), command: self.command.clone() };
+        let whole = Segment {
+            ranks: self.ranks.least(),
+            export: self.env.clone(),
+            command: self.command.clone(),
+        };
         let (mut segments, invalid) =
             (whole.split()?, |error| Error::Invalid(format!("{error:#}")));
         let search_path = env::var("PATH").unwrap_or_default();

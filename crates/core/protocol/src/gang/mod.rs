@@ -192,20 +192,47 @@ pub struct GangStatus {
     pub rerun_from: Option<u64>,
 }
 
-/// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`, added up.
+/// How some ranks have spent their time between `MPI_Init` and `MPI_Finalize`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Waiting {
-    /// In MPI calls that lasted longer than a message takes within a site.
+    /// In MPI calls that lasted longer than a message takes within a site, added up.
     pub waited: Duration,
+    /// Added up too.
     pub elapsed: Duration,
+    pub least_waited: Duration,
+    /// The rest of one rank's time, over the number of ranks that shared its slot.
+    pub least_busy: Duration,
+    pub most_busy: Duration,
+    pub most_memory_bytes: u64,
+}
+
+impl Waiting {
+    /// For a rank that is one of `sharers` on its slot.
+    pub fn of_rank(waited: Duration, elapsed: Duration, sharers: u32, memory_bytes: u64) -> Self {
+        let busy = elapsed.saturating_sub(waited) / sharers.max(1);
+        Self {
+            waited,
+            elapsed,
+            least_waited: waited,
+            least_busy: busy,
+            most_busy: busy,
+            most_memory_bytes: memory_bytes,
+        }
+    }
 }
 
 impl std::iter::Sum for Waiting {
     fn sum<T: Iterator<Item = Self>>(parts: T) -> Self {
-        parts.fold(Self::default(), |sum, part| Self {
+        let timed = parts.filter(|part| !part.elapsed.is_zero());
+        let sum = timed.reduce(|sum, part| Self {
             waited: sum.waited.saturating_add(part.waited),
             elapsed: sum.elapsed.saturating_add(part.elapsed),
-        })
+            least_waited: sum.least_waited.min(part.least_waited),
+            least_busy: sum.least_busy.min(part.least_busy),
+            most_busy: sum.most_busy.max(part.most_busy),
+            most_memory_bytes: sum.most_memory_bytes.max(part.most_memory_bytes),
+        });
+        sum.unwrap_or_default()
     }
 }
 

@@ -9,7 +9,7 @@ use gridspan_catalog::View;
 use gridspan_model::{JobId, Needs, Peer, Role, Site, Time, mpi::Mpi};
 use gridspan_protocol::gang::Availability;
 
-use super::grant::Grant;
+use super::{balance::Offer, grant::Grant};
 use crate::scheduler::fit;
 
 /// A gateway that has missed ten reports is taken to be out of reach.
@@ -27,12 +27,30 @@ pub struct FreeSlots {
     pub free: u32,
     /// All the slots that fit the job, whether or not other jobs hold them.
     pub slots: u32,
+    /// The same, site by site.
+    pub capacities: Vec<Offer>,
     /// A site that is within reach has no count yet, or has nodes that are about to be free.
     pub is_changing: bool,
     /// Further slots, which a site's policy withholds or which it has yet to get from its batch system.
     pub promised: u32,
     /// Which of those it is, at one such site.
     pub promise: Option<String>,
+}
+
+impl FreeSlots {
+    /// Those that have slots for the job.
+    pub fn sites(&self) -> Vec<Site> {
+        let with_slots = self.capacities.iter().filter(|offer| offer.slots > 0);
+        with_slots.map(|offer| offer.gateway.site).collect()
+    }
+
+    /// `offers`, with the memory of their slots.
+    pub fn free_offers(&self) -> Vec<Offer> {
+        let free = |&(gateway, slots): &(Peer, u32)| {
+            Some(Offer { slots, ..*self.capacities.iter().find(|it| it.gateway == gateway)? })
+        };
+        self.offers.iter().filter_map(free).collect()
+    }
 }
 
 impl AvailabilityTable {
@@ -53,7 +71,13 @@ impl AvailabilityTable {
     }
 
     /// An empty list of sites stands for all.
-    pub fn free_slots(&self, now: Time, view: View, job: JobId, work: &Mpi) -> FreeSlots {
+    pub fn free_slots(
+        &self,
+        now: Time,
+        view: View,
+        (job, owner): (JobId, Peer),
+        work: &Mpi,
+    ) -> FreeSlots {
         let Mpi { sites, needs, .. } = work;
         let gateways = view.network.reachable.iter().filter(|peer| peer.role == Role::Gateway);
         let mut reachable: Vec<Site> = gateways.map(|gateway| gateway.site).collect();
@@ -76,9 +100,16 @@ impl AvailabilityTable {
                 found.promise.get_or_insert_with(|| format!("{site} is drained"));
                 continue;
             }
-            let grant = Grant::of(view, site, availability, (job, needs));
+            let grant = Grant::of(site, availability, job, owner.user(), needs);
             found.offers.extend(reachable.contains(&site).then_some((leader, free.min(grant.now))));
-            found.slots += present.min(grant.alone);
+            let slots = present.min(grant.alone);
+            found.slots += slots;
+            let memories = availability.groups.iter().filter_map(|group| {
+                let node = &group.resources;
+                node.capacity.memory_bytes.checked_div(node.slots(needs).into())
+            });
+            let slot_memory_bytes = memories.min().unwrap_or(0);
+            found.capacities.push(Offer { gateway: leader, slots, slot_memory_bytes });
             if let Some((slots, why)) = grant.promise(present) {
                 found.promised += slots;
                 found.promise.get_or_insert(why);
@@ -87,13 +118,6 @@ impl AvailabilityTable {
         }
         found.free = found.offers.iter().map(|(_, free)| free).sum();
         found
-    }
-
-    /// The slots that each site in reach has for the job's ranks, whoever holds them now.
-    pub fn capacities(&self, view: View, work: &Mpi) -> Vec<(Peer, u32)> {
-        let leaders = view.site_leaders().filter(|leader| view.network.reachable.contains(leader));
-        let counted = leaders.filter_map(|leader| Some((leader, self.latest(leader)?)));
-        counted.map(|(leader, found)| (leader, found.slots(&work.needs, |_| true))).collect()
     }
 
     /// The most slots that the job could have, if every site and node that is away came back.

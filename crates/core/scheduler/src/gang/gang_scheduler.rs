@@ -3,13 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridspan_catalog::{Catalog, Class, Command, View};
-use gridspan_model::{JobId, Peer, Time, job::Work, status::JobRecord};
-use gridspan_protocol::gang::{Availability, GangDirective, Report};
+use gridspan_model::{JobId, Peer, Time, job::Work, mpi::Mpi, status::JobRecord};
+use gridspan_protocol::{
+    gang::{Availability, GangDirective, Report},
+    request::Response,
+};
 
 use super::{
     availability::AvailabilityTable,
+    balance::Balance,
     job::GangJob,
     leftovers::{self, LeftoverReports},
+    pace,
 };
 
 /// Queues MPI jobs, places them on sites and supervises them.
@@ -46,6 +51,20 @@ impl GangScheduler {
 
     pub fn job_record(&self, job: JobId) -> Option<&JobRecord> {
         self.jobs.get(&job).map(|job| &job.job_record)
+    }
+
+    /// Answers `-n auto`. Unless one job of the program has measured all the sites that this one may
+    /// use, it gets a rank for each of their slots, and so measures them.
+    pub fn suggest_ranks(&self, now: Time, view: View, user: Peer, work: &Mpi) -> Response {
+        let found =
+            self.availabilities.free_slots(now, view, (view.catalog.next_job(), user), work);
+        let sites = found.sites();
+        let pace = pace::recall(view, user, work, &sites);
+        let pace = pace.filter(|pace| sites.iter().all(|site| pace.busy.contains_key(site)));
+        let best =
+            pace.and_then(|pace| Balance::new(work, &pace, &found.capacities, view.network).best());
+        let count = best.map_or(found.slots, |best| best.ranks());
+        Response::Ranks { count, are_counted: !found.is_changing }
     }
 
     /// To be called after [`advance`](Self::advance) has seen this catalog.

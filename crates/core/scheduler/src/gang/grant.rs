@@ -1,7 +1,6 @@
 //! How many of an MPI job's ranks a site's terms allow.
 
-use gridspan_catalog::View;
-use gridspan_model::{Capacity, JobId, Needs, Site};
+use gridspan_model::{Capacity, JobId, Needs, Site, User};
 use gridspan_protocol::gang::Availability;
 
 /// A thousand sites' worth still add up within 32 bits.
@@ -20,12 +19,10 @@ pub struct Grant {
 }
 
 impl Grant {
-    pub fn of(view: View, site: Site, nodes: &Availability, (job, needs): (JobId, &Needs)) -> Self {
+    pub fn of(site: Site, nodes: &Availability, job: JobId, user: User, needs: &Needs) -> Self {
         let terms = &nodes.tenancy.terms;
         let on_demand = terms.slots_on_demand(needs).min(MOST_SLOTS);
-        let user = view.catalog.job(job).map(|entry| entry.spec.owner.user());
-        let Some((user, limit)) = user.and_then(|user| Some((user, terms.limit(job, user)?)))
-        else {
+        let Some(limit) = terms.limit(job, user) else {
             return Self { site, now: u32::MAX, alone: u32::MAX, on_demand, reason: None };
         };
         // A rank that takes a whole node may be put on the largest.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridspan_model::{
-    Peer, Time,
+    Peer, Site, Time,
     mpi::{Mpi, Part, RERUN},
     planted::Bug,
 };
@@ -80,8 +80,12 @@ impl LiveIncarnation {
         self.all(|status| status.stopped)
     }
 
-    pub fn waiting(&self) -> Waiting {
-        self.statuses().map(|status| status.waiting).sum()
+    pub fn waiting(&self) -> BTreeMap<Site, Waiting> {
+        let waiting = |member: &Member| member.status.as_ref().map(|status| status.waiting);
+        self.sites
+            .iter()
+            .map(|(at, member)| (at.site, waiting(member).unwrap_or_default()))
+            .collect()
     }
 
     /// Each gateway, and for how long it has not reported.

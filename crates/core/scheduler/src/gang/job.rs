@@ -6,7 +6,7 @@ use gridspan_catalog::{Command, Ending, View, tuning::SLOW_ROUND};
 use gridspan_model::{
     JobId, Peer, Time,
     job::JobSpec,
-    mpi::{Incarnation, MapBy, Mpi, MpiProgress},
+    mpi::{Incarnation, MapBy, Mpi, MpiProgress, Part},
     status::{JobRecord, Note, NoteKind, Outcome},
 };
 use gridspan_protocol::gang::{
@@ -15,9 +15,11 @@ use gridspan_protocol::gang::{
 };
 
 use super::{
-    availability::{AvailabilityTable, FRESHNESS},
+    advice::advice,
+    availability::{AvailabilityTable, FRESHNESS, FreeSlots},
+    balance::{Balance, Choice, Offer},
     incarnation::{LiveIncarnation, Verdict},
-    placement,
+    pace, placement,
 };
 use crate::{scheduler::dismissals, stopwatch::Stopwatch};
 
@@ -53,6 +55,8 @@ pub struct GangJob {
     /// When there was last a slot in reach for every rank, and whether there ever has been.
     fitted: Time,
     has_fitted: bool,
+    /// The slots that it would take by speed of these, since that is too slow to work out in each round.
+    balanced: Option<(Vec<Offer>, u32)>,
     /// It was accepted under an earlier scheduler, which may have seen it fit.
     is_inherited: bool,
     /// The gateways whose full disks have halted it, with the first and the latest such incarnation.
@@ -90,6 +94,7 @@ impl GangJob {
             stopwatch: Stopwatch::default(),
             fitted: now,
             has_fitted: false,
+            balanced: None,
             is_inherited,
             full_gateways: BTreeMap::new(),
             needs_full_gateway: false,
@@ -199,6 +204,7 @@ impl GangJob {
             has_outputs: record.outputs.is_some(),
             shortfall: record.shortfall.clone(),
             advice: None,
+            pace: None,
             leftovers: record.leftovers_status(),
         });
     }
@@ -214,8 +220,7 @@ impl GangJob {
         let record = &view.catalog.job(self.id)?.gang;
         let obstacle = record.is_cancelled.then(|| self.obstacle_to_saving(now, record)).flatten();
         if record.outputs.is_some() {
-            let advice = self.advice(view, availabilities, record);
-            self.job_record.progress.mpi.get_or_insert_default().advice = advice;
+            self.note_pace(now, view, availabilities);
         }
         let command = match (&record.outputs, obstacle, &self.run) {
             (Some(outputs), ..) => match record.lost.clone() {
@@ -241,17 +246,54 @@ impl GangJob {
         Some(command)
     }
 
-    fn advice(
-        &self,
+    /// For when the ranks have finished.
+    fn note_pace(
+        &mut self,
+        now: Time,
         view: View,
         availabilities: &AvailabilityTable,
-        record: &Record,
-    ) -> Option<String> {
-        let ((_, run), (_, live)) = (self.run.as_ref()?, record.live()?);
-        let capacities = availabilities.capacities(view, &self.work);
-        let best =
-            placement::nearest(self.work.ranks, &capacities, self.work.origin(), view.network);
-        placement::advice(run.waiting(), &live.parts, &capacities, &best)
+    ) -> Option<()> {
+        let sites = self.run.as_ref()?.1.waiting();
+        let pace = pace::measure(self.work.ranks, &sites)?;
+        let found = availabilities.free_slots(now, view, (self.id, self.spec.owner), &self.work);
+        let waiting = sites.into_values().sum();
+        let mpi = self.job_record.progress.mpi.get_or_insert_default();
+        mpi.advice = Some(advice(&self.work, waiting, &pace, &found.capacities, view.network));
+        mpi.pace = Some(pace);
+        Some(())
+    }
+
+    /// How many slots its first start waits for. By speed, that may be fewer than its ranks.
+    fn slots_wanted(&mut self, view: View, found: &FreeSlots) -> u32 {
+        if self.work.map_by != MapBy::Speed {
+            return self.work.ranks;
+        }
+        if self.balanced.as_ref().is_none_or(|(capacities, _)| *capacities != found.capacities) {
+            let slots = self.balance(view, found, &found.capacities).map(|best| best.slots());
+            self.balanced = Some((found.capacities.clone(), slots.unwrap_or(self.work.ranks)));
+        }
+        self.balanced.as_ref().map_or(self.work.ranks, |&(_, slots)| slots)
+    }
+
+    fn balance(&self, view: View, found: &FreeSlots, offers: &[Offer]) -> Option<Choice> {
+        let pace = pace::recall(view, self.spec.owner, &self.work, &found.sites())?;
+        Balance::new(&self.work, &pace, offers, view.network).best_for(self.work.ranks)
+    }
+
+    fn place(&self, view: View, found: FreeSlots) -> Vec<Part> {
+        let Mpi { ranks, map_by, .. } = *self.work;
+        if map_by == MapBy::Speed
+            && let Some(best) = self.balance(view, &found, &found.free_offers())
+        {
+            return best.parts;
+        }
+        let offers = match map_by {
+            MapBy::Nearest | MapBy::Speed => {
+                placement::nearest(ranks, &found.offers, self.work.origin(), view.network)
+            }
+            MapBy::Site | MapBy::RoundRobin => found.offers,
+        };
+        placement::place(ranks, map_by, &offers)
     }
 
     /// Why a cancelled job cannot save its files as a whole, if it cannot. It waits for a silent site
@@ -360,7 +402,7 @@ impl GangJob {
         record: &Record,
         is_next: bool,
     ) -> Option<Command> {
-        let Mpi { ranks, map_by, max_restarts, .. } = *self.work;
+        let max_restarts = self.work.max_restarts;
         let halted = record.incarnations.last().and_then(|it| it.halted.as_ref());
         let is_rerun = record.incarnations.last().is_some_and(|it| it.has_asked_for_rerun());
         let limit = match is_rerun {
@@ -379,21 +421,24 @@ impl GangJob {
         if let Some(why) = dismissals::of_all(view, &self.work.sites) {
             return Some(self.end(Outcome::Failed(why), 1));
         }
-        let mut found = availabilities.free_slots(now, view, self.id, &self.work);
+        let mut found =
+            availabilities.free_slots(now, view, (self.id, self.spec.owner), &self.work);
+        let wanted = self.slots_wanted(view, &found);
         self.avoid_full_gateways(&mut found.offers);
         self.needs_full_gateway =
             found.offers.iter().any(|(leader, _)| self.full_gateways.contains_key(leader));
         // A site's hours may yet come, and so may the nodes that it asks for, however long that takes.
-        let awaits_site = (found.slots + 1..=found.slots + found.promised).contains(&ranks);
+        let awaits_site = (found.slots + 1..=found.slots + found.promised).contains(&wanted);
         if awaits_site {
             // Or a moment in which that site is not heard from would seem an outage of all this time.
             self.fitted = now;
         }
         let needed = match halted {
             Some(_) => 1,
-            None if awaits_site => ranks,
+            None if awaits_site => wanted,
             None => match self.slots_needed(
                 now,
+                wanted,
                 found.slots,
                 availabilities.most_slots(view, &self.work),
             ) {
@@ -416,7 +461,7 @@ impl GangJob {
         self.job_record.progress.is_queued = !is_short;
         self.job_record.progress.waiting_for = Some(match () {
             _ if is_short => {
-                let why = found.promise.map(|why| format!(": {why}")).unwrap_or_default();
+                let why = found.promise.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
                 format!("{} of the {needed} slots that it needs are in reach{why}", found.slots)
             }
             _ if !is_next => "other jobs are ahead of it".into(),
@@ -429,13 +474,7 @@ impl GangJob {
             _ if found.is_changing && waited < COUNTING_TIME => "nodes are being counted".into(),
             _ => {
                 self.placed = Some(record.next());
-                let offers = match map_by {
-                    MapBy::Nearest => {
-                        placement::nearest(ranks, &found.offers, self.work.origin(), view.network)
-                    }
-                    MapBy::Site | MapBy::RoundRobin => found.offers,
-                };
-                let step = Step::Start(placement::place(ranks, map_by, &offers));
+                let step = Step::Start(self.place(view, found));
                 return Some(Command::Gang(
                     GangId { job: self.id, incarnation: record.next() },
                     step,
@@ -478,20 +517,26 @@ impl GangJob {
     /// How many slots its first start needs, or why it fails. There are `slots` in reach, and at
     /// `most` so many with those that are away. These are awaited for as long as running ranks would
     /// await them. A job that has fitted then does without them, as it would in a restart.
-    fn slots_needed(&mut self, now: Time, slots: u32, most: Option<u64>) -> Result<u32, String> {
+    fn slots_needed(
+        &mut self,
+        now: Time,
+        wanted: u32,
+        slots: u32,
+        most: Option<u64>,
+    ) -> Result<u32, String> {
         let Mpi { ranks, outage_limit, .. } = *self.work;
-        if slots >= ranks {
+        if slots >= wanted {
             (self.fitted, self.has_fitted) = (now, true);
         }
         let short_for = now - self.fitted;
         let too_many = |slots: u64| {
             format!("too many ranks: {ranks} were asked for, and there are {slots} slots")
         };
-        let may_fit = self.has_fitted || most.is_none_or(|most| most >= ranks.into());
+        let may_fit = self.has_fitted || most.is_none_or(|most| most >= wanted.into());
         match () {
-            _ if short_for <= COUNTING_TIME => Ok(ranks),
+            _ if short_for <= COUNTING_TIME => Ok(wanted),
             _ if !may_fit => Err(too_many(most.unwrap_or(slots.into()))),
-            _ if short_for <= outage_limit => Ok(ranks),
+            _ if short_for <= outage_limit => Ok(wanted),
             _ if self.has_fitted || self.is_inherited => Ok(1),
             _ => Err(too_many(slots.into())
                 + " in reach. The rest did not come back within --outage-limit"),

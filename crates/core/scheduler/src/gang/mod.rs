@@ -5,13 +5,18 @@
 //! ([`GangScheduler`]). At each site one gateway places the ranks on nodes, and stops them by
 //! itself when it no longer hears from a scheduler (`gridspan_site::gang`).
 
+mod advice;
 mod availability;
+mod balance;
 mod gang_scheduler;
 mod grant;
 mod incarnation;
 mod job;
 mod leftovers;
+mod pace;
 mod placement;
+#[cfg(test)]
+mod speed_tests;
 #[cfg(test)]
 mod tests;
 

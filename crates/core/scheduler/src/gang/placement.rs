@@ -1,12 +1,11 @@
 //! Which sites a job takes, and how many ranks go to each.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_model::{
     Network, Peer, Site,
     mpi::{MapBy, Part},
 };
-use gridspan_protocol::gang::Waiting;
 
 /// Every step of a program waits for its longest round trip. Beside that, each further site and the
 /// way to the user's files count for this much: enough to decide between sets that are about as near.
@@ -15,8 +14,24 @@ const TIE_BREAK: f64 = 0.1;
 /// The round trip that is assumed where none has been measured.
 const UNKNOWN_S: f64 = 1.0;
 
-/// Ranks that wait for less of their time than this would gain little anywhere else.
-const NOTABLE_WAITING: f64 = 0.2;
+/// The round trips from some sites to all others, in seconds.
+pub struct RoundTrips(BTreeMap<Site, BTreeMap<Site, Duration>>);
+
+impl RoundTrips {
+    pub fn from(sites: impl Iterator<Item = Site>, network: &Network) -> Self {
+        Self(sites.map(|site| (site, network.round_trips(site))).collect())
+    }
+
+    pub fn between(&self, from: Site, to: Site) -> f64 {
+        self.0[&from].get(&to).map_or(UNKNOWN_S, Duration::as_secs_f64)
+    }
+
+    pub fn longest(&self, sites: &[Site]) -> f64 {
+        let each =
+            sites.iter().flat_map(|&from| sites.iter().map(move |&to| self.between(from, to)));
+        each.fold(0.0, f64::max)
+    }
+}
 
 /// Those of the `offers` that hold the ranks at the least cost, or all if they are too few. One site
 /// costs nothing between ranks, so it wins whenever the job fits, and the user's own before any.
@@ -26,17 +41,13 @@ pub fn nearest(
     origin: Option<Site>,
     network: &Network,
 ) -> Vec<(Peer, u32)> {
-    let round_trips =
-        |&(gateway, _): &(Peer, u32)| (gateway.site, network.round_trips(gateway.site));
-    let round_trips = BTreeMap::from_iter(offers.iter().map(round_trips));
-    let between = |from: Site, to: Site| {
-        round_trips[&from].get(&to).map_or(UNKNOWN_S, |time| time.as_secs_f64())
-    };
+    let round_trips = RoundTrips::from(offers.iter().map(|(gateway, _)| gateway.site), network);
     let cost = |set: &[(Peer, u32)]| {
-        let sites = || set.iter().map(|(gateway, _)| gateway.site);
-        let longest =
-            sites().flat_map(|from| sites().map(move |to| between(from, to))).fold(0.0, f64::max);
-        let to_user = origin.and_then(|to| sites().map(|from| between(from, to)).reduce(f64::min));
+        let sites = Vec::from_iter(set.iter().map(|(gateway, _)| gateway.site));
+        let longest = round_trips.longest(&sites);
+        let to_user = origin.and_then(|to| {
+            sites.iter().map(|&from| round_trips.between(from, to)).reduce(f64::min)
+        });
         longest * (1.0 + TIE_BREAK * set.len() as f64) + TIE_BREAK * to_user.unwrap_or(0.0)
     };
     let slots = |set: &[(Peer, u32)]| set.iter().map(|&(_, slots)| u64::from(slots)).sum::<u64>();
@@ -63,42 +74,6 @@ pub fn nearest(
     offers.iter().copied().filter(is_chosen).collect()
 }
 
-/// Tells the user of a job on several sites what those have cost it. `capacities` are all the slots
-/// that each site has for such ranks, and `best` those that [`nearest`] would choose.
-pub fn advice(
-    waiting: Waiting,
-    parts: &[Part],
-    capacities: &[(Peer, u32)],
-    best: &[(Peer, u32)],
-) -> Option<String> {
-    let share = waiting.waited.div_duration_f64(waiting.elapsed).min(1.0);
-    if parts.len() < 2 || waiting.elapsed.is_zero() {
-        return None;
-    }
-    let said = format!(
-        "ranks at {} sites waited for other sites, or for slower ranks, {:.0}% of the time",
-        parts.len(),
-        100.0 * share
-    );
-    let ranks: u32 = parts.iter().map(|part| part.ranks).sum();
-    let is_used = |site| parts.iter().any(|part| part.gateway.site == site);
-    let is_other =
-        best.len() < parts.len() || best.iter().any(|(gateway, _)| !is_used(gateway.site));
-    // With no waiting, the largest site would do all the ranks' work by itself in this much of the time.
-    let largest = capacities.iter().max_by_key(|&&(_, slots)| slots);
-    let alone = largest.filter(|&&(_, slots)| (1.0 - share) * f64::from(ranks) < f64::from(slots));
-    let options = match alone {
-        _ if share < NOTABLE_WAITING => return Some(said),
-        Some((gateway, slots)) if *slots < ranks => format!("--sites {} -n {slots}", gateway.site),
-        _ if is_other => {
-            let sites = Vec::from_iter(best.iter().map(|(gateway, _)| gateway.site.to_string()));
-            format!("--sites {}", sites.join(","))
-        }
-        _ => return Some(said),
-    };
-    Some(format!("{said}. `{options}` would probably be faster"))
-}
-
 /// `offers` are the sites' leaders and their slots, in the order in which to fill them. Ranks share
 /// slots only if there are too few, and then as evenly as can be.
 pub fn place(ranks: u32, map_by: MapBy, offers: &[(Peer, u32)]) -> Vec<Part> {
@@ -118,8 +93,6 @@ pub fn place(ranks: u32, map_by: MapBy, offers: &[(Peer, u32)]) -> Vec<Part> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use gridspan_model::{Link, Role};
 
     use super::*;

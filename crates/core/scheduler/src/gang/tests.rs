@@ -20,7 +20,7 @@ const ROUND: Duration = Duration::from_millis(150);
 const LIMIT: Duration = Duration::from_secs(30);
 const SITES: [&str; 2] = ["a", "b"];
 
-fn gateway(site: &str) -> Peer {
+pub fn gateway(site: &str) -> Peer {
     Peer { site: site.parse().unwrap(), role: Role::Gateway, name: "g".parse().unwrap() }
 }
 
@@ -28,6 +28,38 @@ fn folders(group: FileGroup, content: u8) -> Arc<Contents> {
     let file = File { blob: Blob { digest: Digest([content; 32]), bytes: 1 }, executable: false };
     let folders = [(group, [(PathBuf::from("file"), file)].into())].into();
     Arc::new(Contents { folders, ..Contents::default() })
+}
+
+pub fn work(folder: Option<SharedFolder>) -> Mpi {
+    Mpi {
+        ranks: 4,
+        needs: Needs::default(),
+        sites: Vec::new(),
+        map_by: MapBy::Site,
+        reproducible: false,
+        command: vec!["program".into()],
+        environment: Vec::new(),
+        directory: PathBuf::new(),
+        files: Folder::new(),
+        abi: None,
+        trigger: Trigger::Call,
+        restart_files: Vec::new(),
+        site_builds: false,
+        mark: None,
+        pins: Default::default(),
+        output_dir: Some("out".into()),
+        max_restarts: 5,
+        outage_limit: LIMIT,
+        folder,
+        programs: Default::default(),
+        inherited: Default::default(),
+        in_place: None,
+        counts_restarts_anew: true,
+        rerun_code: None,
+        umask: Default::default(),
+        stack_bytes: Default::default(),
+        software_essence: Default::default(),
+    }
 }
 
 /// Two sites of two nodes, and a job of four ranks.
@@ -52,35 +84,7 @@ impl Consortium {
 
     fn sharing(folder: Option<SharedFolder>) -> Self {
         let mut this = Self::default();
-        let work = Work::Mpi(Arc::new(Mpi {
-            ranks: 4,
-            needs: Needs::default(),
-            sites: Vec::new(),
-            map_by: MapBy::Site,
-            reproducible: false,
-            command: vec!["program".into()],
-            environment: Vec::new(),
-            directory: PathBuf::new(),
-            files: Folder::new(),
-            abi: None,
-            trigger: Trigger::Call,
-            restart_files: Vec::new(),
-            site_builds: false,
-            mark: None,
-            pins: Default::default(),
-            output_dir: Some("out".into()),
-            max_restarts: 5,
-            outage_limit: LIMIT,
-            folder,
-            programs: Default::default(),
-            inherited: Default::default(),
-            in_place: None,
-            counts_restarts_anew: true,
-            rerun_code: None,
-            umask: Default::default(),
-            stack_bytes: Default::default(),
-            software_essence: Default::default(),
-        }));
+        let work = Work::Mpi(Arc::new(work(folder)));
         let (name, owner, submitted_at) = ("job".into(), gateway("a"), Duration::ZERO);
         let spec = JobSpec {
             name,

@@ -334,6 +334,11 @@ impl Pass<'_> {
             &Request::FileRead(job, file, digest) => {
                 return self.file_read(open.user, job, file, digest);
             }
+            Request::SuggestRanks(work) => {
+                let view = self.environment.view(self.log).expect("a leader has caught up");
+                let gangs = self.known.scheduler.gangs();
+                return Step::End(gangs.suggest_ranks(self.now, view, open.user, work));
+            }
             Request::LastGlob(name) => {
                 let glob = self.catalog().last_glob(open.user.user(), name);
                 return Step::End(Response::LastGlob(glob.cloned()));

@@ -200,6 +200,10 @@ impl Scheduler {
         (!barring.is_empty()).then_some(fit::Refusal { why, restarting: None })
     }
 
+    pub fn gangs(&self) -> &GangScheduler {
+        &self.gangs
+    }
+
     /// What this leader's policy comes to, if that has been heard.
     pub fn terms(&self, leader: Peer) -> Option<&gridspan_model::policy::Terms> {
         Some(&self.gangs.availability(leader)?.tenancy.terms)

@@ -179,8 +179,10 @@ async fn serve(
             }
             wire::write(&mut stream, &()).await
         }
-        Request::Finalizing { waited, elapsed } => {
-            lock(&launcher.waiting).insert(from, Waiting { waited, elapsed });
+        Request::Finalizing { waited, elapsed, most_memory_bytes } => {
+            let sharers = launcher.spec.sharers(from);
+            let waiting = Waiting::of_rank(waited, elapsed, sharers, most_memory_bytes);
+            lock(&launcher.waiting).insert(from, waiting);
             wire::write(&mut stream, &()).await
         }
         Request::Connect(address) => connect(launcher, from, address, stream).await,

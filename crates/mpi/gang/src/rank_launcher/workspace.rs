@@ -43,6 +43,9 @@ use crate::{lock, tasks::BackgroundDrop};
 /// What ranks keep of the node's own environment.
 const INHERITED: [&str; 5] = ["PATH", "LD_LIBRARY_PATH", "USER", "LANG", "HWLOC_SYNTHETIC"];
 
+/// By this the lab tells a program how fast its node is meant to be.
+const LAB_SPEED: &str = "GRIDSPAN_LAB_SPEED";
+
 /// The program, environment, working directory and sandbox that a node's ranks share.
 pub struct Workspace {
     /// Each program that has ranks here, by its place in the job.
@@ -180,6 +183,10 @@ impl Workspace {
             command.env(COPY_VARIABLE, directory_of(launcher, rank));
         }
         command.env("GRIDSPAN_RANK", rank.to_string());
+        // A program that sleeps in place of computing would otherwise share a core for nothing.
+        if let Some(speed) = self.lab_speed() {
+            command.env(LAB_SPEED, (speed / f64::from(launcher.spec.sharers(rank))).to_string());
+        }
         // Only the shared folder sees when a restart file is finished.
         let in_folder = work.directory.join(Tree::OWN_FOLDERS_NAME);
         match &work.trigger {
@@ -192,6 +199,10 @@ impl Workspace {
             Trigger::Call => command.env(CHECKPOINT_VARIABLE, launcher.scratch.checkpoint(rank)),
         };
         command
+    }
+
+    fn lab_speed(&self) -> Option<f64> {
+        self.environment.iter().rfind(|(name, _)| name == LAB_SPEED)?.1.parse().ok()
     }
 
     /// The folder and the environment in which any of the user's code runs.
