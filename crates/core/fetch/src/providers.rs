@@ -154,17 +154,11 @@ impl Swarm {
         providers
     }
 
-    /// All the rails, if the links of either site could take more than half of what one of its
-    /// gateways moves. Otherwise striping gains nothing, and puts more flows on thin links.
+    /// All the rails, if the links of either site outrun one of its gateways.
     pub fn rails_to(&self, network: &Network, other: Site) -> usize {
         let count = |site| network.rails.get(&site).map_or(1, |rails| rails.count().max(1));
-        let outruns_a_gateway = |site| {
-            let all = network.uplinks.get(&site).and_then(|uplink| uplink.gateways_out);
-            let half_of_one = all.map(|all| all.bytes_per_second / count(site) as f64 / 2.0);
-            half_of_one.is_some_and(|half| network.outbound(site).bytes_per_second > half)
-        };
         let is_striped = self.bytes >= LEAST_STRIPED_BYTES
-            && (outruns_a_gateway(self.me) || outruns_a_gateway(other));
+            && (network.outruns_a_gateway(self.me) || network.outruns_a_gateway(other));
         if is_striped { count(self.me).max(count(other)) } else { 1 }
     }
 }

@@ -150,6 +150,15 @@ impl Network {
         self.total(|link| link.from == site, [uplink.outbound, uplink.gateways_out])
     }
 
+    /// Whether the site's links could take more than half of what one of its gateways moves. Otherwise
+    /// striping over its gateways gains nothing, and puts more flows on thin links.
+    pub fn outruns_a_gateway(&self, site: Site) -> bool {
+        let count = self.rails.get(&site).map_or(1, |rails| rails.count().max(1));
+        let all = self.uplinks.get(&site).and_then(|uplink| uplink.gateways_out);
+        let half_of_one = all.map(|all| all.bytes_per_second / count as f64 / 2.0);
+        half_of_one.is_some_and(|half| self.outbound(site).bytes_per_second > half)
+    }
+
     /// Whether bytes from one site to another meet a link or a cap that is close to full.
     pub fn is_congested(&self, from: Site, to: Site) -> bool {
         let is_full = |used: f64, most: Rate| used >= CONGESTED * most.bytes_per_second;

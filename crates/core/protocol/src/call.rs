@@ -466,7 +466,7 @@ impl Call {
             (Self::Save { .. }, Gateway | Replica, Replica) => true,
             (Self::LargeMessage { .. }, Gateway | Replica, Replica) => true,
             (Self::Request { .. }, Gateway | Replica, Replica) => true,
-            (Self::Gang(_, call), _, Gateway) => call.is_allowed(caller, callee),
+            (Self::Gang(_, call), ..) => call.is_allowed(caller, callee),
             (Self::Membership, Gateway | Replica | Store, Gateway) => true,
             (Self::Enrolment | Self::SiteHealth, Gateway, Gateway) => true,
             (

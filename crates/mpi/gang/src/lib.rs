@@ -7,7 +7,7 @@
 //!
 //! A rank launcher has one connection to its site proxy however many tunnels its ranks open, and
 //! that connection belongs to one incarnation of one job. So nothing can pass between incarnations
-//! or jobs.
+//! or jobs. Bulk may also take the sites' other gateways, by a key that only its tunnel's ends know.
 
 mod folder_protocol;
 pub mod mux;
@@ -16,6 +16,7 @@ mod pump;
 pub mod rank_launcher;
 mod redial;
 pub mod site_proxy;
+mod striping;
 
 pub use self::redial::Redial;
 

@@ -169,6 +169,21 @@ pub struct LaunchSpec {
     pub layouts: BTreeMap<Rank, Layout>,
     /// Those of the job's first incarnation.
     pub first_parts: Vec<Part>,
+    /// The sites to which the ranks' bulk is striped.
+    pub striping: BTreeMap<Site, Striping>,
+}
+
+/// How tunnels to one other site are [striped](crate::striping).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Striping {
+    /// The near and the far gateway of each siding.
+    pub gateways: Vec<(Peer, Peer)>,
+    pub window_bytes: u64,
+}
+
+impl Striping {
+    /// Its window covers what the hosts on the way hold. The links' part comes on top.
+    pub const WITHOUT_SIDINGS: Self = Self { gateways: Vec::new(), window_bytes: 32 << 20 };
 }
 
 impl LaunchSpec {

@@ -4,14 +4,15 @@ use std::{io, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use gridspan_blob::{Blob as StoredBlob, Store};
+use gridspan_daemon::calls;
 use gridspan_gang::{
     mux::Channel,
     site_proxy::{Cache, Services},
 };
-use gridspan_model::{JobId, Peer, Priority, Site, User, job::Blob};
+use gridspan_model::{JobId, NodeId, Peer, Priority, Site, User, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
 use gridspan_store::blob_store;
-use gridspan_transport::Fabric;
+use gridspan_transport::{Fabric, Stream};
 use tokio::io::AsyncRead;
 
 use super::{Context, cache, client_api, notification::Notification};
@@ -19,6 +20,14 @@ use super::{Context, cache, client_api, notification::Notification};
 impl Services for Context {
     fn fabric(&self) -> &Fabric {
         &self.fabric
+    }
+
+    fn dial_node(&self, node: NodeId) -> BoxFuture<'_, io::Result<Stream>> {
+        let hello = self.hosts.nodes().into_iter().find(|hello| hello.node == node);
+        async move {
+            calls::dial_node(&self.fabric, hello.ok_or(io::ErrorKind::NotFound)?.address).await
+        }
+        .boxed()
     }
 
     fn store(&self) -> &Store {

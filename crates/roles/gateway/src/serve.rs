@@ -181,7 +181,9 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             broadcast::supervise_reading(&context, (job, file), block, stream).await
         }
         Call::Carry { job, file } => broadcast::serve_carrier(&context, (job, file), stream).await,
-        Call::Gang(gang, call) => context.site_proxies.serve(caller, gang, call, stream).await,
+        Call::Gang(gang, call) => {
+            context.site_proxies.serve(&*context, caller, gang, call, stream).await
+        }
         Call::Base(reader) => base::serve(context.clone(), reader, stream).await,
         Call::View(job) => view::serve_node(&context, job, stream).await,
         Call::ViewAtOrigin(reader) => view::serve_site(&context, reader, stream).await,

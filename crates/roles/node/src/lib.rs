@@ -62,7 +62,7 @@ use gridspan_executor::{
     host::Hardware,
     sandbox::{Cgroups, Isolation, huge_files},
 };
-use gridspan_gang::rank_launcher::Readers;
+use gridspan_gang::rank_launcher::{Doors, Readers};
 use gridspan_inputs::file_lister::FileLister;
 use gridspan_io::tasks::ControlThread;
 use gridspan_launcher::Interconnect;
@@ -128,6 +128,7 @@ pub struct Context {
     /// Set when its disk is full, so that it is given no work.
     pub is_cordoned: watch::Sender<bool>,
     pub folder_readers: Readers,
+    pub doors: Doors,
     notice: watch::Receiver<notice::Notice>,
     end: allocation::End,
     file_lister: FileLister,
@@ -257,6 +258,7 @@ async fn run(
         for_worker,
         node_sets: node_set::Expected::default(),
         folder_readers: Readers::default(),
+        doors: Doors::default(),
         late_read: Mutex::default(),
         combines,
         pool: Arc::default(),

@@ -5,7 +5,7 @@ use std::{io, path::PathBuf, sync::Arc};
 use futures::{FutureExt, future::BoxFuture};
 use gridspan_daemon::calls;
 use gridspan_executor::sandbox::{Policy, View};
-use gridspan_gang::rank_launcher::{Node, Readers, Register, Services};
+use gridspan_gang::rank_launcher::{Doors, Node, Readers, Register, Services};
 use gridspan_model::{Capacity, JobId, Priority, User, job::Kernel};
 use gridspan_protocol::call::{Call, Machine};
 use gridspan_software::Store;
@@ -61,6 +61,10 @@ impl Services for Context {
 
     fn software(&self) -> Store {
         Context::software(self)
+    }
+
+    fn doors(&self) -> &Doors {
+        &self.doors
     }
 
     fn readers(&self) -> &Readers {

@@ -8,6 +8,7 @@ use gridspan_io::transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, within};
 use gridspan_model::{FileId, JobId, Peer};
 use gridspan_protocol::{
     call::Call,
+    gang::GangCall,
     get::{BlobName, Get},
     health::Examination,
 };
@@ -65,6 +66,9 @@ async fn work(
             prepare::trade(&download, host.address, stream).await
         }
         Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
+        Call::Gang(_, GangCall::Siding(siding)) => {
+            context.doors.serve(siding.door.key, stream).await
+        }
         Call::FolderBlocks(key) => context.folder_readers.serve(key, stream).await,
         Call::GreatestBudget => {
             let size =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridspan_identity::Invitation;
 use gridspan_model::{
-    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority,
+    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority, Role,
     job::{Blob, SiteFile, Split},
     mpi::Incarnation,
     tiles::{PartialVersion, Slice},
@@ -14,7 +14,7 @@ use gridspan_protocol::{
     cache::{self, Filter, Version},
     call::{Call, Hold, HoldId, HostPlace, Read, ReaderKey, UnfinishedJob},
     client_api::{HostQuery, Inspection},
-    gang::{Console, GangCall, GangId},
+    gang::{Console, GangCall, GangId, Siding, SidingDoor, SidingKey},
     get::{BlobName, Get},
     message::{Hello, SessionRequest},
     request::{Operation, Request, Response},
@@ -43,6 +43,11 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     let chunk = gridspan_model::job::ChunkLocation { file, header_bytes: 0, range: 0..1 };
     let access = gridspan_model::export::Access::new(user.user(), &Default::default());
     let read = Read { chunk, access: access.into() };
+    let siding = Siding {
+        far: Peer { role: Role::Gateway, ..user },
+        door: SidingDoor { node: NodeId(1), key: SidingKey(1) },
+        route: gridspan_model::Route::Any,
+    };
     let split = Split::File;
     let inspection = Inspection {
         site,
@@ -146,6 +151,7 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
         (gang(GangCall::Join(NodeId(1))), "n>g"),
         (gang(GangCall::Fences), "*g>g"),
         (gang(GangCall::Cut), "*g>g"),
+        (gang(GangCall::Siding(siding)), "n>g *g>g g>n"),
         (gang(GangCall::Console(user, Console::Input { is_attached: false })), "*g>g"),
         (Call::Request { history: <_>::default(), user, request: Request::Cluster }, "*g>r *r>r"),
         (Call::Membership, "*g>g *r>g n>g *u>g"),

@@ -10,8 +10,12 @@ const JOB: &str = "--split bytes:500000 --reduce concat";
 
 /// The gateways are far slower than the links.
 fn with_slow_gateways() -> World {
+    on_slow_gateways(ONE_BUSY_SITE)
+}
+
+fn on_slow_gateways(topology: &str) -> World {
     let gateways = GatewaySpec { count: 3, mbit: Some(30.0) };
-    let world = World::with(ONE_BUSY_SITE, |options| options.topology.gateways = gateways);
+    let world = World::with(topology, |options| options.topology.gateways = gateways);
     let links = || world.lab.run("north", "gridspan links");
     wait_until("all are measured", || links().matches("The gateways of").count() == 3);
     world
@@ -114,6 +118,39 @@ fn a_model_arrives_although_gateways_that_carry_it_die_or_freeze() {
     world.lab.event("{ do = 'pause', what = 'gateway', site = 'north' }");
     world.lab.event("{ do = 'kill', what = 'gateway', site = 'east' }");
     assert_eq!(world.result("job"), b"same\n");
+}
+
+#[test]
+fn every_gateway_carries_ranks_messages_and_the_loss_of_a_standby_restarts_none() {
+    const MESSAGE_BYTES: usize = 20_000_000;
+    let world = on_slow_gateways(gridspan_lab::testing::THREE_SITES);
+    let program = format!(
+        "import random, sys\nfrom mpi4py import MPI\nworld = MPI.COMM_WORLD\n\
+         right = random.Random(1).randbytes({MESSAGE_BYTES})\n\
+         held = bytearray(right if world.rank == 0 else len(right))\n\
+         if sys.argv[1] == 'broadcast': world.Bcast(held)\n\
+         else: world.Send(held, 1) if world.rank == 0 else world.Recv(held, 0)\n\
+         assert held == right"
+    );
+    fs::write(world.exported("send.py"), program).unwrap();
+    let mpirun = "timeout 300 gridspan mpirun -n 2 --sites east,north --map-by round-robin \
+                  --max-restarts 0 /usr/bin/python3 send.py";
+    let received = received_during(&world, || {
+        world.lab.run("north", &format!("{mpirun} broadcast"));
+    });
+    assert!(received.iter().all(|&bytes| bytes > MESSAGE_BYTES / 10), "{received:?}");
+
+    let before = GATEWAYS.map(|host| received_bytes(&world, host));
+    let mut job = world.lab.shell("north", &format!("{mpirun} message")).spawn().unwrap();
+    wait_until("it is on its way through all", || {
+        GATEWAYS
+            .iter()
+            .zip(before)
+            .all(|(host, before)| received_bytes(&world, host) > before + (1 << 20))
+    });
+    world.lab.event("{ do = 'pause', what = 'gateway', site = 'north' }");
+    world.lab.event("{ do = 'kill', what = 'gateway', site = 'east' }");
+    assert!(job.wait().unwrap().success());
 }
 
 #[test]

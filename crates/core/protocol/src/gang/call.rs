@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use gridspan_model::{
-    Digest, JobId, NodeId, Peer, Role,
+    Digest, JobId, NodeId, Peer, Role, Route,
     export::Access,
     folder::{RawPath, SharedFolder},
     job::Blob,
@@ -28,7 +28,30 @@ pub enum GangCall {
     Folder,
     /// Another site takes part in a checkpoint.
     Cut,
+    /// Made by a node on any of its gateways, by that on the far one, and by that on the far node, which
+    /// answers with the job's `User`. Some of a striped tunnel's bytes then follow.
+    Siding(Siding),
 }
+
+/// A further way for one tunnel's bulk, through other gateways than the gang's own.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Siding {
+    /// The gateway at the receiving site.
+    pub far: Peer,
+    pub door: SidingDoor,
+    pub route: Route,
+}
+
+/// Where one end of a tunnel takes sidings.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SidingDoor {
+    pub node: NodeId,
+    pub key: SidingKey,
+}
+
+/// Admits a siding to one end of one tunnel. Drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SidingKey(pub u128);
 
 /// What a site says to another about the blocks of a job's base layer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,6 +78,8 @@ pub struct TunnelRequest {
     pub from: Rank,
     pub to: Rank,
     pub target: TunnelTarget,
+    /// If its bulk may take sidings, their route.
+    pub striped: Option<Route>,
 }
 
 /// Where in the receiving rank a tunnel ends.
@@ -199,8 +224,16 @@ pub struct InputBlock {
 
 impl GangCall {
     pub fn is_allowed(self, caller: Peer, callee: Peer) -> bool {
+        let is_same_site = caller.site == callee.site;
         match self {
-            Self::Join(_) => caller.role == Role::Node && caller.site == callee.site,
+            Self::Siding(Siding { far, .. }) => match (caller.role, callee.role) {
+                (Role::Node, Role::Gateway) => is_same_site && far.role == Role::Gateway,
+                (Role::Gateway, Role::Gateway) => true,
+                (Role::Gateway, Role::Node) => is_same_site,
+                _ => false,
+            },
+            _ if callee.role != Role::Gateway => false,
+            Self::Join(_) => caller.role == Role::Node && is_same_site,
             Self::Fences
             | Self::Tunnel(_)
             | Self::Console(..)

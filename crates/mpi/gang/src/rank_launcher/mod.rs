@@ -23,6 +23,7 @@ mod room;
 mod scratch;
 mod service;
 mod snapshots;
+mod tunnels;
 mod unflushed;
 mod workspace;
 
@@ -55,6 +56,7 @@ pub use self::{
     base::Readers,
     node::{Node, Services},
     reads::{Misread, Register},
+    tunnels::Doors,
 };
 use self::{
     directory::Directory, fetched::FetchedFile, printing::Flushes, private::PrivateFolders,

@@ -16,7 +16,7 @@ use gridspan_protocol::{
 use gridspan_software::Store;
 use gridspan_transport::Stream;
 
-use super::{Readers, Register};
+use super::{Doors, Readers, Register};
 
 /// A node, as its rank launchers know it.
 pub struct Node {
@@ -60,6 +60,8 @@ pub trait Services: Send + Sync {
     fn software(&self) -> Store;
 
     fn readers(&self) -> &Readers;
+
+    fn doors(&self) -> &Doors;
 
     /// Books these cores and GPUs to the user, until what it returns is dropped.
     fn charge(&self, user: User, held: Capacity) -> Box<dyn Send>;

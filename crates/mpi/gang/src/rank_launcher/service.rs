@@ -18,12 +18,12 @@ use gridspan_rank::{
 };
 use gridspan_transport::{listen_within, wire};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    io::AsyncWriteExt,
     net::{TcpSocket, UnixListener, UnixStream},
     sync::{Mutex, mpsc},
 };
 
-use super::{RankLauncher, cuts};
+use super::{RankLauncher, cuts, tunnels};
 use crate::{
     folder_protocol::send_block,
     lock,
@@ -35,8 +35,14 @@ use crate::{
 
 /// Streams that a rank has yet to accept. Each holds a channel, and those are bounded.
 pub struct Inbox {
-    arrivals: mpsc::UnboundedSender<(Arrival, Channel)>,
-    waiting: Mutex<mpsc::UnboundedReceiver<(Arrival, Channel)>>,
+    arrivals: mpsc::UnboundedSender<Unaccepted>,
+    waiting: Mutex<mpsc::UnboundedReceiver<Unaccepted>>,
+}
+
+struct Unaccepted {
+    arrival: Arrival,
+    channel: Channel,
+    striped: Option<Route>,
 }
 
 impl Inbox {
@@ -154,14 +160,21 @@ async fn serve(
             wire::write(&mut stream, &network).await
         }
         Request::Open { to, tag, priority, route } => {
-            let tunnel = TunnelRequest { from, to, target: TunnelTarget::Tag(tag) };
-            relay(launcher, &mut stream, ChannelToProxy::Tunnel(tunnel, priority, route)).await
+            tunnels::open(
+                launcher,
+                &mut stream,
+                (from, to, TunnelTarget::Tag(tag)),
+                priority,
+                route,
+            )
+            .await
         }
         Request::Accept => {
             let arrived = launcher.inboxes[&from].waiting.lock().await.recv().await;
-            let (arrival, mut channel) = arrived.ok_or(io::ErrorKind::BrokenPipe)?;
+            let Unaccepted { arrival, channel, striped } =
+                arrived.ok_or(io::ErrorKind::BrokenPipe)?;
             wire::write(&mut stream, &arrival).await?;
-            pump(&mut stream, &mut channel, None).await
+            tunnels::carry(launcher, &mut stream, channel, arrival.from, striped).await
         }
         Request::Abort(message) => {
             launcher.fail(1, format!("{}: {message}", launcher.name(from))).await;
@@ -221,16 +234,10 @@ async fn serve(
             launcher.folder.get().inspect(|folder| folder.note_consulted(from, found));
             wire::write(&mut stream, &()).await
         }
-        Request::ClientApi => relay(launcher, &mut stream, ChannelToProxy::ClientApi).await,
+        Request::ClientApi => {
+            pump(&mut stream, &mut launcher.mux.open(&ChannelToProxy::ClientApi).await?, None).await
+        }
     }
-}
-
-async fn relay(
-    launcher: &RankLauncher,
-    rank: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    purpose: ChannelToProxy,
-) -> io::Result<()> {
-    pump(rank, &mut launcher.mux.open(&purpose).await?, None).await
 }
 
 async fn connect(
@@ -258,21 +265,21 @@ async fn connect(
     let (mut socket, _) = accepted?;
     drop(listener);
     socket.set_nodelay(true)?;
-    let tunnel = TunnelRequest { from, to, target: TunnelTarget::Port(address.port()) };
-    relay(launcher, &mut socket, ChannelToProxy::Tunnel(tunnel, Priority::Urgent, Route::Any)).await
+    let ends = (from, to, TunnelTarget::Port(address.port()));
+    tunnels::open(launcher, &mut socket, ends, Priority::Urgent, Route::Any).await
 }
 
 async fn deliver(
     launcher: &RankLauncher,
-    TunnelRequest { from, to, target }: TunnelRequest,
-    mut channel: Channel,
+    TunnelRequest { from, to, target, striped }: TunnelRequest,
+    channel: Channel,
 ) -> io::Result<()> {
     match target {
         TunnelTarget::Tag(tag) => {
             let inbox = launcher.inboxes.get(&to).ok_or(io::ErrorKind::NotFound)?;
             inbox
                 .arrivals
-                .send((Arrival { from, tag }, channel))
+                .send(Unaccepted { arrival: Arrival { from, tag }, channel, striped })
                 .map_err(|_| io::ErrorKind::BrokenPipe.into())
         }
         TunnelTarget::Port(port) if lock(&launcher.directory).is_listening(to, port) => {
@@ -280,7 +287,7 @@ async fn deliver(
             socket.bind(SocketAddr::from((stand_in(from), 0)))?;
             let mut socket = socket.connect(SocketAddr::from((launcher.address, port))).await?;
             socket.set_nodelay(true)?;
-            pump(&mut socket, &mut channel, None).await
+            tunnels::carry(launcher, &mut socket, channel, from, striped).await
         }
         TunnelTarget::Port(_) => Err(io::ErrorKind::PermissionDenied.into()),
     }

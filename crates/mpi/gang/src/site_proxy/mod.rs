@@ -13,6 +13,7 @@ mod folder;
 mod input;
 mod rank_launchers;
 mod services;
+mod sidings;
 mod spool;
 mod tunnel;
 
@@ -23,7 +24,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_model::{NodeId, Peer, mpi::Rank};
+use gridspan_model::{NodeId, Peer, Site, mpi::Rank};
 use gridspan_protocol::gang::{Failure, GangCall, GangId, GangStatus, Launch, PartSet};
 use gridspan_site::gang::GangEffect;
 use gridspan_transport::Stream;
@@ -34,7 +35,7 @@ pub use self::services::{Cache, CachedBlock, Services};
 use self::{base::Base, console::Terminal, event::Event, spool::Spool};
 use super::{
     mux::Mux,
-    protocol::{self, FromRankLauncher},
+    protocol::{self, FromRankLauncher, Striping},
 };
 use crate::transfer::{INTER_SITE_STALL, within};
 
@@ -68,6 +69,7 @@ struct SiteProxy {
     cuts: cuts::Cuts,
     spool: Arc<Spool>,
     base: Base,
+    striping: BTreeMap<Site, Striping>,
     folder: Option<folder::Folder>,
 }
 
@@ -129,12 +131,16 @@ impl SiteProxies {
 
     pub async fn serve(
         &self,
+        services: &dyn Services,
         caller: Peer,
         gang: GangId,
         call: GangCall,
         mut stream: Stream,
     ) -> io::Result<()> {
         let proxy = match call {
+            GangCall::Siding(siding) => {
+                return sidings::carry(services, caller, gang, siding, stream).await;
+            }
             GangCall::Console(user, what) => {
                 let proxy = self.get(gang).filter(|proxy| proxy.launch.owner == user);
                 return console::serve(proxy.as_deref(), what, &mut stream).await;
@@ -196,7 +202,9 @@ impl SiteProxy {
         nodes.iter().for_each(|&node| launchers.entry(node).or_default().slots += 1);
         let (terminal, cache) = (Terminal::new(services.scratch())?, files::Cache::new(&launch));
         let over = CancellationToken::new();
+        let fabric = services.fabric();
         Ok(Self {
+            striping: sidings::plan(&fabric.network(), fabric.peer(), &launch.parts),
             folder: folder::Folder::new(&launch, services.fabric().peer()),
             cuts: cuts::Cuts::new(launch.checkpoint.number),
             spool: Arc::new(Spool::new(services.store())),

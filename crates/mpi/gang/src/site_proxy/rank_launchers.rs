@@ -155,5 +155,6 @@ fn launch_spec(proxy: &SiteProxy, node: NodeId) -> LaunchSpec {
         checkpoint: checkpoint.number,
         layouts,
         first_parts,
+        striping: proxy.striping.clone(),
     }
 }

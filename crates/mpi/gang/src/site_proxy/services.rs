@@ -11,9 +11,9 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridspan_blob::{Blob as StoredBlob, Store};
-use gridspan_model::{Digest, JobId, Peer, Site, User, folder::RawPath, job::Blob};
+use gridspan_model::{Digest, JobId, NodeId, Peer, Site, User, folder::RawPath, job::Blob};
 use gridspan_protocol::gang::{GangId, GangStatus};
-use gridspan_transport::Fabric;
+use gridspan_transport::{Fabric, Stream};
 use tokio::io::AsyncRead;
 
 use crate::mux::Channel;
@@ -22,6 +22,9 @@ use crate::mux::Channel;
 pub trait Services: Send + Sync {
     /// The connection to the other sites.
     fn fabric(&self) -> &Fabric;
+
+    /// Connects to one of the site's nodes.
+    fn dial_node(&self, node: NodeId) -> BoxFuture<'_, io::Result<Stream>>;
 
     /// Where blocks wait for the ranks.
     fn store(&self) -> &Store;
