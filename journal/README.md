@@ -177,6 +177,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 
 ## MPI
 
+- [Ranks' bulk on every gateway, and what a gateway's death still costs](ranks-bulk-on-every-gateway.md)
+- [Placing ranks by speed](placing-ranks-by-speed.md)
 - [Legs, and mappings that are refused](legs-and-refused-mappings.md)
 - [The leftovers of a cancel](leftovers-of-a-cancel.md)
 - [Scratch of ranks that work in place](scratch-of-ranks-in-place.md)

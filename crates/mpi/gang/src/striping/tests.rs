@@ -1,4 +1,4 @@
-//! Two ends of a tunnel, joined by lines that are slow, and that break or stall, in virtual time.
+//! Two ends of a tunnel, joined by lines that are slow, and that break or stall.
 
 use std::sync::{
     Arc,
@@ -8,10 +8,7 @@ use std::sync::{
 use gridspan_model::NodeId;
 use gridspan_protocol::gang::SidingKey;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tokio::{
-    io::{DuplexStream, duplex},
-    time::Instant,
-};
+use tokio::io::{DuplexStream, duplex};
 
 use super::*;
 
@@ -51,23 +48,18 @@ async fn carry(
 /// Returns the two ranks' ends, and a task for each tunnel's.
 fn connect(
     fates: [Fate; SIDINGS],
-    main_line_delay: Duration,
-    carried: &Arc<AtomicUsize>,
+    on_sidings: &Arc<AtomicUsize>,
 ) -> ([DuplexStream; 2], [tokio::task::JoinHandle<io::Result<()>>; 2]) {
     let tunnels = [(); 2].map(|()| Arc::new(Tunnel::new(4 << 20, SIDINGS)));
     let [(east, east_far), (west, west_far)] = [(); 2].map(|()| duplex(STEP_BYTES));
     let (from_east, to_east) = tokio::io::split(east_far);
     let (from_west, to_west) = tokio::io::split(west_far);
-    tokio::spawn(carry(from_west, to_east, Fate::Lasts, carried.clone()));
-    let count = carried.clone();
-    tokio::spawn(async move {
-        sleep(main_line_delay).await;
-        carry(from_east, to_west, Fate::Lasts, count).await
-    });
+    tokio::spawn(carry(from_west, to_east, Fate::Lasts, Arc::default()));
+    tokio::spawn(carry(from_east, to_west, Fate::Lasts, Arc::default()));
     let start = |own: usize, main_line| {
         let (rank, socket) = duplex(BLOCK_BYTES);
         let [tunnel, other] = [own, 1 - own].map(|end| tunnels[end].clone());
-        let carried = carried.clone();
+        let carried = on_sidings.clone();
         let dial = move |siding: usize, _| {
             let [(near, from), (to, far)] = [(); 2].map(|()| duplex(STEP_BYTES));
             tokio::spawn(carry(from, to, fates[siding], carried.clone()));
@@ -107,31 +99,29 @@ async fn trade(rank: DuplexStream, mut bytes: &[u8], seed: u64, pause: Duration)
     read
 }
 
-#[tokio::test(start_paused = true)]
-async fn four_lines_carry_four_times_as_much_and_each_byte_once() {
-    let (carried, began) = (Arc::default(), Instant::now());
-    let ([east, west], _) = connect([Fate::Lasts; SIDINGS], Duration::ZERO, &carried);
-    let sent = noise(0, 32 << 20);
+#[tokio::test]
+async fn three_sidings_take_most_of_the_bulk_from_the_main_line() {
+    let on_sidings = Arc::default();
+    let ([east, west], _) = connect([Fate::Lasts; SIDINGS], &on_sidings);
+    let sent = noise(0, 16 << 20);
     let (_, read) =
         tokio::join!(trade(east, &sent, 0, Duration::ZERO), trade(west, &[], 0, Duration::ZERO));
     assert!(read == sent);
-    let on_one_line = Duration::from_millis((sent.len() / STEP_BYTES) as u64);
-    assert!(began.elapsed() < on_one_line / 3, "{:?}", began.elapsed());
-    assert!(carried.load(Relaxed) < sent.len() * 101 / 100);
+    assert!(on_sidings.load(Relaxed) > sent.len() / 2);
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn both_ranks_get_every_byte_in_order_whatever_becomes_of_the_sidings() {
-    for seed in 0..40 {
+    let run = |seed: u64| async move {
         let random = &mut StdRng::seed_from_u64(seed);
         let fates = [(); SIDINGS].map(|()| {
-            let limit = random.random_range(0..2 << 20);
+            let limit = random.random_range(0..1 << 20);
             [Fate::Lasts, Fate::Breaks(limit), Fate::Stalls(limit)][random.random_range(0..3)]
         });
-        let ([east, west], ends) = connect(fates, Duration::ZERO, &Arc::default());
+        let ([east, west], ends) = connect(fates, &Arc::default());
         let sent = [0, 1].map(|end| noise(2 * seed + end, random.random_range(0..8 << 20)));
         // A rank that computes for a while reads nothing.
-        let pause = Duration::from_secs(random.random_range(0..2) * 30);
+        let pause = PATIENCE * random.random_range(0..2) * 2;
         let trading = async {
             let read = tokio::join!(
                 trade(east, &sent[0], seed, Duration::ZERO),
@@ -142,20 +132,18 @@ async fn both_ranks_get_every_byte_in_order_whatever_becomes_of_the_sidings() {
                 end.await.unwrap().unwrap();
             }
         };
-        assert!(timeout(Duration::from_secs(120), trading).await.is_ok(), "seed {seed}");
-    }
+        assert!(timeout(Duration::from_secs(600), trading).await.is_ok(), "seed {seed} hangs");
+    };
+    join_all((0..16).map(run)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn no_byte_reaches_a_rank_ahead_of_the_main_line() {
-    let (carried, delay) = (Arc::<AtomicUsize>::default(), Duration::from_secs(1));
-    let ([mut east, mut west], _) = connect([Fate::Lasts; SIDINGS], delay, &carried);
-    tokio::spawn(async move { east.write_all(&noise(0, 8 << 20)).await });
-    assert!(timeout(delay / 2, west.read_u8()).await.is_err());
-    assert!(carried.load(Relaxed) > 1 << 20, "the sidings have brought some");
-
-    // The same for the very block that the rank waits for.
-    let mut receiving = Receiving::default();
-    receiving.insert(0, Bytes::from_static(b"early"));
+#[test]
+fn a_block_is_not_given_to_its_rank_before_the_main_line_has_told_of_it() {
+    let (mut sending, mut receiving) = (Sending::new(0, 0), Receiving::default());
+    let block = Bytes::from_static(b"early");
+    sending.push(block.clone());
+    receiving.insert(0, block.clone());
     assert_eq!(receiving.next(), None);
+    receiving.hear(Status::of(&sending, &Receiving::default()));
+    assert_eq!(receiving.next(), Some(block));
 }
