@@ -156,7 +156,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         listed: [me].into(),
         disk,
         trust_disk: false,
-        disk_current_at: None,
+        damaged: None, site: None, disk_current_at: None,
         clocks: <_>::default(),
         seed: 0,
     };

@@ -62,6 +62,8 @@ pub struct World {
     pub has_sliding_outputs: bool,
     /// Outputs are so narrow, and surveys so large, that partials have homes.
     pub has_homes: bool,
+    /// Whether a replica's writes wait until a gateway of its site knows of them, as real ones do.
+    pub has_site_witnesses: bool,
     /// Even results of a few megabytes go to the store hosts.
     pub spreads_all_results: bool,
     /// Those that are small enough ride in the log.
@@ -124,6 +126,7 @@ impl World {
             has_large_results: false,
             has_sliding_outputs: false,
             has_homes: false,
+            has_site_witnesses: false,
             spreads_all_results: false,
             has_small_results: false,
             planned_restarts: 0,

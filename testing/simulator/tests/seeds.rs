@@ -40,6 +40,13 @@ fn so_do_incremental_jobs_on_cropped_models() {
 }
 
 #[test]
+fn so_do_seeds_whose_gateways_vouch_for_the_replicas_disks() {
+    let first = Verdict::WITH_SITE_WITNESSES.start;
+    let campaign = Campaign::run(first..first + 150, |failure| println!("{failure}"));
+    assert!(campaign.failures.is_empty(), "{campaign}");
+}
+
+#[test]
 fn so_do_seeds_with_sick_parts() {
     let first = Verdict::FIRST_WITH_SICK_PARTS;
     let campaign = Campaign::run(first..first + 150, |failure| println!("{failure}"));

@@ -423,6 +423,32 @@ fn two_replicas_of_three_go_on_if_a_follower_restarts_as_the_leader_is_lost() {
 }
 
 #[test]
+fn two_replicas_of_three_go_on_after_the_machine_of_one_has_rebooted() {
+    let lab = TestLab::up(BINARY, THREE_SITES);
+    lab.event("{ do = 'kill', what = 'replica', site = 'west' }");
+    let job = "gridspan run --id night --tasks 1 --reduce concat -o before -- echo image";
+    wait_until("two go on", || lab.attempt("north", "gridspan status").status.success());
+    lab.run("north", job);
+    let is_east =
+        |peer: gridspan_model::Peer| (peer.site, peer.role) == (site("east"), Role::Replica);
+    let mut members = lab.processes().unwrap().into_iter().map(|process| process.member);
+    let data = lab.folder().data(&members.find(|member| is_east(member.peer)).unwrap());
+    lab.event("{ do = 'kill', what = 'replica', site = 'east', for_s = 3 }");
+    remove_mark(&data);
+    let fetch = "gridspan fetch night -o after && cmp before after";
+    wait_until("the result is fetched", || lab.attempt("north", fetch).status.success());
+}
+
+/// A reboot clears the machine's memory of how the replica in this folder left its log.
+fn remove_mark(data: &std::path::Path) {
+    let mut hasher = std::hash::DefaultHasher::new();
+    std::hash::Hash::hash(&data.canonicalize().unwrap(), &mut hasher);
+    let end = format!("-{:016x}", std::hash::Hasher::finish(&hasher));
+    let mut marks = fs::read_dir("/dev/shm").unwrap().flatten().map(|entry| entry.path());
+    fs::remove_file(marks.find(|path| path.to_string_lossy().ends_with(&end)).unwrap()).unwrap();
+}
+
+#[test]
 fn a_replica_that_cannot_read_its_disk_is_named_and_holds_up_no_job() {
     let folder = tempfile::tempdir().unwrap();
     let library = folder.path().join("misread.so").display().to_string();

@@ -1,5 +1,6 @@
 //! The envelope in which the state machines of gateways and replicas reach each other.
 
+pub use gridspan_consensus::SiteWitness;
 use gridspan_protocol::{
     carried::Carried,
     lineage::{Assurance, Doubt},
@@ -24,9 +25,6 @@ pub enum Message {
     ChangedHoldings(Holdings),
     /// From a replica to the others: how many more bytes its disk can store.
     Room(u64),
-    /// In place of `Copies`, where either replica is of a build without roll calls: its blob store
-    /// has every blob that the log named up to here.
-    Stored(gridspan_consensus::Index),
     /// Between replicas, about the log.
     Consensus(gridspan_consensus::Envelope),
     /// From a replica to the scheduler.
@@ -43,6 +41,9 @@ pub enum Message {
     /// From a gateway to a replica whose directive it does not obey.
     Doubt(Doubt),
     Assurance(Assurance),
+    /// From a replica to the gateways of its site, about its disk, and their answer.
+    Note(gridspan_consensus::Note),
+    Receipt(gridspan_consensus::Receipt),
 }
 
 /// The driver's name for one request, never used twice in a process.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     incarnations::Incarnations,
     members::{Change, Identity, Members},
+    site_witnesses::Trail,
 };
 
 /// An entry's place in the log, from 1.
@@ -62,6 +63,9 @@ pub struct Header {
     /// See [`Witnesses`](crate::witnesses::Witnesses).
     #[serde(default)]
     pub tie_breaker: Option<Peer>,
+    /// Filled in as a write leaves for the disk.
+    #[serde(default)]
+    pub trail: Option<Trail>,
 }
 
 /// All that a replica keeps on its disk.
@@ -84,6 +88,12 @@ pub enum Write {
 }
 
 impl Write {
+    pub(crate) fn header_mut(&mut self) -> &mut Header {
+        match self {
+            Self::Replace(Durable { header, .. }) | Self::Append { header, .. } => header,
+        }
+    }
+
     /// What the disk holds afterwards.
     pub fn apply_to(self, disk: &mut Option<Durable>) {
         match (self, disk) {

@@ -1,7 +1,7 @@
 //! The replicated log, with no sockets, files, clocks or threads: one seed gives one trace.
 //!
 //! Raft itself is `raft-rs`. This crate adds what Raft assumes away, a disk that comes back old or
-//! empty (`recovery.rs`, `incarnations.rs` and `members.rs`), and keeps all the timers (`timing.rs`).
+//! empty (`recovery.rs`, `site_witnesses.rs`, `incarnations.rs` and `members.rs`), and keeps all the timers (`timing.rs`).
 //! `docs/design/faults.md` has the fault model.
 
 mod clocks;
@@ -13,7 +13,9 @@ mod node;
 mod outbox;
 mod recovery;
 mod running;
+mod site_witnesses;
 mod storage;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -23,10 +25,12 @@ pub use clocks::{ClocksAtStart, Reading, Readings};
 pub use durable::{Durable, Index, Write};
 use gridspan_model::codec;
 pub use members::{Members, objection_to_retiring};
-pub use message::{Envelope, RollCallSupport};
+pub use message::Envelope;
 pub use node::{Confirmation, Consensus, Event, Start};
 pub use outbox::{Effect, WriteNumber};
 use serde::{Serialize, de::DeserializeOwned};
+pub use site_witnesses::{Note, Receipt, SiteAtStart, SiteWitness};
+pub use summary::Summary;
 pub use timing::HEARTBEAT;
 
 /// What the log's commands are applied to. All replicas apply the same ones in the same order.

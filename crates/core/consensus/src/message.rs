@@ -9,6 +9,7 @@ use crate::{
     durable::{Entry, Index, Log, Position, Snapshot, follow},
     incarnations::Incarnations,
     members::Identity,
+    summary::Summary,
 };
 
 /// A message between replicas, with its sender's identity and the incarnations that it knows.
@@ -17,10 +18,6 @@ pub struct Envelope {
     pub(crate) from: Identity,
     pub(crate) incarnations: Incarnations,
     pub(crate) body: Body,
-    /// The log does not read this. It is here because older builds pass over a field that they do
-    /// not know, and complain of a message.
-    #[serde(default)]
-    pub roll_calls: RollCallSupport,
 }
 
 impl Envelope {
@@ -37,16 +34,6 @@ impl Envelope {
         let end = message.entries.last().map(|entry| entry.position).or(snapshot)?;
         Some((end.term, end.index))
     }
-}
-
-/// Whose builds, as far as an envelope's sender knows, can be asked which blobs they hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum RollCallSupport {
-    #[default]
-    None,
-    Sender,
-    /// All that are in reach.
-    AllMembers,
 }
 
 /// The contents of an [`Envelope`].
@@ -96,6 +83,8 @@ pub struct Answer {
     /// The sender has restarted too, so its own disk may be old.
     #[serde(default)]
     pub is_suspect: bool,
+    /// The sender's log is empty, because this one of its earlier identity was damaged.
+    pub damaged: Option<Summary>,
 }
 
 /// The kinds of Raft's messages that cross the network.

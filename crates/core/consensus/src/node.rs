@@ -16,6 +16,8 @@ use crate::{
     outbox::{Effect, Outbox, WriteNumber},
     recovery::Recovery,
     running::Running,
+    site_witnesses::{Receipt, SiteAtStart, SiteWitnesses},
+    summary::Summary,
     witnesses::Witnesses,
 };
 
@@ -26,6 +28,10 @@ pub struct Start {
     pub listed: Vec<Peer>,
     /// `None` for an empty or corrupt disk.
     pub disk: Option<Durable>,
+    /// What is known of the log that the disk had, if that was damaged.
+    pub damaged: Option<Summary>,
+    /// With `None`, the site's gateways witness no writes. That is only for tests.
+    pub site: Option<SiteAtStart>,
     /// An operator vouches that the disk is not old, so the replica need not ask the others.
     pub trust_disk: bool,
     /// The wall clock, if something other than the disk shows that it ends with a write that the last
@@ -45,6 +51,13 @@ pub enum Event {
         from: Peer,
         envelope: Envelope,
     },
+    /// A gateway's answer to an [`Effect::Tell`].
+    Receipt {
+        from: Peer,
+        receipt: Receipt,
+    },
+    /// The gateways that the latest membership lists for this site.
+    Gateways(Vec<Peer>),
     /// This write, and all before it, are synced.
     Persisted(WriteNumber),
 }
@@ -62,6 +75,7 @@ pub struct Context {
     pub random: ChaCha8Rng,
     pub clocks: Clocks,
     listed: Vec<Peer>,
+    damaged: Option<Summary>,
     /// The last write before the replica last began to take part in Raft.
     last_suspect_write: WriteNumber,
 }
@@ -75,6 +89,12 @@ impl Context {
             .filter(|&p| p != self.me)
             .collect()
     }
+
+    fn meet_gateways(&mut self) {
+        let Some(witnesses) = &mut self.outbox.witnesses else { return };
+        let is_own = |peer: &&Peer| (peer.site, peer.role) == (self.me.site, Role::Gateway);
+        self.network.reachable.iter().filter(is_own).for_each(|&peer| witnesses.add_gateway(peer));
+    }
 }
 
 enum Stage<M> {
@@ -86,17 +106,39 @@ enum Stage<M> {
 pub struct Consensus<M> {
     context: Context,
     stage: Stage<M>,
+    /// What the gateways have said of the start counts only until the replica takes part in Raft.
+    has_run: bool,
 }
 
 impl<M: Machine> Consensus<M> {
     pub fn new(now: Time, start: Start) -> Self {
-        let Start { me, listed, disk, trust_disk, disk_current_at, clocks, seed } = start;
-        let (network, outbox) = (Arc::default(), Outbox::default());
-        let random = ChaCha8Rng::seed_from_u64(seed);
+        let Start { me, listed, disk, damaged, site, trust_disk, disk_current_at, clocks, seed } =
+            start;
+        let (network, mut outbox) = (Arc::default(), Outbox::default());
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        outbox.witnesses = site.map(|site| {
+            let trail = disk.as_ref().and_then(|durable| durable.header.trail.clone());
+            let mut witnesses = SiteWitnesses::new(site, trail, random.random());
+            if trust_disk {
+                witnesses.disregard_start();
+            } else if disk_current_at.is_some() {
+                witnesses.rely_on_mark();
+            }
+            witnesses
+        });
         let last_suspect_write = outbox.latest();
         let clocks = Clocks::new(now, clocks);
-        let mut context =
-            Context { me, now, network, outbox, random, clocks, listed, last_suspect_write };
+        let mut context = Context {
+            me,
+            now,
+            network,
+            outbox,
+            random,
+            clocks,
+            listed,
+            damaged,
+            last_suspect_write,
+        };
         let disk = disk.filter(|durable| durable.log.end().index > 0);
         let stage = match (disk, disk_current_at) {
             (Some(durable), Some(wall_clock)) if !trust_disk => Stage::Recovering(Box::new(
@@ -117,7 +159,7 @@ impl<M: Machine> Consensus<M> {
             }
             (None, _) => Stage::newcomer(&mut context),
         };
-        Self { context, stage }
+        Self { context, stage, has_run: false }
     }
 
     pub fn handle(&mut self, now: Time, event: Event) {
@@ -125,6 +167,7 @@ impl<M: Machine> Consensus<M> {
         match event {
             Event::Tick(network) => {
                 self.context.network = network;
+                self.context.meet_gateways();
                 self.tell_the_time();
                 if self.is_latest_start() {
                     self.context.clocks.advance(now);
@@ -137,6 +180,13 @@ impl<M: Machine> Consensus<M> {
                 self.receive(from, envelope);
             }
             Event::Message { .. } => {}
+            Event::Receipt { from, receipt } => self.take_receipt(from, receipt),
+            Event::Gateways(gateways) => {
+                if let Some(witnesses) = &mut self.context.outbox.witnesses {
+                    witnesses.set_gateways(gateways);
+                }
+                self.context.meet_gateways();
+            }
             Event::Persisted(number) => self.context.outbox.synced(number),
         }
         self.advance();
@@ -239,14 +289,41 @@ impl<M: Machine> Consensus<M> {
 
     fn advance(&mut self) {
         if let Stage::Recovering(recovery) = &mut self.stage {
+            let witnesses = self.context.outbox.witnesses.as_ref();
+            if !self.has_run && witnesses.is_some_and(SiteWitnesses::vouch_for_start) {
+                recovery.take_proof(&mut self.context);
+            }
             match recovery.is_complete(self.context.now) {
                 true => self.stage = Stage::running(recovery.durable.clone(), &mut self.context),
                 false => recovery.advance(&mut self.context),
             }
         }
         if let Stage::Running(running) = &mut self.stage {
+            self.has_run = true;
             running.advance(&mut self.context);
         }
+        self.context.outbox.tell_witnesses(self.context.now);
+    }
+
+    fn take_receipt(&mut self, gateway: Peer, receipt: Receipt) {
+        let Context { now, outbox, .. } = &mut self.context;
+        if !outbox.take_receipt(*now, gateway, receipt) {
+            return;
+        }
+        let mut durable = self.stage.durable().clone();
+        // A leader may have made other entries for the same places before its machine went back.
+        if let Some(first) = outbox.start_over(*now) {
+            let kept = durable.header.committed.max(first - 1);
+            durable.log.entries.retain(|entry| entry.position.index <= kept);
+        }
+        self.recover_in_full(durable);
+        self.context.outbox.persist(self.context.now, Write::Replace(self.stage.durable().clone()));
+    }
+
+    fn recover_in_full(&mut self, durable: Durable) {
+        self.context.outbox.is_sound = false;
+        self.stage =
+            Stage::Recovering(Box::new(Recovery::new(durable, self.context.random.random())));
     }
 
     fn receive(&mut self, peer: Peer, envelope: Envelope) {
@@ -295,8 +372,8 @@ impl<M: Machine> Consensus<M> {
         }
         if restarted.contains(&durable.identity) {
             // An incarnation that this disk has forgotten outranks the present one: begin a later one.
-            let recovery = Recovery::new(durable.clone(), self.context.random.random());
-            self.stage = Stage::Recovering(Box::new(recovery));
+            let durable = durable.clone();
+            self.recover_in_full(durable);
         }
         for identity in restarted {
             match &mut self.stage {
@@ -352,7 +429,8 @@ impl<M: Machine> Consensus<M> {
         let (term, committed) = (header.term, header.committed);
         let (end, log) = (log.end(), with_log.then(|| log.clone()));
         let is_suspect = self.stage.is_suspect();
-        let answer = Answer { to, term, end, committed, log, is_suspect };
+        let damaged = self.context.damaged.filter(|_| end.index == 0);
+        let answer = Answer { to, term, end, committed, log, is_suspect, damaged };
         self.context.outbox.send_once_synced(durable, peer, Body::Answer(Box::new(answer)));
     }
 }
@@ -360,6 +438,7 @@ impl<M: Machine> Consensus<M> {
 impl<M: Machine> Stage<M> {
     fn running(durable: Durable, context: &mut Context) -> Self {
         context.last_suspect_write = context.outbox.latest();
+        context.outbox.is_sound = true;
         context.outbox.persist(context.now, Write::Replace(durable.clone()));
         Self::Running(Box::new(Running::new(durable, context)))
     }

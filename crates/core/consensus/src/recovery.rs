@@ -10,7 +10,8 @@
 //! has answered.
 //!
 //! A replica whose mark says that its disk is current asks too, once its [witnesses](crate::witnesses)
-//! have borne that out. But it soon goes on with their answers alone.
+//! have borne that out. But it soon goes on with their answers alone. One for which its
+//! [site's gateways](crate::site_witnesses) vouch soon goes on with no answer at all.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +27,7 @@ use crate::{
     members::{Identity, Members},
     message::{Answer, Body},
     node::Context,
+    summary::Summary,
     witnesses::{Heard, Witnesses},
 };
 
@@ -44,6 +46,10 @@ const CURRENT_LOG_WAIT: Duration = Duration::from_secs(30);
 pub struct Recovery {
     pub durable: Durable,
     marked: Option<Marked>,
+    /// When the site's gateways showed that the disk is current.
+    proven_at: Option<Time>,
+    /// Where the logs ended that have been damaged since. Each counts as a suspect's answer.
+    damaged: BTreeMap<Identity, Position>,
     answers: BTreeMap<Identity, (Peer, Position)>,
     /// Those that have answered only while their own disks might have been old.
     suspects: BTreeSet<Identity>,
@@ -96,6 +102,8 @@ impl Recovery {
         Self {
             durable,
             marked,
+            proven_at: None,
+            damaged: BTreeMap::new(),
             answers: BTreeMap::new(),
             suspects: BTreeSet::new(),
             next_query: never,
@@ -106,7 +114,13 @@ impl Recovery {
 
     /// Whether its disk may be old.
     pub fn is_suspect(&self) -> bool {
-        self.marked.is_none()
+        self.marked.is_none() && self.proven_at.is_none()
+    }
+
+    /// The site's gateways know of no write that the disk lacks.
+    pub fn take_proof(&mut self, context: &mut Context) {
+        self.proven_at.get_or_insert(context.now);
+        context.outbox.is_sound = true;
     }
 
     /// Meanwhile it has no incarnation of its own, so it neither asks about logs nor answers.
@@ -134,8 +148,9 @@ impl Recovery {
 
     fn inquire(&mut self, context: &mut Context) {
         let Some(Marked { since, witnesses, inquiry }) = &mut self.marked else { return };
-        let is_over =
-            |inquiry: &mut Inquiry| witnesses.are_enough(&inquiry.heard, inquiry.is_fresh);
+        let is_over = |inquiry: &mut Inquiry| {
+            self.proven_at.is_some() || witnesses.are_enough(&inquiry.heard, inquiry.is_fresh)
+        };
         if let Some(Inquiry { wall_clock, .. }) = inquiry.take_if(is_over) {
             self.durable.header.incarnations.resume(self.durable.identity, wall_clock);
             context.outbox.persist(context.now, Write::Replace(self.durable.clone()));
@@ -200,6 +215,12 @@ impl Recovery {
             // A late one, which the answer that is here has overtaken.
             return;
         }
+        if let Some(Summary { identity, term, end }) = answer.damaged
+            && self.durable.memberships().iter().any(|all| all.peer_of(identity) == Some(peer))
+        {
+            self.damaged.insert(identity, end);
+            self.durable.header.term = self.durable.header.term.max(term);
+        }
         let Durable { header, log, .. } = &mut self.durable;
         header.term = header.term.max(answer.term);
         let Some(theirs) = answer.log.filter(|theirs| theirs.is_whole()) else {
@@ -231,7 +252,9 @@ impl Recovery {
         };
         let has_heard_enough =
             || self.durable.memberships().iter().all(|members| self.lacking(members) == 0);
-        !self.is_inquiring() && (self.marked.as_ref().is_some_and(has_waited) || has_heard_enough())
+        let is_current = self.marked.as_ref().is_some_and(has_waited)
+            || self.proven_at.is_some_and(|since| now - since >= wait);
+        !self.is_inquiring() && (is_current || has_heard_enough())
     }
 
     fn heard(&self) -> Heard {
@@ -239,6 +262,9 @@ impl Recovery {
     }
 
     pub fn why_waiting(&self) -> String {
+        if self.proven_at.is_some() {
+            return "it has just restarted".into();
+        }
         if let Some(Marked { witnesses, inquiry, .. }) = &self.marked {
             let heard = inquiry.as_ref().map_or_else(|| self.heard(), |open| open.heard.clone());
             if witnesses.are_enough(&heard, inquiry.is_none()) {
@@ -275,7 +301,9 @@ impl Recovery {
         let lacking = needed.saturating_sub(covered().count());
         // In a new consortium all are recovering, and none has anything to lose.
         let is_new = self.durable.log.end().index == 1;
-        let running = covered().filter(|other| is_new || !self.suspects.contains(other));
+        let is_sound =
+            |other| !self.suspects.contains(&other) && !self.damaged.contains_key(&other);
+        let running = covered().filter(|&other| is_new || is_sound(other));
         let silent = self.others(members).filter(|&other| self.is_silent(members, other));
         lacking.max(needed.saturating_sub(running.count()).min(silent.count()))
     }
@@ -295,7 +323,10 @@ impl Recovery {
 
     /// Whether it has answered, with a log no later than the one here.
     fn covers(&self, other: Identity) -> bool {
-        self.answers.get(&other).is_some_and(|&(_, theirs)| theirs <= self.durable.log.end())
+        let answered = self.answers.get(&other).map(|(_, theirs)| theirs);
+        answered
+            .or(self.damaged.get(&other))
+            .is_some_and(|&theirs| theirs <= self.durable.log.end())
     }
 
     /// Whether it has answered as a member. One that has answered as a stranger is asked again: it

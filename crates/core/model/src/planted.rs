@@ -21,6 +21,8 @@ pub enum Bug {
     MinorityAccepts,
     /// A replica that restarts trusts its disk.
     RolledBackReplicaVotes,
+    /// A gateway vouches for the disk of a replica that restarts, whatever it remembers.
+    AnyGatewayVouches,
     /// A cached chunk is trusted by its file's stamp, whatever its export.
     StaleCache,
     /// A resumed job keeps the partials of chunks whose input has changed.

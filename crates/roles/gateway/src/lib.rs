@@ -41,6 +41,7 @@ mod throughput;
 mod upload;
 mod verification;
 mod view;
+mod witness;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -126,6 +127,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     // Each node keeps two connections here.
     scratch::allow_many_files()?;
     let (fabric, inbox) = Fabric::start(&home).await?;
+    let messages = witness::answer_notes(fabric.clone(), inbox.messages);
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");
     let memory = home.config.memory();
     let buffer_bytes = (memory.bytes as f64 * BUFFER_SHARE) as u64;
@@ -199,7 +201,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     tokio::spawn(vitals.watch(context.fabric.clone(), found));
     tokio::spawn(calls::answer_all(context.clone(), inbox.streams, serve::answer));
     // The driver is spawned, so that it runs on the same threads as the tasks that wake it.
-    Ok(tokio::spawn(Driver::new(context, gateway).run(notifications, inbox.messages)).await?)
+    Ok(tokio::spawn(Driver::new(context, gateway).run(notifications, messages)).await?)
 }
 
 impl Context {

@@ -143,7 +143,6 @@ impl Driver {
     }
 
     pub fn handle(&mut self, event: Event) {
-        self.sender.note_event(&event);
         self.replica.handle_one_of_many(self.now, event);
         self.hand_out_effects();
     }

@@ -42,7 +42,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::request::{Request, Response};
 use gridspan_reduce::reducer;
-use gridspan_scheduler::replica::{Event, Start, scrubber};
+use gridspan_scheduler::replica::{Event, SiteAtStart, Start, gateways_beside, scrubber};
 use gridspan_storage::{
     blob_store::BlobStore,
     partial::{Elsewhere, Partials, TiledResult},
@@ -223,7 +223,12 @@ async fn run(home: Home, options: Options) -> anyhow::Result<()> {
     let (stores, news) = Stores::new(me);
     let (context, received) = Context::new(fabric, data, Some(metrics), blob_store, stores);
     let (clocks, seed) = (log.clocks(), rand::random());
-    let start = Start { me, listed, disk, trust_disk, disk_current_at, clocks, seed };
+    let membership = home.credentials.membership();
+    let gateways = membership.map(|known| gateways_beside(me, &known)).unwrap_or_default();
+    let site = Some(SiteAtStart { machine: gridspan_daemon::health::machine(), gateways });
+    let damaged = log.damaged();
+    let start =
+        Start { me, listed, disk, damaged, site, trust_disk, disk_current_at, clocks, seed };
     let (writes, disk_failure) = disk::start(log);
     let mut driver = Driver::new(context.clone(), start, writes);
     blobs

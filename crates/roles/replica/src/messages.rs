@@ -14,7 +14,7 @@ use bytes::Bytes;
 use gridspan_catalog::message::Message;
 use gridspan_io::transfer::{INTER_SITE_STALL, receive_bytes};
 use gridspan_model::Peer;
-use gridspan_scheduler::replica::{Event, Inbox};
+use gridspan_scheduler::replica::Inbox;
 use gridspan_transport::{Fabric, Stream, wire};
 use tokio::sync::{Notify, mpsc};
 
@@ -54,15 +54,13 @@ pub struct MessageSender {
     fabric: Fabric,
     heartbeats: Arc<Mutex<Heartbeats>>,
     large_messages: BTreeMap<Peer, LargeMessages>,
-    /// The process of each replica that has last said what its build understands.
-    introduced: BTreeMap<Peer, Option<u64>>,
 }
 
 impl MessageSender {
     pub fn new(fabric: Fabric) -> Self {
         let heartbeats = Arc::<Mutex<Heartbeats>>::default();
         tokio::spawn(heartbeats::repeat(heartbeats.clone(), fabric.clone()));
-        Self { fabric, heartbeats, large_messages: BTreeMap::new(), introduced: BTreeMap::new() }
+        Self { fabric, heartbeats, large_messages: BTreeMap::new() }
     }
 
     /// Heartbeats are repeated for a loop that stays busy.
@@ -70,22 +68,13 @@ impl MessageSender {
         self.heartbeats.lock().unwrap().busy_since = is_busy.then(Instant::now);
     }
 
-    /// Every message about the log says what its sender's build understands.
-    pub fn note_event(&mut self, event: &Event) {
-        if let Event::Message { from, message: Message::Consensus(_) } = *event {
-            self.introduced.insert(from, self.fabric.process_of(from));
-        }
-    }
-
     pub fn send(&mut self, to: Peer, message: &Message) {
-        // A leader that has restarted may be of an earlier build. The report is soon repeated.
-        if matches!(message, Message::Copies(_))
-            && self.introduced.get(&to) != Some(&self.fabric.process_of(to))
-        {
-            return;
-        }
         let bytes = wire::encode(message);
-        let Message::Consensus(envelope) = message else { return self.fabric.send(to, bytes) };
+        let envelope = match message {
+            Message::Consensus(envelope) => envelope,
+            Message::Note(_) => return self.fabric.send_vital(to, bytes),
+            _ => return self.fabric.send(to, bytes),
+        };
         if envelope.is_heartbeat() {
             self.heartbeats.lock().unwrap().note(Instant::now(), to, bytes.clone());
         }

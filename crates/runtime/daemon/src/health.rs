@@ -75,6 +75,11 @@ pub fn host_name() -> String {
     fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default().trim().into()
 }
 
+/// The same for all processes on one machine.
+pub fn machine() -> u64 {
+    crc32fast::hash(host_name().as_bytes()).into()
+}
+
 pub fn disk(folder: &Path) -> Option<Disk> {
     let found = rustix::fs::statvfs(folder).ok()?;
     Some(Disk {

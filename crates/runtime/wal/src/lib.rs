@@ -13,14 +13,14 @@ mod mark;
 use std::{
     fmt::Display,
     fs::{self, File},
-    io,
+    io::{self, Read},
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
-use gridspan_consensus::{ClocksAtStart, Durable, Readings, Write};
+use gridspan_consensus::{ClocksAtStart, Durable, Readings, Summary, Write};
 use gridspan_model::codec;
 use gridspan_recorder::{Purpose, count_written};
 use gridspan_storage::{create_synced_folder, sync_folder};
@@ -38,6 +38,9 @@ const MAGIC_CHECKSUM: Range<usize> = 20..24;
 /// one sector, which a disk writes whole or not at all.
 const RECORDS_START: usize = 4096;
 
+/// The log's [`Summary`] lies here, with its length and checksum, in the same sector as the seal.
+const SUMMARY_START: usize = 32;
+
 const FILE_NAME: &str = "log";
 
 /// The write-ahead log's file, locked for this process.
@@ -51,6 +54,7 @@ pub struct LogFile {
     /// What the file holds, if the mark shows that too.
     marked: Option<Seal>,
     readings: Readings,
+    summary: Option<Summary>,
     /// Keeps a second process out of the folder.
     _lock: File,
 }
@@ -93,14 +97,35 @@ impl LogFile {
         let shown = seal.and_then(|seal| Some((seal, mark.as_ref()?.read(seal, now)?)));
         let (marked, readings) = shown.unzip();
         let (folder, readings) = (folder.into(), readings.unwrap_or_default());
-        let log =
-            Self { folder, file: None, bytes: 0, checksum, mark, marked, readings, _lock: lock };
+        let log = Self {
+            folder,
+            file: None,
+            bytes: 0,
+            checksum,
+            mark,
+            marked,
+            readings,
+            summary: None,
+            _lock: lock,
+        };
         Ok((log, found))
     }
 
     /// Whether the file is just as a process on this machine last left it, and vouched for it.
     pub fn is_current(&self) -> bool {
         self.marked.is_some()
+    }
+
+    /// What is left of the last log that was set aside as damaged.
+    pub fn damaged(&self) -> Option<Summary> {
+        let file = File::open(self.folder.join(FILE_NAME).with_extension("damaged")).ok()?;
+        let mut head = Vec::new();
+        file.take(RECORDS_START as u64).read_to_end(&mut head).ok()?;
+        let (&length, rest) = head.get(SUMMARY_START..)?.split_first()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let summary = rest.get(..length.into())?;
+        (crc32fast::hash(summary) == u32::from_le_bytes(*checksum)).then_some(())?;
+        codec::decode(summary).ok()
     }
 
     pub fn clocks(&self) -> ClocksAtStart {
@@ -132,6 +157,7 @@ impl LogFile {
         let mut records = Vec::new();
         for write in &writes[replacement.unwrap_or(0)..] {
             records = codec::append_stamped(write, records);
+            self.summary = Summary::after(self.summary, write);
         }
         let (bytes, mut checksum) = match replacement {
             Some(_) => Default::default(),
@@ -178,7 +204,13 @@ impl LogFile {
         count_written(Purpose::Control, records.len() as u64);
         self.bytes += records.len() as u64;
         self.checksum.update(records);
-        Ok(seal(self.bytes, self.checksum.clone().finalize()))
+        let mut head = seal(self.bytes, self.checksum.clone().finalize());
+        let summary = self.summary.as_ref().map(codec::encode).unwrap_or_default();
+        head.resize(SUMMARY_START, 0);
+        head.push(summary.len() as u8);
+        head.extend(crc32fast::hash(&summary).to_le_bytes());
+        head.extend(summary);
+        Ok(head)
     }
 }
 

@@ -1,6 +1,6 @@
 use std::{fs, path::Path};
 
-use gridspan_consensus::{Consensus, Durable, Effect, Event, Machine, Start, Write};
+use gridspan_consensus::{Consensus, Durable, Effect, Event, Machine, Start, Summary, Write};
 use gridspan_model::{Peer, Role, Time, version::ProtocolVersion};
 use gridspan_wal::{Found, LogFile};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ fn writes() -> Vec<Write> {
         listed: vec![me],
         disk: Durable::found(me, [me]),
         trust_disk: false,
+        damaged: None,
+        site: None,
         disk_current_at: None,
         clocks: <_>::default(),
         seed: 0,
@@ -100,6 +102,24 @@ fn a_flipped_bit_or_a_lost_tail_is_damage_and_never_an_older_log() {
 }
 
 #[test]
+fn a_damaged_log_still_says_where_it_ended_and_never_says_it_wrongly() {
+    let (folder, writes) = (tempfile::tempdir().unwrap(), writes());
+    let mut file = files(folder.path(), &writes).pop().unwrap();
+    let summary = writes.iter().fold(None, Summary::after);
+    let left_of = |file: &[u8]| {
+        fs::write(folder.path().join("log"), file).unwrap();
+        LogFile::open(folder.path()).unwrap().0.damaged()
+    };
+    *file.last_mut().unwrap() ^= 1;
+    assert!(summary.is_some() && left_of(&file) == summary);
+    for at in 0..128 {
+        let mut flipped = file.clone();
+        flipped[at] ^= 1 << (at % 8);
+        assert!([summary, None].contains(&left_of(&flipped)), "at {at}");
+    }
+}
+
+#[test]
 fn a_damaged_digit_in_the_header_is_damage_and_not_another_release() {
     let folder = tempfile::tempdir().unwrap();
     let mut file = files(folder.path(), &writes()).pop().unwrap();
@@ -119,6 +139,8 @@ fn the_log_of_release_0_2_0_is_read() {
         listed: vec![me],
         disk: Some(*disk),
         trust_disk: true,
+        damaged: None,
+        site: None,
         disk_current_at: None,
         clocks: <_>::default(),
         seed: 0,

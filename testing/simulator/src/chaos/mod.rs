@@ -108,6 +108,9 @@ impl Verdict {
     /// From this seed on, links also blip, and parts of hosts are slow or hung.
     pub const FIRST_WITH_SICK_PARTS: u64 = 2 * repairs::FIRST_SEED;
 
+    /// With these, gateways witness the replicas' writes, and vouch for their disks after a restart.
+    pub const WITH_SITE_WITNESSES: Range<u64> = 300_000_000..310_000_000;
+
     pub fn of_seed(seed: u64, trace: Trace) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(!seed);
         let mut shape = scenario::shape(&mut random);
@@ -130,6 +133,7 @@ impl Verdict {
         }
         let mut world = World::new(seed, shape, trace);
         world.has_homes = has_homes;
+        world.has_site_witnesses = Self::WITH_SITE_WITNESSES.contains(&seed);
         world.has_node_sets = has_node_sets;
         world.has_large_results = Self::WITH_LARGE_RESULTS.contains(&(seed % repairs::FIRST_SEED));
         world.has_sliding_outputs =

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use gridspan_catalog::{homes::Homes, message::Message};
+use gridspan_catalog::{
+    homes::Homes,
+    message::{Message, SiteWitness},
+};
 use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
 use gridspan_protocol::{gang::GangId, message::priority_of_partial};
 use gridspan_site::gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault};
@@ -25,6 +28,7 @@ use crate::{
 /// A gateway's state machine, and its sessions and transfers.
 pub struct GatewayDriver {
     pub gateway: Gateway,
+    witness: SiteWitness,
     pub epoch: Option<Epoch>,
     pub jobs: BTreeMap<JobId, OpenJob>,
     pub proxies: BTreeMap<GangId, Proxy>,
@@ -69,11 +73,14 @@ impl World {
     }
 
     pub fn start_gateway(&mut self, incarnation: Incarnation) {
+        let started_at = self.now.as_nanos() as u64;
         let process = &mut self.processes[incarnation.pid];
+        let witness = SiteWitness::new(process.peer, incarnation.pid as u64, started_at);
         let mut gateway = Gateway::new(process.peer, self.buffer_bytes);
         gateway.remember(process.machine.last_seen);
         process.program = Program::Gateway(Box::new(GatewayDriver {
             gateway,
+            witness,
             epoch: None,
             jobs: BTreeMap::new(),
             proxies: BTreeMap::new(),
@@ -95,6 +102,12 @@ impl World {
     }
 
     pub fn deliver(&mut self, to: Incarnation, from: Peer, message: Message) {
+        if let Message::Note(note) = message {
+            if let Some(receipt) = self.gateway(to).witness.answer(from, note) {
+                self.send(to, from, Message::Receipt(receipt), Self::deliver);
+            }
+            return;
+        }
         match self.processes[to.pid].peer.role {
             Role::Gateway => self.tell_gateway(to, Event::Message { from, message }),
             _ => {

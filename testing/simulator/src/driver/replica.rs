@@ -13,7 +13,7 @@ use gridspan_model::{
 use gridspan_nemesis::Fault;
 use gridspan_protocol::carried::Carried;
 use gridspan_scheduler::{
-    replica::{Effect, Event, Replica, Start, Write, WriteNumber, scrubber},
+    replica::{Effect, Event, Replica, SiteAtStart, Start, Write, WriteNumber, scrubber},
     scheduler::{Questions, TICK},
 };
 use rand::Rng;
@@ -99,6 +99,11 @@ impl World {
         let (me, listed) = (self.processes[incarnation.pid].peer, self.replica_peers());
         let (disk, seed) = (self.disk(incarnation).log.clone(), self.random.random());
         let trust_disk = self.processes[incarnation.pid].machine.trusts_disk;
+        let site = self.has_site_witnesses.then(|| {
+            let gateways = self.at(self.processes[incarnation.pid].site, Role::Gateway);
+            let gateways = gateways.iter().map(|&pid| self.processes[pid].peer).collect();
+            SiteAtStart { machine: incarnation.pid as u64, gateways }
+        });
         let replica = Replica::new(
             self.clock(incarnation),
             Start {
@@ -106,6 +111,8 @@ impl World {
                 listed,
                 disk,
                 trust_disk,
+                damaged: None,
+                site,
                 disk_current_at: None,
                 clocks: <_>::default(),
                 seed,

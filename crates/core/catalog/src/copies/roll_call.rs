@@ -5,7 +5,6 @@ use std::{
     time::Duration,
 };
 
-use gridspan_consensus::RollCallSupport;
 use gridspan_model::{Peer, Time, job::Blob};
 use gridspan_protocol::gang::GangId;
 use serde::{Deserialize, Serialize};
@@ -92,8 +91,6 @@ pub struct Roll {
     pub voters: Vec<Peer>,
     /// With those that have no vote yet or any more, since they may have the only copy.
     pub replicas: BTreeSet<Peer>,
-    /// What each replica's build last said of itself.
-    pub support: BTreeMap<Peer, RollCallSupport>,
 }
 
 /// One replica's roll calls that are under way.
@@ -119,12 +116,6 @@ struct Page {
     next_asking: Time,
     answers: BTreeMap<Peer, Vec<CopyState>>,
     standing: Standing,
-}
-
-impl Roll {
-    pub fn is_older(&self, replica: Peer) -> bool {
-        self.support.get(&replica) == Some(&RollCallSupport::None)
-    }
 }
 
 impl RollCalls {
@@ -227,7 +218,7 @@ impl RollCall {
 
 impl Page {
     fn prospect(&self, roll: &Roll, place: usize) -> Prospect {
-        let readable = self.copies(roll, place).filter(|(_, copy)| copy.is_readable());
+        let readable = self.copies(place).filter(|(_, copy)| copy.is_readable());
         let holders = Vec::from_iter(readable.map(|(replica, _)| replica));
         match holders.is_empty() {
             true if self.is_denied_by_all(roll, place) => Prospect::Lost,
@@ -239,20 +230,16 @@ impl Page {
 
     fn is_denied_by_all(&self, roll: &Roll, place: usize) -> bool {
         roll.replicas.iter().all(|replica| self.answers.contains_key(replica))
-            && self.copies(roll, place).all(|(_, copy)| copy == CopyState::Absent)
+            && self.copies(place).all(|(_, copy)| copy == CopyState::Absent)
     }
 
-    /// A replica of an older build cannot be asked. For it the word of whoever stored the blob
-    /// stands, as it did in that build.
-    fn copies(&self, roll: &Roll, place: usize) -> impl Iterator<Item = (Peer, CopyState)> {
-        let older = roll.voters.iter().filter(|&&voter| roll.is_older(voter));
-        let answered = self.answers.iter().map(move |(&replica, copies)| (replica, copies[place]));
-        answered.chain(older.map(|&voter| (voter, CopyState::Sound)))
+    fn copies(&self, place: usize) -> impl Iterator<Item = (Peer, CopyState)> {
+        self.answers.iter().map(move |(&replica, copies)| (replica, copies[place]))
     }
 
     fn standings(&self, roll: &Roll, named: &BTreeSet<Blob>) -> impl Iterator<Item = Standing> {
         self.question.blobs.iter().enumerate().map(move |(place, blob)| {
-            let copies = || self.copies(roll, place);
+            let copies = || self.copies(place);
             let counts = |it: &(Peer, CopyState)| it.1 == CopyState::Sound || named.contains(blob);
             if !copies().any(|(_, copy)| copy.is_readable()) {
                 if self.is_denied_by_all(roll, place) { Standing::Lost } else { Standing::Unseen }

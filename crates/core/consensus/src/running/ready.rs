@@ -109,6 +109,8 @@ impl<M: Machine> Running<M> {
             // A heartbeat's response says nothing about the disk, which may be busy with a result.
             if promises && kind != MessageType::MsgHeartbeatResponse {
                 context.outbox.send_once_synced(self.raft.store(), peer, body);
+            } else if matches!(kind, MessageType::MsgAppend | MessageType::MsgSnapshot) {
+                context.outbox.send_once_announced(self.raft.store(), peer, body);
             } else {
                 context.outbox.send(self.raft.store(), peer, body);
             }

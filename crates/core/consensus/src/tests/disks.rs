@@ -101,12 +101,7 @@ fn a_replica_that_has_forgotten_its_vote_does_not_cast_another() {
     let (msg_type, (log_term, index)) = (MessageType::MsgRequestVote, from.end());
     let request = Message { msg_type, to, term, log_term, index, ..Message::default() };
     let body = Body::Raft(Box::new(RaftMessage::from_raft(request)));
-    let envelope = Envelope {
-        from: from.identity,
-        incarnations: from.header.incarnations,
-        body,
-        roll_calls: <_>::default(),
-    };
+    let envelope = Envelope { from: from.identity, incarnations: from.header.incarnations, body };
     let now = Time(std::time::Duration::from_millis(world.now_ms));
     world.act(forgetful, |it| it.handle(now, Event::Message { from: peer(rival), envelope }));
     world.run(15);
@@ -293,4 +288,48 @@ fn an_operator_can_found_anew_on_one_survivor() {
     world.until(|world| world.voting() == 5);
     world.commit(2);
     assert_eq!(world.history, [1, 7, 2]);
+}
+
+#[test]
+fn a_power_cut_that_damages_one_log_of_three_needs_no_operator() {
+    for damaged in 0..3 {
+        let mut world = settled(3, 0);
+        (0..3).for_each(|host| world.start(host));
+        world.restart_damaged(damaged);
+        world.commit(2);
+        world.until(|world| world.voting() == 3 && world.list(damaged) == Some(&[1, 2]));
+    }
+}
+
+#[test]
+fn a_damaged_log_shows_that_another_disk_is_old() {
+    let mut world = settled(3, 0);
+    let leader = world.leader().unwrap();
+    let [forgetful, other] = all_but(&world, leader)[..] else { unreachable!() };
+    let old = world.hosts[forgetful].disk.clone();
+    world.partition(&[other]);
+    world.commit(2);
+    world.restart_damaged(leader);
+    world.restart_from(forgetful, old);
+    world.start(other);
+    world.cut.clear();
+    world.run(60_000);
+    assert_eq!(world.leader(), None);
+}
+
+#[test]
+fn two_of_three_that_have_gone_back_wait_for_the_third_and_lose_nothing() {
+    for sound in 0..3 {
+        let mut world = settled(3, 0);
+        let forgetful = all_but(&world, sound);
+        let backups = Vec::from_iter(forgetful.iter().map(|&host| world.hosts[host].disk.clone()));
+        world.commit(2);
+        world.partition(&[sound]);
+        forgetful.iter().zip(backups).for_each(|(&host, old)| world.restart_from(host, old));
+        world.run(60_000);
+        assert_eq!(world.leader(), None);
+        world.cut.clear();
+        world.commit(3);
+        world.until(|world| (0..3).all(|host| world.list(host) == Some(&[1, 2, 3])));
+    }
 }

@@ -1,5 +1,6 @@
 mod disks;
 mod elections;
+mod gateways;
 mod snapshots;
 mod storms;
 mod world;

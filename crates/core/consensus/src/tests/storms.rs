@@ -4,8 +4,11 @@
 
 use rand::{Rng, seq::IndexedRandom};
 
-use super::world::World;
+use super::world::{GATEWAYS, World};
 use crate::Durable;
+
+/// From here on, gateways witness the writes, and fail too.
+const FIRST_SEED_WITH_GATEWAYS: u64 = 400;
 
 struct Storm {
     world: World,
@@ -21,7 +24,11 @@ struct Storm {
 impl Storm {
     fn run(seed: u64) -> (u64, Vec<u64>) {
         let replicas = if seed.is_multiple_of(3) { 3 } else { 5 };
-        let mut world = World::new(replicas, seed);
+        let has_gateways = seed >= FIRST_SEED_WITH_GATEWAYS;
+        let mut world = match has_gateways {
+            true => World::with_gateways(replicas, seed),
+            false => World::new(replicas, seed),
+        };
         world.rough = true;
         let backups = vec![Vec::new(); replicas];
         let mut storm = Self { world, replicas, backups, suspect: None, confirmations: Vec::new() };
@@ -34,6 +41,14 @@ impl Storm {
             if seed >= 300 && storm.world.random.random_bool(0.05) {
                 let host = storm.world.random.random_range(0..replicas);
                 storm.world.restart_process(host);
+            }
+            if has_gateways && storm.world.random.random_bool(0.05) {
+                let host = storm.world.random.random_range(0..replicas);
+                let number = storm.world.random.random_range(0..GATEWAYS);
+                match storm.world.random.random_bool(0.3) {
+                    true => storm.world.gateways[host][number] = None,
+                    false => storm.world.start_gateway(host, number),
+                }
             }
             let pause_ms = storm.world.random.random_range(1..200);
             storm.world.run(pause_ms);
@@ -116,6 +131,11 @@ impl Storm {
         self.world.held.clear();
         for host in 0..self.replicas {
             self.world.hosts[host].paused = false;
+            for number in 0..GATEWAYS {
+                if self.world.gateways.get(host).is_some_and(|all| all[number].is_none()) {
+                    self.world.start_gateway(host, number);
+                }
+            }
             if self.world.hosts[host].process.is_none() {
                 self.world.start(host);
             }
@@ -125,7 +145,7 @@ impl Storm {
 
 #[test]
 fn replicas_agree_through_storms() {
-    let seeds = std::env::var("GRIDSPAN_SEEDS").unwrap_or_else(|_| "0..400".into());
+    let seeds = std::env::var("GRIDSPAN_SEEDS").unwrap_or_else(|_| "0..600".into());
     let (from, to) = seeds.split_once("..").expect("GRIDSPAN_SEEDS is FROM..TO");
     let seeds = from.parse::<u64>().unwrap()..to.parse().unwrap();
     let mut committed = 0;

@@ -13,8 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClocksAtStart, Consensus, Durable, Effect, Envelope, Event, Machine, Reading, Readings, Start,
-    Write, WriteNumber,
+    ClocksAtStart, Consensus, Durable, Effect, Envelope, Event, Machine, Note, Reading, Readings,
+    Receipt, SiteAtStart, SiteWitness, Start, Summary, Write, WriteNumber,
 };
 
 const TICK_MS: u64 = 50;
@@ -51,6 +51,8 @@ pub struct Host {
     pub mark: Option<Durable>,
     /// The mark's other half.
     pub readings: Readings,
+    /// What is left of a log that was damaged.
+    pub damaged: Option<Summary>,
     boot: u64,
     unsynced: VecDeque<(u64, WriteNumber, Write, bool)>,
 }
@@ -58,9 +60,24 @@ pub struct Host {
 /// A machine's disk and memory.
 pub type Snapshot = (Option<Durable>, Option<Durable>, Readings);
 
+/// How many gateways witness each replica's writes, in a world that has any.
+pub const GATEWAYS: usize = 2;
+
+/// A message on its way, between two replicas or between one and a gateway of its site.
+#[derive(Clone)]
+enum Post {
+    Envelope(Envelope),
+    Note(usize, Note),
+    Receipt(usize, Receipt),
+}
+
 /// Replicas on a simulated network.
 pub struct World {
     pub hosts: Vec<Host>,
+    /// Each host's, or none at all. One that is down is `None`.
+    pub gateways: Vec<[Option<SiteWitness>; GATEWAYS]>,
+    /// The one whose gateways run on its own machine.
+    pub host_with_gateways: Option<usize>,
     pub random: ChaCha8Rng,
     pub now_ms: u64,
     /// Directions in which messages are lost.
@@ -76,7 +93,7 @@ pub struct World {
     pub leaders: BTreeMap<u64, usize>,
     founders: usize,
     network: Arc<Network>,
-    in_flight: BTreeMap<(u64, u64), (usize, usize, Envelope)>,
+    in_flight: BTreeMap<(u64, u64), (usize, usize, Post)>,
     pub sent: u64,
 }
 
@@ -87,6 +104,10 @@ pub fn peer(host: usize) -> Peer {
     let name = |host| format!("r{host}").parse().unwrap();
     let site = gridspan_model::Site(name(host.min(FIRST_AT_THE_LAST_SITE)));
     Peer { site, role: Role::Replica, name: name(host) }
+}
+
+fn gateway(host: usize, number: usize) -> Peer {
+    Peer { role: Role::Gateway, name: format!("g{number}").parse().unwrap(), ..peer(host) }
 }
 
 fn host_of(peer: Peer) -> usize {
@@ -100,6 +121,29 @@ fn round_trip_ms(from: usize, to: usize) -> u64 {
 impl World {
     /// Founded and running, with one host to spare. The fabric never notices a death here.
     pub fn new(founders: usize, seed: u64) -> Self {
+        let mut world = Self::unstarted(founders, seed);
+        (0..founders).for_each(|host| world.start(host));
+        world
+    }
+
+    /// The same, where gateways witness the replicas' writes.
+    pub fn with_gateways(founders: usize, seed: u64) -> Self {
+        let mut world = Self::unstarted(founders, seed);
+        world.gateways = vec![Default::default(); founders + 1];
+        for host in 0..=founders {
+            (0..GATEWAYS).for_each(|number| world.start_gateway(host, number));
+        }
+        (0..founders).for_each(|host| world.start(host));
+        world
+    }
+
+    pub fn start_gateway(&mut self, host: usize, number: usize) {
+        let machine = u64::from(self.host_with_gateways != Some(host));
+        let witness = SiteWitness::new(gateway(host, number), machine, self.random.random());
+        self.gateways[host][number] = Some(witness);
+    }
+
+    fn unstarted(founders: usize, seed: u64) -> Self {
         let link = |from, to| Link {
             from: peer(from).site,
             to: peer(to).site,
@@ -113,8 +157,10 @@ impl World {
         let network =
             Network { links, reachable: all.clone().map(peer).collect(), ..Network::default() };
         let disk = |host| Durable::found(peer(host), (0..founders).map(peer));
-        let mut world = Self {
+        Self {
             hosts: all.map(|host| Host { disk: disk(host), ..Host::default() }).collect(),
+            gateways: Vec::new(),
+            host_with_gateways: None,
             random: ChaCha8Rng::seed_from_u64(seed),
             now_ms: 0,
             cut: BTreeSet::new(),
@@ -127,9 +173,7 @@ impl World {
             network: Arc::new(network),
             in_flight: BTreeMap::new(),
             sent: 0,
-        };
-        (0..founders).for_each(|host| world.start(host));
-        world
+        }
     }
 
     pub fn start(&mut self, host: usize) {
@@ -173,6 +217,11 @@ impl World {
             me: peer(host),
             listed,
             disk,
+            damaged: self.hosts[host].damaged,
+            site: (!self.gateways.is_empty()).then(|| SiteAtStart {
+                machine: 0,
+                gateways: (0..GATEWAYS).map(|number| gateway(host, number)).collect(),
+            }),
             trust_disk,
             disk_current_at: is_disk_current.then_some(wall_clock),
             clocks: ClocksAtStart {
@@ -188,6 +237,14 @@ impl World {
     pub fn restart_from(&mut self, host: usize, disk: Option<Durable>) {
         self.hosts[host].disk = disk;
         self.start(host);
+    }
+
+    /// The machine restarts, and finds its log's records damaged.
+    pub fn restart_damaged(&mut self, host: usize) {
+        self.kill(host);
+        let lost = self.hosts[host].disk.take().map(Write::Replace);
+        self.hosts[host].damaged = lost.and_then(|disk| Summary::after(None, &disk));
+        self.launch(host, false);
     }
 
     /// Unsynced writes are lost.
@@ -281,11 +338,25 @@ impl World {
 
     fn deliver(&mut self) {
         while let Some(first) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now_ms) {
-            let ((_, number), (from, to, envelope)) = first.remove_entry();
+            let ((_, number), (from, to, post)) = first.remove_entry();
             if self.hosts[to].paused || self.held.contains(&(from, to)) {
-                self.in_flight.insert((self.now_ms + 20, number), (from, to, envelope));
-            } else if !self.cut.contains(&(from, to)) {
-                self.handle(to, Event::Message { from: peer(from), envelope });
+                self.in_flight.insert((self.now_ms + 20, number), (from, to, post));
+                continue;
+            }
+            match post {
+                _ if self.cut.contains(&(from, to)) => {}
+                Post::Envelope(envelope) => {
+                    self.handle(to, Event::Message { from: peer(from), envelope })
+                }
+                Post::Note(number, note) => {
+                    let witness = self.gateways[to][number].as_mut();
+                    if let Some(receipt) = witness.and_then(|it| it.answer(peer(from), note)) {
+                        self.send(to, to, Post::Receipt(number, receipt));
+                    }
+                }
+                Post::Receipt(number, receipt) => {
+                    self.handle(to, Event::Receipt { from: gateway(to, number), receipt })
+                }
             }
         }
     }
@@ -315,7 +386,10 @@ impl World {
     fn collect(&mut self, from: usize) {
         while let Some(effect) = self.hosts[from].process.as_mut().and_then(Consensus::poll) {
             match effect {
-                Effect::Send(to, envelope) => self.send(from, host_of(to), envelope),
+                Effect::Send(to, envelope) => {
+                    self.send(from, host_of(to), Post::Envelope(envelope))
+                }
+                Effect::Tell(to, note) => self.send(from, from, Post::Note(host_of(to), note)),
                 Effect::Persist(number, write) => {
                     let due =
                         self.now_ms + self.random.random_range(1..if self.rough { 60 } else { 5 });
@@ -334,7 +408,7 @@ impl World {
         self.history.extend(new);
     }
 
-    fn send(&mut self, from: usize, to: usize, envelope: Envelope) {
+    fn send(&mut self, from: usize, to: usize, post: Post) {
         let fate = if self.rough { self.random.random_range(0..100) } else { 100 };
         let extra_delays_ms = match fate {
             0..5 => vec![],
@@ -342,10 +416,12 @@ impl World {
             8..14 => vec![self.random.random_range(0..2000)],
             _ => vec![0],
         };
+        let is_inside_site = !matches!(post, Post::Envelope(_));
+        let delay_ms = if is_inside_site { 1 } else { round_trip_ms(from, to).div_ceil(2) };
         for extra_ms in extra_delays_ms {
             self.sent += 1;
-            let due = self.now_ms + round_trip_ms(from, to).div_ceil(2) + extra_ms;
-            self.in_flight.insert((due, self.sent), (from, to, envelope.clone()));
+            let due = self.now_ms + delay_ms + extra_ms;
+            self.in_flight.insert((due, self.sent), (from, to, post.clone()));
         }
     }
 }

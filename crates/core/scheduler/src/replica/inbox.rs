@@ -32,7 +32,7 @@ pub struct Overflow;
 impl Inbox {
     pub fn push(&mut self, from: Peer, mut message: Message) -> Result<(), Overflow> {
         let queue = match &mut message {
-            Message::Consensus(_) => &mut self.of_log,
+            Message::Consensus(_) | Message::Receipt(_) => &mut self.of_log,
             Message::Report(report) => {
                 if let Some(Message::Report(waiting)) = self.latest.remove(&from) {
                     replace(report, waiting);

@@ -58,8 +58,7 @@ pub(super) struct Sources {
     pub ready: Vec<Peer>,
     pub voters: Vec<Peer>,
     pub are_some_away: bool,
-    /// An older build never gives its copies, and a dismissed replica that is out of reach may be dead.
-    /// To wait for them would stop a rolling upgrade, or the dismissal.
+    /// A dismissed replica that is out of reach may be dead. To wait for it would stop the dismissal.
     pub are_some_excused: bool,
 }
 

@@ -33,7 +33,7 @@ use gridspan_catalog::{
     Catalog, Collection, Command, Ticket, View,
     bounds::Bounded,
     copies::{
-        Copies, Report,
+        Copies,
         roll_call::{RollCalls, Subject},
     },
     message::Message,
@@ -42,7 +42,7 @@ use gridspan_catalog::{
 };
 use gridspan_consensus::{self as consensus, Consensus, Index};
 pub use gridspan_consensus::{
-    Durable, HEARTBEAT, Readings, Start, Write, WriteNumber, objection_to_retiring,
+    Durable, HEARTBEAT, Readings, SiteAtStart, Start, Write, WriteNumber, objection_to_retiring,
 };
 use gridspan_model::{Network, Peer, Role, Site, Time, membership::Membership};
 use gridspan_protocol::{
@@ -133,6 +133,14 @@ impl Environment {
     }
 }
 
+/// The gateways of a replica's site, who witness its writes.
+pub fn gateways_beside(replica: Peer, membership: &Membership) -> Vec<Peer> {
+    let listed = membership.gateways().map(|(gateway, _)| gateway);
+    listed
+        .filter(|&gateway| gateway.site == replica.site && membership.has_joined(gateway))
+        .collect()
+}
+
 impl Replica {
     pub fn new(now: Time, start: Start) -> Self {
         let mut replica = Self {
@@ -168,7 +176,8 @@ impl Replica {
     pub fn handle_one_of_many(&mut self, now: Time, event: Event) {
         let is_of_log = matches!(
             event,
-            Event::Persisted(_) | Event::Message { message: Message::Consensus(_), .. }
+            Event::Persisted(_)
+                | Event::Message { message: Message::Consensus(_) | Message::Receipt(_), .. }
         );
         if !is_of_log && self.log.state().is_some() && self.applied != self.log.applied() {
             self.settle(now);
@@ -196,6 +205,10 @@ impl Replica {
             Event::Membership(membership) => {
                 self.environment.draining = membership.draining.clone();
                 self.environment.members = membership.members.iter().map(|it| it.peer).collect();
+                if membership.site(self.me.site).is_some() {
+                    let gateways = gateways_beside(self.me, &membership);
+                    self.log.handle(now, consensus::Event::Gateways(gateways));
+                }
                 self.environment.membership = Some(membership);
             }
             Event::Message { from, message } => self.receive(now, from, message),
@@ -295,9 +308,6 @@ impl Replica {
 
     fn tick(&mut self, now: Time, network: Arc<Network>, wall_clock: Duration) {
         self.log.handle(now, consensus::Event::Tick(network.clone()));
-        // A replica that goes out of reach may come back as another build.
-        let (before, support) = (&self.environment.network, &mut self.roll_calls.roll.support);
-        support.retain(|it, _| network.reachable.contains(it) || !before.reachable.contains(it));
         (self.environment.network, self.environment.wall_clock) = (network, wall_clock);
         self.follow_log(now);
         self.tell_reducer(now, reducer::Event::Tick);
@@ -339,7 +349,6 @@ impl Replica {
     fn receive(&mut self, now: Time, from: Peer, message: Message) {
         match (message, from.role) {
             (Message::Consensus(envelope), Role::Replica) => {
-                self.roll_calls.roll.support.insert(from, envelope.roll_calls);
                 self.log.handle(now, consensus::Event::Message { from, envelope });
             }
             (Message::Report(mut report), Role::Gateway) => {
@@ -354,12 +363,8 @@ impl Replica {
             (Message::HostRoom(bytes), Role::Replica) => {
                 _ = self.environment.host_rooms.insert(from, bytes)
             }
-            (Message::Stored(stored_through), Role::Replica)
-                if self.roll_calls.roll.is_older(from) =>
-            {
-                let restarts = self.log.restarts();
-                let report = Report { restarts, stored_through, ..Report::default() };
-                self.environment.copies.record(from, report);
+            (Message::Receipt(receipt), Role::Gateway) => {
+                self.log.handle(now, consensus::Event::Receipt { from, receipt })
             }
             (Message::Copies(report), Role::Replica) => {
                 self.environment.copies.record(from, report)
@@ -415,12 +420,9 @@ impl Replica {
     }
 
     fn gather_effects(&mut self) {
-        let roll_calls = self.roll_call_support();
         self.effects.extend(std::iter::from_fn(|| self.log.poll()).map(|effect| match effect {
-            consensus::Effect::Send(to, mut envelope) => {
-                envelope.roll_calls = roll_calls;
-                Effect::Send(to, Message::Consensus(envelope))
-            }
+            consensus::Effect::Send(to, envelope) => Effect::Send(to, Message::Consensus(envelope)),
+            consensus::Effect::Tell(gateway, note) => Effect::Send(gateway, Message::Note(note)),
             consensus::Effect::Persist(number, write) => Effect::Persist(number, write),
         }));
         while let Some(output) = self.reducer.as_mut().and_then(Reducer::poll) {

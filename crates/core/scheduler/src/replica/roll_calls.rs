@@ -11,8 +11,7 @@ use gridspan_catalog::{
     message::Message,
     tuning::SLOW_ROUND,
 };
-use gridspan_consensus::RollCallSupport;
-use gridspan_model::{Peer, Role, Time};
+use gridspan_model::{Role, Time};
 
 use super::{Effect, Replica, kept_work::Sources};
 
@@ -73,11 +72,7 @@ impl Replica {
         let report = self.report();
         self.environment.copies.record(self.me, report);
         if let Some(leader) = self.leader().filter(|&leader| leader != self.me) {
-            let message = match self.can_be_asked(leader) {
-                true => Message::Copies(report),
-                false => Message::Stored(report.stored_through),
-            };
-            self.effects.push_back(Effect::Send(leader, message));
+            self.effects.push_back(Effect::Send(leader, Message::Copies(report)));
         }
     }
 
@@ -109,9 +104,9 @@ impl Replica {
                 .membership
                 .as_ref()
                 .is_some_and(|it| it.dismissed.contains(&replica));
-            if is_in_reach && self.can_be_asked(replica) {
+            if is_in_reach {
                 sources.ready.push(replica);
-            } else if is_in_reach && self.leader().is_some() || !is_in_reach && is_dismissed {
+            } else if is_dismissed {
                 sources.are_some_excused = true;
             } else {
                 sources.are_some_away = true;
@@ -132,38 +127,10 @@ impl Replica {
     pub(super) fn ask_replicas(&mut self, now: Time, question: Question) {
         for &replica in &self.roll_calls.roll.replicas {
             let is_in_reach = self.environment.network.reachable.contains(&replica);
-            if replica != self.me && is_in_reach && self.can_be_asked(replica) {
+            if replica != self.me && is_in_reach {
                 self.effects.push_back(Effect::Send(replica, Message::RollCall(question.clone())));
             }
         }
         self.roll_calls.hear(self.me, self.scrubber.answer(now, &question));
-    }
-
-    /// What this replica says in its messages about the log.
-    pub(super) fn roll_call_support(&self) -> RollCallSupport {
-        let roll = &self.roll_calls.roll;
-        let in_reach = |peer: &Peer| self.environment.network.reachable.contains(peer);
-        let has_it =
-            |peer| peer == self.me || roll.support.contains_key(&peer) && !roll.is_older(peer);
-        match self
-            .log
-            .state()
-            .is_some_and(|(_, members)| members.peers().filter(in_reach).all(has_it))
-        {
-            true => RollCallSupport::AllMembers,
-            false => RollCallSupport::Sender,
-        }
-    }
-
-    /// Followers seldom hear from each other, and then take the leader's word.
-    fn can_be_asked(&self, replica: Peer) -> bool {
-        let said = |peer| match peer == self.me {
-            true => Some(self.roll_call_support()),
-            false => self.roll_calls.roll.support.get(&peer).copied(),
-        };
-        match said(replica) {
-            Some(support) => support != RollCallSupport::None,
-            None => self.leader().and_then(said) == Some(RollCallSupport::AllMembers),
-        }
     }
 }

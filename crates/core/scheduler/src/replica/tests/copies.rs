@@ -88,6 +88,8 @@ impl Cluster {
                 listed,
                 disk: None,
                 trust_disk: false,
+                damaged: None,
+                site: None,
                 disk_current_at: None,
                 clocks: <_>::default(),
                 seed,

@@ -80,6 +80,8 @@ impl Cluster {
                     listed: peers.into(),
                     disk,
                     trust_disk: false,
+                    damaged: None,
+                    site: None,
                     disk_current_at: None,
                     clocks: <_>::default(),
                     seed,
