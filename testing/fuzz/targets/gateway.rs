@@ -41,6 +41,7 @@ fn direct(count: u64, order: JobDirective) -> Event {
         },
         next_job: JobId(2),
         open: vec![JOB],
+        withdrawn: Vec::new(),
         jobs: vec![order],
         gangs: Vec::new(),
         voters: Vec::new(),

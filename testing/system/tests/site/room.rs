@@ -233,3 +233,27 @@ fn a_gateway_that_started_on_a_full_disk_uses_the_room_that_is_freed() {
     world.submit("night", "--tasks 1 -b model=model --reduce concat", "wc -c <{model}");
     assert_eq!(world.result("night"), format!("{MODEL_BYTES}\n").as_bytes());
 }
+
+#[test]
+fn a_job_that_cannot_run_gives_its_models_room_to_another_and_goes_on_later() {
+    let world = World::with(THREE_SITES, |options| {
+        options.disk_mib = Some(128);
+        options.topology.gateways.count = 1;
+    });
+    for name in ["first", "second"] {
+        fs::write(world.exported(name), noise(MODEL_BYTES)).unwrap();
+    }
+    let options = |id| format!("--tasks 2 -b model={id} --reduce concat");
+    let kernel =
+        "touch $OUTSIDE/began; until [ -e $OUTSIDE/gate ]; do sleep .05; done; wc -c <{model}";
+    world.submit("first", &format!("{} --sites east", options("first")), kernel);
+    wait_until("it runs", || world.outside("began").exists());
+    world.lab.event("{ do = 'kill', what = 'nodes', site = 'east', fraction = 1, for_s = 3600 }");
+    world.submit("second", &options("second"), "wc -c <{model}");
+    let sizes = format!("{MODEL_BYTES}\n").repeat(2);
+    world.lab.run("north", "timeout 120 gridspan wait second");
+    assert_eq!(world.result("second"), sizes.as_bytes());
+    fs::write(world.outside("gate"), "").unwrap();
+    world.lab.event("{ do = 'heal' }");
+    assert_eq!(world.result("first"), sizes.as_bytes());
+}

@@ -20,6 +20,8 @@ pub struct Directive {
     /// Every job before this one that is not in `open` has ended.
     pub next_job: JobId,
     pub open: Vec<JobId>,
+    /// Those of them that the site is to close for now, since another job needs their files' room.
+    pub withdrawn: Vec<JobId>,
     /// A small job is left out while its part is as the gateway has confirmed it.
     pub jobs: Vec<JobDirective>,
     pub gangs: Vec<gang::GangDirective>,

@@ -52,6 +52,8 @@ pub struct Admission {
     recent_use: RecentUse,
     /// The jobs whose turn has come and for which there is no room, each with the reason.
     short_of_room: BTreeMap<JobId, String>,
+    /// Those of them for which it is the gateways that have none.
+    pub(super) short_of_gateway_room: BTreeSet<JobId>,
     /// Ranks wait for one of those.
     pub(super) do_ranks_lack_room: bool,
 }
@@ -138,6 +140,7 @@ impl Admission {
             with_files.filter_map(|spec| spec.work.divisible().map(|work| &**work)),
         );
         self.short_of_room.clear();
+        self.short_of_gateway_room.clear();
         self.do_ranks_lack_room = false;
 
         let mut queues: BTreeMap<(User, Option<JobId>), Running> = BTreeMap::new();
@@ -163,6 +166,7 @@ impl Admission {
                             .divisible()
                             .filter(|_| !job.admitted)
                             .map_or(Ok(()), |work| gateways.reserve(work))
+                            .inspect_err(|_| _ = self.short_of_gateway_room.insert(job.job))
                     };
                     replicas.reserve(view.catalog, spec, for_files).err()
                 });

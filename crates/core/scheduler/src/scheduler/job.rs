@@ -45,6 +45,7 @@ use super::{
     stalls::Stall,
     thrashing::FruitlessMoves,
     verify::Verifier,
+    withdrawal::Withdrawal,
 };
 
 /// All that the scheduler knows of one open divisible job.
@@ -96,7 +97,8 @@ pub struct ScheduledJob {
     pub(super) inherited: Inherited,
     /// What each site should have cached for the next job, once that has been worked out.
     pub(super) best_caches: Option<BTreeMap<Site, ChunkSet>>,
-    entitlement: Option<Entitlement>,
+    pub(super) entitlement: Option<Entitlement>,
+    pub(super) withdrawal: Withdrawal,
     /// Taken over from an earlier scheduler, and not all its shares heard yet.
     pub(super) learning: bool,
     pub(super) failure: Option<String>,
@@ -174,6 +176,7 @@ impl ScheduledJob {
             inherited: Inherited::default(),
             best_caches: None,
             entitlement: None,
+            withdrawal: Withdrawal::default(),
             learning: inherited,
             failure: None,
             began: now,
@@ -243,7 +246,8 @@ impl ScheduledJob {
             running: self.present().map(|(_, share)| share.report.charge as f64).sum(),
             chunk_time: self.present().filter_map(|(_, it)| Some(it.report.pace?.mean)).max(),
             file_bytes: self.work.file_bytes(),
-            admitted: self.is_admitted() || !self.shares.is_empty() || self.spec.is_lease,
+            admitted: self.withdrawal.at.is_none()
+                && (self.is_admitted() || !self.shares.is_empty() || self.spec.is_lease),
             has_work_left: self.has_work_left() && !self.stall.is_parked(),
             is_stalled: self.stall.is_parked(),
             is_blocked: self.stall.is_lasting,
@@ -293,6 +297,9 @@ impl ScheduledJob {
         site: Site,
         mut report: JobReport,
     ) -> bool {
+        if self.withdrawal.at.is_some() {
+            return false;
+        }
         let all = ChunkSet::from(0..self.tree.chunks());
         report.started = report.started.shared_with(&all);
         report.computed = report.computed.shared_with(&all);
@@ -396,6 +403,7 @@ impl ScheduledJob {
         learnt: bool,
     ) -> Option<Question> {
         self.entitlement = Some(fair_share.entitlement);
+        self.withdrawal.at = None;
         self.update_presence(now, view, site_cores);
         self.note_saving_times(view, selection);
         self.learning &= !learnt && self.present().any(|(_, share)| !share.has_reported);

@@ -45,6 +45,7 @@ mod turns;
 mod verification;
 mod verify;
 mod warming;
+mod withdrawal;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -111,6 +112,7 @@ pub(crate) struct Scheduler {
     /// The catalog's ended jobs whose trials have waited in vain, in case they are resumed.
     waited_in_vain: BTreeSet<JobId>,
     admission: admission::Admission,
+    claims: withdrawal::Claims,
     waits: loans::Waits,
     fairness: fairness::Fairness,
     salvages: salvage::Salvages,
@@ -133,6 +135,7 @@ impl Scheduler {
             jobs: BTreeMap::new(),
             waited_in_vain: BTreeSet::new(),
             admission: admission::Admission::default(),
+            claims: <_>::default(),
             waits: loans::Waits::default(),
             fairness: fairness::Fairness::new(now),
             salvages: salvage::Salvages::default(),
@@ -349,10 +352,12 @@ impl Scheduler {
         for reader in stalls::readers_in_the_way(now, view, &self.jobs) {
             self.effects.push_back(Effect::Propose(Command::Chain(ChainStep::StartAgain(reader))));
         }
+        self.claims.enforce(now, view, &mut self.jobs, &self.admission);
         let cores: u64 = site_cores.values().sum();
         let nodes: u64 = site_cores.keys().map(|&site| self.sites.nodes(site)).sum();
         let mean_node = Capacity { cores: (cores / nodes.max(1)) as u32, ..Capacity::default() };
-        let open_jobs = self.jobs.values().map(|run| run.open_job(view, mean_node));
+        let contending = self.jobs.values().filter(|run| !run.withdrawal.is_pausing(now));
+        let open_jobs = contending.map(|run| run.open_job(view, mean_node));
         let ranks = fairness::ranks(view.catalog, mean_node);
         let disks = &self.sites.disks();
         let consortium = admission::Consortium { site_cores: &site_cores, disks, mean_node };
@@ -478,6 +483,11 @@ impl Scheduler {
             reducers: self.selection.for_site(gateway.site, output_bytes.unwrap_or(0)),
             next_job: view.catalog.next_job(),
             open,
+            withdrawn: self
+                .jobs
+                .iter()
+                .filter_map(|(&job, run)| run.withdrawal.at.and(Some(job)))
+                .collect(),
             voters: view.voters.to_vec(),
         }
     }

@@ -100,6 +100,7 @@ mod tests {
         let site = "north".parse().unwrap();
         let user = Peer { site, role: Role::User, name: "ada".parse().unwrap() }.user();
         let no_job_is_open = Directive {
+            withdrawn: Vec::new(),
             lineage: Vec::new(),
             policy_facts: Default::default(),
             serial: Default::default(),

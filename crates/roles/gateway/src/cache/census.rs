@@ -93,6 +93,17 @@ impl Census {
         Ok((census, outputs))
     }
 
+    /// Why a gateway cannot say whether it has an output that nobody has listed, if one cannot.
+    pub async fn doubt(&self, context: &Context, outputs: &[Blob]) -> Option<String> {
+        let hosts = Vec::from_iter(self.listed.keys().copied());
+        let is_missing = |&&output: &&Blob| !hosts.iter().any(|&host| self.has(host, output));
+        let key = kept::key(self.user, self.dataset, *outputs.iter().find(is_missing)?);
+        let gateways = hosts.into_iter().filter(|host| matches!(host, Host::Gateway(_)));
+        let checks =
+            join_all(Vec::from_iter(gateways.map(|host| super::check(context, host, key))));
+        checks.await.into_iter().find_map(Result::err).map(|error| error.to_string())
+    }
+
     fn has(&self, host: Host, output: Blob) -> bool {
         self.listed.get(&host).is_some_and(|digests| digests.contains(&output.digest))
     }

@@ -40,8 +40,9 @@ pub async fn holding(
     if holding.safe.count() < outputs.len() as u64 {
         context.upkeep.hurry();
     }
+    let obstacle = holding.obstacle.clone().or(census.doubt(context, &outputs).await);
     Ok(Holding {
-        obstacle: holding.obstacle.clone().or_else(|| context.upkeep.obstacle(stage.job)),
+        obstacle: obstacle.or_else(|| context.upkeep.obstacle(stage.job)),
         // Until the log has it, the count lacks the next reserve, for which a wait is not in vain.
         is_too_small: holding.is_too_small && stage.has_passed_over(context.fabric.peer().site),
         ..holding

@@ -34,6 +34,12 @@ impl Place {
         Self { folder: folder.into(), mount_point: mount_point_of(folder).unwrap_or_default() }
     }
 
+    fn covers(&self, other: &Self) -> bool {
+        self != other
+            && self.folder == other.folder
+            && self.mount_point.starts_with(&other.mount_point)
+    }
+
     fn is_mounted(&self) -> bool {
         *self == Self::of(&self.folder)
     }
@@ -79,6 +85,12 @@ impl FolderNote {
 
     /// As [`record`](Self::record). Returns the datasets on disks that are not mounted, with their folders.
     pub fn update(&mut self, open: &[Arc<Disk>]) -> BTreeMap<DatasetId, PathBuf> {
+        // A folder that was copied to a disk which is now mounted over it has moved, and is not away.
+        for disk in open {
+            let moved = disk.kept_datasets();
+            let covered = self.places.iter_mut().filter(|(place, _)| disk.place().covers(place));
+            covered.for_each(|(_, kept)| kept.retain(|dataset| !moved.contains(dataset)));
+        }
         self.record(open);
         let away = self.places.iter().filter(|&(place, kept)| {
             !kept.is_empty() && open.iter().all(|disk| disk.place() != place) && !place.is_mounted()

@@ -45,6 +45,7 @@ fn an_order_for_an_impossible_job_does_not_stop_a_gateway() {
         ..JobDirective::default()
     };
     let message = Message::Directive(Directive {
+        withdrawn: Vec::new(),
         lineage: Vec::new(),
         policy_facts: Default::default(),
         serial: Serial { term: 1, count: 1 },

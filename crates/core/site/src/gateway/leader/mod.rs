@@ -259,7 +259,7 @@ impl Leader {
 
     fn apply_directive(&mut self, site: &mut SiteContext, directive: Directive) {
         self.first_own_job.get_or_insert(directive.next_job);
-        let open = BTreeSet::from_iter(directive.open);
+        let open = &BTreeSet::from_iter(directive.open) - &BTreeSet::from_iter(directive.withdrawn);
         if (&self.open, self.next_job) != (&open, directive.next_job) {
             (self.open, self.next_job) = (open, directive.next_job);
             self.forget_ended_jobs(site);
