@@ -1,6 +1,6 @@
 //! When this node's allocation ends, as its operator or Slurm says, and when it is given back sooner.
 
-use std::{env, process::Stdio, time::Duration};
+use std::{env, ffi::OsString, process::Stdio, time::Duration};
 
 use tokio::{
     process::Command,
@@ -103,17 +103,22 @@ pub fn promised_time(context: &Context, end: &End) -> Option<Duration> {
 
 /// `None` without an answer for a job in these `states`, and `Some(None)` for an allocation with no limit.
 async fn ask_slurm(job: &str, states: &str) -> Option<Option<Duration>> {
-    let mut squeue = Command::new("squeue");
-    squeue
-        .args(["--noheader", "--format=%A %L", "--states", states, "--jobs", job])
-        .stdin(Stdio::null())
-        .kill_on_drop(true);
+    let mut squeue = squeue(env::vars_os());
+    squeue.args(["--noheader", "--format=%A %L", "--states", states, "--jobs", job]);
     let output = timeout(SLURM_PATIENCE, squeue.output()).await.ok().and_then(Result::ok);
     let answer = output.and_then(|output| time_of(job, &String::from_utf8_lossy(&output.stdout)));
     if answer.is_none() {
         tracing::warn!(job, "squeue does not say when the allocation ends");
     }
     answer
+}
+
+/// An allocation inherits its submitter's variables, whose filters for `squeue` may hide this very job.
+fn squeue(variables: impl Iterator<Item = (OsString, OsString)>) -> Command {
+    let kept = variables.filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"SQUEUE_"));
+    let mut squeue = Command::new("squeue");
+    squeue.env_clear().envs(kept).stdin(Stdio::null()).kill_on_drop(true);
+    squeue
 }
 
 /// One element of an array has the array's own number, for which Slurm lists all the elements.
@@ -141,6 +146,16 @@ mod tests {
         let listing = "71 0:55\n7 29:58\n72 UNLIMITED\n";
         assert_eq!(time_of("7", listing), Some(Some(Duration::from_secs(1798))));
         assert_eq!(time_of("8", listing), None);
+    }
+
+    #[test]
+    fn squeue_gets_none_of_the_submitters_filters() {
+        let variables = ["SQUEUE_PARTITION", "SLURM_CONF"].map(|name| (name.into(), "x".into()));
+        let squeue = squeue(variables.into_iter());
+        assert_eq!(
+            Vec::from_iter(squeue.as_std().get_envs().map(|(name, _)| name)),
+            ["SLURM_CONF"]
+        );
     }
 
     #[test]

@@ -128,12 +128,14 @@ fn cgroup_memory(root: &Path) -> Option<u64> {
     let groups = fs::read_to_string(root.join("proc/self/cgroup")).ok()?;
     let limit_of = |line: &str| {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        let (mount, file) = match controllers {
-            "" => ("sys/fs/cgroup", "memory.max"),
-            "memory" => ("sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+        let (mount, names) = match controllers {
+            // Above `memory.high` a process is not killed, but hardly runs.
+            "" => ("sys/fs/cgroup", &["memory.max", "memory.high"][..]),
+            "memory" => ("sys/fs/cgroup/memory", &["memory.limit_in_bytes"][..]),
             _ => return None,
         };
-        let files = Path::new(group).ancestors().map(|it| root.join(mount).join(it).join(file));
+        let groups = Path::new(group).ancestors().map(|group| root.join(mount).join(group));
+        let files = groups.flat_map(|group| names.iter().map(move |name| group.join(name)));
         files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse::<u64>().ok()).min()
     };
     groups.lines().filter_map(limit_of).min()
@@ -202,6 +204,8 @@ mod tests {
         assert_eq!(cgroup_memory(root.path()), None);
         write("sys/fs/cgroup/job/memory.max", "5000\n");
         assert_eq!(cgroup_memory(root.path()), Some(5000));
+        write("sys/fs/cgroup/job/step/memory.high", "4000\n");
+        assert_eq!(cgroup_memory(root.path()), Some(4000));
         write("proc/self/cgroup", "4:memory:/job\n0::/\n");
         write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "3000\n");
         assert_eq!(cgroup_memory(root.path()), Some(3000));

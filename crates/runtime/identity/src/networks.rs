@@ -12,8 +12,9 @@ use tokio::net::lookup_host;
 pub enum Networks {
     /// The operator's list. It binds all who join, and nodes whenever they connect.
     Listed(Vec<IpNet>),
-    /// The gateway's own private subnet. It binds only hosts that join, since users roam.
-    Guessed(IpNet),
+    /// The gateway's own private subnet, with any other that its name has an address in. They bind only
+    /// hosts that join, since users roam.
+    Guessed(Vec<IpNet>),
     Any,
 }
 
@@ -32,13 +33,17 @@ impl Networks {
             IpAddr::V4(address) => address.is_private(),
             IpAddr::V6(address) => address.is_unique_local(),
         };
-        subnet_of(inside).await.filter(tells).map_or(Self::Any, |own| Self::Guessed(own.trunc()))
+        let own = subnets_of(inside).await;
+        match own.first().is_some_and(tells) {
+            true => Self::Guessed(own.iter().map(IpNet::trunc).collect()),
+            false => Self::Any,
+        }
     }
 
     pub fn check_joining(&self, peer: Peer, from: Option<IpAddr>) -> Result<(), String> {
         match self {
             Self::Listed(listed) => check(listed, peer, from),
-            Self::Guessed(own) if peer.role != Role::User => check(&[*own], peer, from),
+            Self::Guessed(own) if peer.role != Role::User => check(own, peer, from),
             _ => Ok(()),
         }
     }
@@ -64,13 +69,18 @@ fn check(networks: &[IpNet], peer: Peer, from: Option<IpAddr>) -> Result<(), Str
 
 /// This host's subnet that has the address, if any has.
 pub async fn subnet_of(address: &str) -> Option<IpNet> {
+    subnets_of(address).await.first().copied()
+}
+
+/// A name may have an address of each kind, and callers may come by either.
+async fn subnets_of(address: &str) -> Vec<IpNet> {
     let ip = |address: SockaddrStorage| -> Option<IpAddr> {
         let four = address.as_sockaddr_in().map(|socket| socket.ip().into());
         four.or(address.as_sockaddr_in6().map(|socket| socket.ip().into()))
     };
-    let targets = Vec::from_iter(lookup_host(address).await.ok()?);
-    let mut subnets = getifaddrs().ok()?.filter_map(|interface| {
+    let targets = Vec::from_iter(lookup_host(address).await.into_iter().flatten());
+    let subnets = getifaddrs().into_iter().flatten().filter_map(|interface| {
         IpNet::with_netmask(ip(interface.address?)?, ip(interface.netmask?)?).ok()
     });
-    subnets.find(|subnet| targets.iter().any(|target| subnet.contains(&target.ip())))
+    subnets.filter(|subnet| targets.iter().any(|target| subnet.contains(&target.ip()))).collect()
 }

@@ -17,6 +17,7 @@
 //! | [`window_limits`] | what the host's settings let a fast link have in flight |
 //! | `streams` | ordering, acknowledgement and flow control from end to end; no I/O |
 
+mod addresses;
 mod dialled;
 mod fabric;
 mod frame;

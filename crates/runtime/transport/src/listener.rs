@@ -2,19 +2,20 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
 
 use gridspan_model::{Peer, Role, config::GatewayConfig};
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream, UdpSocket, lookup_host},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::mpsc,
 };
 
 use crate::{
     Credentials, Home, Stream,
+    addresses::{any_address, own_address, resolve},
     dialled::{self, Dialled},
     handshakes::Handshakes,
     overlay::Overlay,
@@ -53,7 +54,7 @@ pub async fn bind(home: &Home) -> io::Result<(TcpListener, String)> {
     }
     let mut address = listener.local_addr()?;
     if address.ip().is_unspecified() {
-        address.set_ip(address_facing(gateway).await?);
+        address.set_ip(own_address(&entry.inside, gateway).await?);
     }
     Ok((listener, address.to_string()))
 }
@@ -65,17 +66,6 @@ fn gateway_entry(home: &Home) -> io::Result<&GatewayConfig> {
     gateways.find(|entry| me.role != Role::Gateway || entry.name == me.name).ok_or_else(|| {
         io::Error::new(io::ErrorKind::InvalidInput, format!("no gateway is configured for {me}"))
     })
-}
-
-async fn resolve(address: &str) -> io::Result<SocketAddr> {
-    let found = lookup_host(address).await.ok().and_then(|mut addresses| addresses.next());
-    found.ok_or_else(|| {
-        io::Error::new(io::ErrorKind::InvalidInput, format!("cannot resolve `{address}`"))
-    })
-}
-
-fn any_address(like: SocketAddr) -> IpAddr {
-    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
 /// Listens on the first of the ports that is free.
@@ -94,13 +84,6 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
-}
-
-/// Asks the routing table which of this host's addresses faces the gateway. Nothing is sent.
-async fn address_facing(gateway: SocketAddr) -> io::Result<IpAddr> {
-    let socket = UdpSocket::bind((any_address(gateway), 0)).await?;
-    socket.connect(gateway).await?;
-    Ok(socket.local_addr()?.ip())
 }
 
 /// Accepts connections on the port, and hands each on according to its protocol.

@@ -13,12 +13,10 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     Credentials,
+    addresses::reach,
     identity::{Chain, DOMAIN, Socket, Trust, applicant_settings},
     socket,
 };
-
-/// Allows one lost SYN. Callers try again, which beats the kernel's doubling waits.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Long enough for a gateway at which thousands of nodes arrive at once.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,10 +57,6 @@ impl Protocol {
         let agreed = tls.get_ref().1.alpn_protocol()?;
         [Self::Dialled, Self::Overlay, Self::Joining].into_iter().find(|it| it.name() == agreed)
     }
-}
-
-pub async fn reach(address: &str) -> io::Result<TcpStream> {
-    timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await?
 }
 
 pub async fn connect(

@@ -264,7 +264,7 @@ impl Overlay {
         ended.cancelled().await;
         for pause in DEATH_CHECKS {
             sleep(pause).await;
-            if tls::reach(&address)
+            if crate::addresses::reach(&address)
                 .await
                 .is_err_and(|e| e.kind() == io::ErrorKind::ConnectionRefused)
             {
