@@ -139,6 +139,8 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [A break for the fixes](a-break-for-the-fixes.md)
 - [A host stops counting before it leaves](a-host-stops-counting-before-it-leaves.md)
 - [Witnesses of a start](witnesses-of-a-start.md)
+- [Gateways vouch for a disk](gateways-vouch-for-a-disk.md)
+- [A job that cannot run gives way](a-job-that-cannot-run-gives-way.md)
 - [A stage that loses copies](a-stage-that-loses-copies.md)
 - [Reopening a job](reopening-a-job.md)
 - [The closing check](the-closing-check.md)

@@ -18,3 +18,24 @@ A store host's session is a dialled connection, and outlasts its site's gateways
 MPI's streams are exempt, at both ends, since a broken one restarts the job and `--outage-limit` promises to wait.
 
 **The long limits stay.** They now end only what the fabric cannot see: a peer that answers heartbeats while its disk hangs, or a stream that starves behind others.
+
+## An absent site's chunks
+
+A site that was cut off for 40 s went on computing, and the others computed 85% of the same chunks first. Its share reached them as short stretches, and a site runs a short stretch first, taking it for one that has failed elsewhere.
+The directive now names an absent site's chunks, and they wait behind a site's own. In the simulator 159 of 159 were computed twice before, and under 10 now. In the lab it was 18 of 163, in one run on an overloaded machine, against 159 of 188 and 142 of 166.
+
+Running them from the far end was not built. It helps only if the site returns in the job's last rounds.
+
+## A node that is beaten
+
+A node that is ten times slower ends no chunk, since second attempts beat it, so it had no time on record and got last chunks. Simulated, with 60 slots and 16 jobs of 600 to 750 chunks:
+
+| | mean time, s | worst, s |
+| --- | --- | --- |
+| before | 56.7 | 61.0 |
+| a beaten attempt's age enters the node's mean | 58.3 | 69.4 |
+| **it only keeps the last chunks from the node** | 54.1 | 59.6 |
+
+The first was my guess, and lost. An age is only a lower bound, and it seems that the node's later attempts then looked nearly done, and were repeated later than an unknown node's.
+
+Not built: small jobs can still evict the second attempt at an overdue chunk any number of times.

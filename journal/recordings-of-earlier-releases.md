@@ -14,7 +14,7 @@ In postbag's Slim format a newtype and a unit take no bytes, so no stored byte c
 | always 2 | An earlier release could not tell a newer log from a damaged one. |
 | **2, but this release's in the log and in daemons' records** | Chosen. |
 
-**The cost** is that every upgrade stops the consortium. **Still to delete:** replicas tell each other that they answer roll calls (`RollCallSupport`). That changes when replicas ask each other, and needs a sweep of seeds.
+**The cost** is that every upgrade stops the consortium.
 
 ## The recordings
 
