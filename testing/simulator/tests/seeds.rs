@@ -113,6 +113,7 @@ fn so_do_seeds_whose_outputs_slide_over_the_tiles() {
         let campaign = Campaign::run(first..first + 100, |failure| println!("{failure}"));
         assert!(campaign.failures.is_empty(), "{campaign}");
         assert!(campaign.faults.noted("a tile was made from slices") > 200, "{campaign}");
+        assert!(campaign.faults.noted("a partial was read while it arrived") > 20, "{campaign}");
         let made_again = campaign.faults.noted("a tile was made again from another attempt");
         assert!(made_again > 0 || first >= BAD_SHOTS, "{campaign}");
     }

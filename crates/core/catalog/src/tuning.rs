@@ -96,6 +96,10 @@ pub const WORTH_SLICING_AGAIN: f64 = 0.1;
 /// job's end, when a copy would guard nothing.
 pub const BACKUP_DELAY: Duration = Duration::from_secs(5);
 
+/// A site's own replica makes tiles from a partial of such a size while that arrives. A smaller one is
+/// there before the other replicas have heard of it, and a larger one's index fits no message.
+pub const PASSED_ON_BYTES: std::ops::Range<u64> = 32 << 20..32 << 30;
+
 /// A tile that has stayed as it is for so long is synced and read back from the disk, and the seal
 /// does not read it again. Sooner, that would take the disk from a short save.
 pub const TILE_SETTLING: Duration = Duration::from_secs(3);

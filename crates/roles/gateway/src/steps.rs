@@ -206,7 +206,7 @@ async fn send_partials(
             return Ok(Err("a node has been lost".into()));
         }
         let opening = upload::open_partial(context, node, part.job(), partial);
-        let (node, bytes) = heartbeat::during(client, opening).await??;
+        let (node, bytes, _) = heartbeat::during(client, opening).await??;
         wire::write(client, &Some(Ok::<_, ApiError>(News::Partial(partial, bytes)))).await?;
         // If this stalls, the client hangs up.
         let mut node = BufReader::with_capacity(STEP_BYTES.min(bytes) as usize, node.take(bytes));

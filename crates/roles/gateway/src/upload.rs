@@ -79,18 +79,20 @@ async fn host_for(fabric: &Fabric, replica: Peer, job: JobId, bytes: u64) -> io:
     Ok(if calls::may_serve(host, replica) { host } else { replica })
 }
 
-/// A stream on which the node is about to send the partial, and its length.
+/// A stream on which the node is about to send the partial, its length, and its index if it is
+/// large.
 pub async fn open_partial(
     context: &Context,
     node: SocketAddr,
     job: JobId,
     partial: PartialId,
-) -> io::Result<(Stream, u64)> {
+) -> io::Result<(Stream, u64, Vec<u8>)> {
     let mut stream =
         calls::call_node(&context.fabric, node, &Call::Partial { job, partial }).await?;
     transfer::wait_until_ready(&mut stream, INTRA_SITE_STALL).await?;
+    let index = within(INTRA_SITE_STALL, wire::read(&mut stream)).await?;
     let bytes = transfer::receive_length(&mut stream, INTRA_SITE_STALL).await?;
-    Ok((stream, bytes))
+    Ok((stream, bytes, index))
 }
 
 /// Returns the replica's answer.
@@ -99,7 +101,7 @@ async fn carry(
     Upload { job, partial, from, to, user }: Upload,
 ) -> Result<Result<(), UploadFault>, TransferError> {
     let started = Instant::now();
-    let (mut node, bytes) =
+    let (mut node, bytes, index) =
         open_partial(context, from, job, partial).await.map_err(TransferError::Source)?;
     let begin = async {
         let to = host_for(&context.fabric, to, job, bytes).await?;
@@ -107,6 +109,9 @@ async fn carry(
             ways::route_for(&context.fabric.network(), context.fabric.peer().site, to.site, bytes);
         let mut replica = context.fabric.open(to, priority_of_partial(bytes), route)?;
         calls::send(&mut replica, &Call::Store { job, partial }).await?;
+        // Tiles would wait for a partial that crosses a thin link, and hold up those that need not.
+        let is_near = to.site == context.fabric.peer().site;
+        wire::write(&mut replica, &if is_near { index } else { Vec::new() }).await?;
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
     };
     let mut replica = within(INTER_SITE_STALL, begin).await.map_err(TransferError::Sink)?;

@@ -1,10 +1,11 @@
 //! A partial on its way from this node, or to it.
 //!
 //! It travels as its file. But a node is first offered a resident partial's layout, and if it has
-//! room takes the bare cells, straight into place.
+//! room takes the bare cells, straight into place. A gateway is first sent a large one's index.
 
 use std::{io, sync::Arc};
 
+use gridspan_catalog::tuning::PASSED_ON_BYTES;
 use gridspan_io::{
     tasks::blocking,
     transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, receive_length, within},
@@ -48,9 +49,21 @@ pub async fn send(
     let encoding = async {
         adopted().await;
         let job = job.clone();
-        blocking(move || job?.partials.outgoing(id)).await
+        blocking(move || {
+            let job = job?;
+            let partials = &job.partials;
+            let outgoing = partials.outgoing(id)?;
+            let is_passed_on = to == Role::Gateway && PASSED_ON_BYTES.contains(&outgoing.bytes());
+            Some((is_passed_on.then(|| partials.index_of(id, &outgoing)).flatten(), outgoing))
+        })
+        .await
     };
-    match transfer::get_ready(stream, encoding, until_disk_hangs(context)).await? {
+    let (index, outgoing) =
+        transfer::get_ready(stream, encoding, until_disk_hangs(context)).await?.unzip();
+    if to == Role::Gateway {
+        within(INTER_SITE_STALL, wire::write(stream, &index.flatten().unwrap_or_default())).await?;
+    }
+    match outgoing {
         Some(Outgoing::Memory(encoded)) => {
             within(INTER_SITE_STALL, wire::write(stream, &Some(encoded.bytes()))).await?;
             send_pieces(stream, encoded.pieces()).await

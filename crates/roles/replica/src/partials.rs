@@ -64,7 +64,12 @@ pub async fn take(
         offered_bytes = bytes;
         Ok(spare_bytes(context, &partials, bytes))
     };
-    let received = receive(context, &partials, partial, stream, admit).await;
+    let index: Vec<u8> = within(INTER_SITE_STALL, wire::read(stream)).await?;
+    let is_passed_on = !index.is_empty();
+    let received = receive(context, &partials, (job, partial), index, stream, admit).await;
+    if is_passed_on && received.is_err() {
+        context.tell_reducer(Event::Arriving { job, partial, extent: None }).await;
+    }
     report_shortage(context, job, &partials, offered_bytes, &received).await;
     let verdict = match received {
         Ok(extent) => {
@@ -166,7 +171,7 @@ pub async fn fetch(
 ) -> Result<Extent, partial::Error> {
     let call = Call::Partial { job, partial };
     let mut stream = calls::call_replica(&context.fabric, from, priority, &call).await?;
-    let outcome = receive(context, partials, partial, &mut stream, admit).await;
+    let outcome = receive(context, partials, (job, partial), Vec::new(), &mut stream, admit).await;
     let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));
     tokio::spawn(within(INTRA_SITE_STALL, async move {
         wire::write(&mut stream, &sound).await?;
@@ -175,10 +180,12 @@ pub async fn fetch(
     outcome
 }
 
+/// With the partial's `index`, tiles are made from it meanwhile.
 async fn receive(
     context: &Context,
     partials: &Partials,
-    partial: PartialId,
+    (job, partial): (JobId, PartialId),
+    index: Vec<u8>,
     stream: &mut Stream,
     admit: impl FnOnce(u64) -> io::Result<u64>,
 ) -> Result<Extent, partial::Error> {
@@ -188,12 +195,18 @@ async fn receive(
     let room = context.blob_store.room().clone();
     let begin = move || {
         let file = folder.scratch()?;
-        room.claim_leaving(file.as_file(), bytes, spare_bytes).map(|claim| (file, claim))
+        let claim = room.claim_leaving(file.as_file(), bytes, spare_bytes)?;
+        io::Result::Ok((folder.begin_arrival(partial, file.as_file(), bytes, &index), file, claim))
     };
-    let (file, claim) = blocking(begin).await?;
-    let arrival = Arrival { file, checksum: crc32fast::Hasher::new() };
-    let Arrival { file, checksum } =
-        receive_into(stream, arrival, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
+    let (begun, file, claim) = blocking(begin).await?;
+    let (arrival, extent) = begun.unzip();
+    if extent.is_some() {
+        context.tell_reducer(Event::Arriving { job, partial, extent }).await;
+    }
+    let incoming = Incoming { file, checksum: crc32fast::Hasher::new(), arrival };
+    // Readers find it by its arrival until it has its name.
+    let Incoming { file, checksum, arrival: _until_adopted } =
+        receive_into(stream, incoming, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
     count_written(Purpose::Partials, bytes);
     drop(claim);
     let written = file.as_file().try_clone()?;
@@ -211,14 +224,18 @@ async fn receive(
 }
 
 /// A file that is being received, with the checksum of the bytes as they came.
-struct Arrival {
+struct Incoming {
     file: NamedTempFile,
     checksum: crc32fast::Hasher,
+    arrival: Option<partial::Arrival>,
 }
 
-impl Write for Arrival {
+impl Write for Incoming {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write(bytes).inspect(|&taken| self.checksum.update(&bytes[..taken]))
+        let taken = self.file.write(bytes)?;
+        self.arrival.iter().for_each(|arrival| arrival.advance(taken as u64));
+        self.checksum.update(&bytes[..taken]);
+        Ok(taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -601,6 +601,41 @@ fn a_tile_that_has_changed_on_the_disk_is_not_saved() {
     assert_eq!(owner.seal(&names).unwrap_err().kind(), std::io::ErrorKind::InvalidData);
 }
 
+#[test]
+fn a_tile_is_made_from_a_partial_that_is_still_arriving_but_never_from_bytes_that_have_not() {
+    const TILE_BYTES: usize = 1 << 20;
+    let values = Vec::from_iter((0..3 * TILE_BYTES / 4).map(|cell| value(0, cell)));
+    let output = sums(values.len() as u64, true);
+    let (id, (_folder, node)) = (PartialId::leaf(0), node(1, output.clone(), 100 << 20));
+    compute(&node, 0, &window(0, &values));
+    let mut file = sent(&node, id);
+    let index = node.index_of(id, &node.outgoing(id).unwrap()).unwrap();
+    let (folder, partials) = store(1, output);
+    let blob_store = BlobStore::open(&folder.path().join("saved")).unwrap();
+    let result = Arc::new(TiledResult::new(&partials, &blob_store, folder.path()).unwrap());
+    let mut scratch = partials.scratch().unwrap();
+    let (arrival, extent) =
+        partials.begin_arrival(id, scratch.as_file(), file.len() as u64, &index).unwrap();
+    assert!(extent.tiles.tiles().eq(0..3));
+    let ingredients = [Ingredient::Whole(PartialVersion { id, digest: extent.digest })];
+    let make = |tile| result.writer(tile).unwrap().make(&ingredients);
+    file[3 * TILE_BYTES / 2] ^= 1;
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| make(0));
+        for step in file[..5 * TILE_BYTES / 2].chunks(100_000) {
+            scratch.write_all(step).unwrap();
+            arrival.advance(step.len() as u64);
+        }
+        waiting.join().unwrap().unwrap();
+    });
+    let name = [extent.digest].into_iter().sum();
+    assert!(result.read_block(0, name, 0).unwrap() == window(0, &values)[16..][..TILE_BYTES]);
+    assert!(matches!(make(1), Err(Error::Unreadable(_))), "it has arrived damaged");
+    assert!(matches!(make(2), Err(Error::Unreadable(_))), "its sender has stalled");
+    drop(arrival);
+    assert!(matches!(make(0), Err(Error::Unreadable(_))));
+}
+
 /// A check speaks for one writing of a tile, and only until a reader finds otherwise.
 #[test]
 fn the_seal_reads_a_tile_unless_it_has_been_found_sound_as_it_is() {

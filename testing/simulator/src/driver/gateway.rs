@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use gridspan_catalog::{homes::Homes, message::Message};
+use gridspan_catalog::{homes::Homes, message::Message, tuning::PASSED_ON_BYTES};
 use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
 use gridspan_protocol::{gang::GangId, message::priority_of_partial};
 use gridspan_site::gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault};
@@ -276,6 +276,14 @@ impl World {
         }
         let replica = self.processes[self.members[&to]].incarnation;
         let replica = self.host_for_partial(replica, job, bytes);
+        // The seeds' partials are small, so some pass on all of theirs.
+        if (PASSED_ON_BYTES.contains(&bytes) || self.has_sliding_outputs)
+            && to.site == self.processes[gateway.pid].peer.site
+            && value.sound
+            && self.is_alive(replica)
+        {
+            self.begin_arrival(replica, (job, partial), stream, &value);
+        }
         let transfer = Transfer {
             priority: priority_of_partial(bytes),
             from: gateway,

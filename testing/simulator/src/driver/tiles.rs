@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use gridspan_catalog::tuning::TILE_SETTLING;
 use gridspan_model::{
     ChunkSet, InputDigest, JobId, PartialId, Peer, Priority,
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName},
@@ -20,7 +21,11 @@ use crate::{hardware::Pass, job::Partial, net::StreamId, process::Incarnation, w
 pub struct Tiles {
     slices: BTreeMap<Slice, Partial>,
     tiles: BTreeMap<Tile, (TileName, Parts)>,
+    /// When each was last written.
+    written_at: BTreeMap<Tile, Duration>,
     fetches: BTreeMap<Wanted, StreamId>,
+    /// The partials that can be read for as long as their uploads go on. No read waits for its bytes.
+    arriving: BTreeMap<PartialId, (StreamId, Partial)>,
 }
 
 type Parts = Vec<(PartialId, Partial)>;
@@ -50,6 +55,38 @@ impl World {
         }
     }
 
+    pub(super) fn begin_arrival(
+        &mut self,
+        replica: Incarnation,
+        (job, partial): (JobId, PartialId),
+        stream: StreamId,
+        value: &Partial,
+    ) {
+        let Some(open) = self.replica(replica).jobs.get(&job) else { return };
+        let extent = Some(open.file_extent(partial, value));
+        self.tiles(replica, job).arriving.insert(partial, (stream, value.clone()));
+        self.tell_reducer(replica, Event::Arriving { job, partial, extent });
+        self.watch_arrival(replica, (job, partial), stream);
+    }
+
+    /// Nobody is told when a stream is closed.
+    fn watch_arrival(&mut self, replica: Incarnation, name: (JobId, PartialId), stream: StreamId) {
+        self.later(replica, Duration::from_millis(500), move |world| {
+            let (job, partial) = name;
+            if world.is_stream_open(stream) {
+                return world.watch_arrival(replica, name, stream);
+            }
+            world.tell_reducer(replica, Event::Arriving { job, partial, extent: None });
+        });
+    }
+
+    fn read_arriving(&mut self, replica: Incarnation, job: JobId, slice: Slice) -> Option<Partial> {
+        let PartialVersion { id, digest } = slice.partial;
+        let (stream, value) = self.replica(replica).tiles.get(&job)?.arriving.get(&id)?.clone();
+        let is_whole = self.disk(replica).partials.contains_key(&(job, id));
+        (self.is_stream_open(stream) && !is_whole && value.digest(id) == digest).then_some(value)
+    }
+
     pub(super) fn tile_count(&mut self, replica: Incarnation, job: JobId) -> usize {
         self.tiles(replica, job).tiles.len()
     }
@@ -63,6 +100,13 @@ impl World {
 
     fn tiles(&mut self, replica: Incarnation, job: JobId) -> &mut Tiles {
         self.replica(replica).tiles.entry(job).or_default()
+    }
+
+    fn keep_tile(&mut self, replica: Incarnation, job: JobId, tile: Tile, made: (TileName, Parts)) {
+        let now = self.now;
+        let held = self.tiles(replica, job);
+        held.tiles.insert(tile, made);
+        held.written_at.insert(tile, now);
     }
 
     fn layout(&mut self, replica: Incarnation, job: JobId) -> ResultTiles {
@@ -80,6 +124,10 @@ impl World {
     ) -> Option<(u64, Partial)> {
         let PartialVersion { id: partial, digest } = slice.partial;
         self.replica(replica).jobs.get(&job)?;
+        if let Some(value) = self.read_arriving(replica, job, slice) {
+            self.count_note("a partial was read while it arrived");
+            return Some((self.bytes_in(replica, job, slice.tile, &value), value));
+        }
         let event = match self.read_partial(replica, job, partial).filter(|(_, value)| value.sound)
         {
             Some((extent, value)) if extent.digest == digest => {
@@ -141,7 +189,7 @@ impl World {
                     Wanted::Tile(tile, name) => {
                         world.totals.tiles.add(bytes);
                         world.charge_result(replica, bytes);
-                        world.tiles(replica, job).tiles.insert(tile, (name, parts));
+                        world.keep_tile(replica, job, tile, (name, parts));
                     }
                 }
                 Ok(())
@@ -185,8 +233,8 @@ impl World {
         self.after_disk(replica, reading.max(writing), tile_bytes, move |world| {
             let outcome = parts.and_then(|parts| {
                 world.has_room(replica).map_err(TileFault::Disk)?;
-                if let Some(tiles) = world.replica(replica).tiles.get_mut(&job) {
-                    tiles.tiles.insert(tile, (name, parts));
+                if world.replica(replica).tiles.contains_key(&job) {
+                    world.keep_tile(replica, job, tile, (name, parts));
                 }
                 Ok(())
             });
@@ -227,7 +275,11 @@ impl World {
         let blob = simulated.blob(&result);
         self.count_note("a result was sealed from tiles");
         let hosts = self.hosts_with_tiles(replica, job);
-        let share_bytes = blob.bytes / hosts.len() as u64;
+        // The older tiles have been read back already. Nothing is charged for that.
+        let now = self.now;
+        let written_at = self.tiles(replica, job).written_at.values();
+        let unchecked = written_at.filter(|&&at| now - at < TILE_SETTLING).count() as u64;
+        let share_bytes = blob.bytes / tiles.len() as u64 * unchecked / hosts.len() as u64;
         let seal =
             |host| self.charge_pass(host, Pass::Copy, share_bytes).max(self.charge_disk(host, 0));
         let sealing = hosts.into_iter().map(seal).max().unwrap_or_default();

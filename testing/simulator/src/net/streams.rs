@@ -86,6 +86,10 @@ impl World {
         id
     }
 
+    pub fn is_stream_open(&self, id: StreamId) -> bool {
+        self.net.streams.open.contains_key(&id)
+    }
+
     /// Whether it was still open. Nothing more is heard of it.
     pub fn close_stream(&mut self, id: StreamId) -> bool {
         self.net.streams.raised.remove(&id);

@@ -27,6 +27,13 @@ pub enum Event {
         partial: PartialId,
         extent: Extent,
     },
+    /// A site is sending this partial, and reads of it wait for their bytes. `None` if that has broken
+    /// off. Otherwise `Stored` follows.
+    Arriving {
+        job: JobId,
+        partial: PartialId,
+        extent: Option<Extent>,
+    },
     PullFailed {
         job: JobId,
         partial: PartialId,

@@ -101,6 +101,7 @@ impl Inventory {
     fn new(tree: Tree, mut holding: Holding) -> Self {
         holding.partials.retain(|&id| tree.has(id));
         holding.described.retain(|partial| tree.has(partial.id));
+        holding.arriving.retain(|partial| tree.has(partial.id));
         let spans = holding.partials.iter().map(|&id| tree.span(id));
         Self { chunks: spans.chain(holding.skipped.within(0..tree.chunks())).collect(), holding }
     }
@@ -152,6 +153,9 @@ impl Reducer {
                 // The job's entry has yet to arrive. Its site sends the partial again.
                 None => self.outputs.push_back(Output::Effect(Effect::Discard { job, partial })),
             },
+            Event::Arriving { job, partial, extent } => {
+                with(partial_sets, job, |set| set.note_arrival(partial, extent))
+            }
             Event::PullFailed { job, partial } => {
                 with(partial_sets, job, |s| s.pull_failed(now, partial))
             }

@@ -36,7 +36,9 @@ pub struct PartialSet {
     pub(super) growth: Growth,
     /// By first chunk. No chunk is in two of them.
     partials: BTreeMap<Chunk, (PartialId, Extent)>,
-    /// Those of them that came from other replicas.
+    /// Those that sites are sending, and from which tiles can be made meanwhile.
+    arriving: BTreeMap<PartialId, Extent>,
+    /// The partials that came from other replicas.
     copies: BTreeSet<PartialId>,
     /// Files to remove, once nothing can be reading them.
     obsolete: Vec<PartialId>,
@@ -92,6 +94,7 @@ impl PartialSet {
             least_bytes: None,
             growth: Growth::UNLIMITED,
             partials: BTreeMap::new(),
+            arriving: BTreeMap::new(),
             copies: BTreeSet::new(),
             obsolete: Vec::new(),
             pulls: Pulls::new(me, job, tree),
@@ -125,11 +128,14 @@ impl PartialSet {
         let (result, provenance) = self.result.clone().unzip();
         let Provenance { left_out, inputs } = provenance
             .unwrap_or_else(|| Provenance { left_out: ChunkSet::default(), inputs: self.inputs() });
-        let own_nan = self.partials.values().find_map(|(_, extent)| extent.first_nan);
+        let extents =
+            self.partials.values().map(|(_, extent)| extent).chain(self.arriving.values());
+        let own_nan = extents.filter_map(|extent| extent.first_nan).min();
         let combined_nan = self.heard_nan.filter(|_| result.is_some() || self.tiling.steps > 0);
         Holding {
             partials: self.ids(),
             described: if self.tiling.is_tiled { self.described() } else { Vec::new() },
+            arriving: self.arriving.iter().map(|(&id, extent)| self.describe(id, extent)).collect(),
             tiles: self.tiling.held(),
             tile_steps: self.tiling.steps,
             least_bytes: self.least_bytes,
@@ -195,7 +201,21 @@ impl PartialSet {
         self.partials.values().map(|(_, extent)| extent.inputs).sum()
     }
 
+    pub fn note_arrival(&mut self, id: PartialId, extent: Option<Extent>) {
+        match extent.filter(|_| self.tree.has(id)) {
+            Some(extent) => {
+                self.least_bytes = self.least_bytes.into_iter().chain([extent.bytes]).min();
+                self.arriving.insert(id, extent);
+                self.changed = true;
+            }
+            None if self.arriving.remove(&id).is_some() => self.changed = true,
+            None => return,
+        }
+        self.note_news();
+    }
+
     pub fn store(&mut self, id: PartialId, extent: Extent) {
+        self.note_arrival(id, None);
         let is_copy = self.pulls.end(id);
         self.note_news();
         self.obsolete.retain(|&other| other != id);
@@ -223,6 +243,7 @@ impl PartialSet {
     }
 
     pub fn damaged(&mut self, id: PartialId) {
+        self.note_arrival(id, None);
         self.partials.retain(|_, (held, _)| *held != id);
         self.obsolete.push(id);
         if Bug::PartialAddedTwice.is_planted() {

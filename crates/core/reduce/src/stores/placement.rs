@@ -54,6 +54,8 @@ struct Job {
     /// Each with its host and its size.
     partials: BTreeMap<PartialId, (Peer, u64)>,
     partial_bytes: u64,
+    /// The hosts of those that can be read while they arrive.
+    arriving: BTreeMap<PartialId, Peer>,
     /// Either all are on store hosts, or all on the log host.
     tiles: BTreeMap<Tile, PlacedTile>,
     under_way: BTreeMap<Task, Peer>,
@@ -261,6 +263,12 @@ impl Placement {
                 job.take(partial);
                 events.push(Event::Damaged { job: id, partial });
             }
+            let broken = job.arriving.extract_if(.., |_, at| *at == host);
+            events.extend(broken.map(|(partial, _)| Event::Arriving {
+                job: id,
+                partial,
+                extent: None,
+            }));
             let tiles = job.drop_tiles(&mut self.rooms, |_, at| at == host);
             events.extend((!tiles.is_empty()).then_some(Event::TilesLost { job: id, tiles }));
             self.outputs.extend(events.into_iter().map(Output::Tell));
@@ -365,7 +373,12 @@ impl Placement {
     /// The log host, unless a store host has it.
     pub fn locate(&self, job: JobId, sought: Sought) -> Peer {
         let host = self.jobs.get(&job).and_then(|job| match sought {
-            Sought::Partial(partial) => job.partials.get(&partial).map(|&(host, _)| host),
+            Sought::Partial(partial) => job
+                .partials
+                .get(&partial)
+                .map(|(host, _)| host)
+                .or(job.arriving.get(&partial))
+                .copied(),
             Sought::Tile(tile) => job.tiles.get(&tile).map(|placed| placed.host),
         });
         host.unwrap_or(self.log_host)
@@ -503,6 +516,14 @@ impl Placement {
             Event::Stored { job, partial, ref extent } => {
                 return self.store(job, partial, host, extent.bytes);
             }
+            Event::Arriving { job, partial, ref extent } => {
+                let arriving = &mut self.jobs.entry(job).or_default().arriving;
+                match extent {
+                    Some(_) => arriving.insert(partial, host),
+                    None => arriving.remove(&partial),
+                };
+                return;
+            }
             Event::Refused { job, .. } => {
                 self.is_spread(job, self.spread_bytes);
                 return;
@@ -546,6 +567,7 @@ impl Placement {
     /// The reducer knows one file of a name. So the latest stands, and any other host's goes.
     fn store(&mut self, id: JobId, partial: PartialId, host: Peer, bytes: u64) {
         let job = self.jobs.entry(id).or_default();
+        job.arriving.remove(&partial);
         let pulling = job.under_way.remove(&Task::Pull(partial));
         let others = job.put(partial, host, bytes).into_iter().chain(pulling);
         let discard = |other| Output::Order(other, Effect::Discard { job: id, partial });

@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::unix::fs::FileExt,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -19,12 +18,16 @@ use gridspan_model::{
 };
 use gridspan_protocol::call::{Call, UnfinishedJob};
 use gridspan_reduce::{reducer, stores::Sought};
+use gridspan_storage::partial::Source;
 use gridspan_transport::{Fabric, Stream, heartbeat, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::AsyncWriteExt;
 
 use super::Context;
-use crate::{kept_work, partials::folder_of};
+use crate::{
+    kept_work,
+    partials::{folder_of, partials_of},
+};
 
 /// The fabric notices a silent host. This is for one that the gateways still hear, or cannot ask. To
 /// give it up costs its partials, so this is well beyond what a busy machine stalls.
@@ -242,9 +245,13 @@ async fn read(
     stream: &mut Stream,
 ) -> io::Result<()> {
     let path = folder_of(context, job).join(partial.to_string());
+    let arriving = partials_of(context, job).ok().and_then(|partials| partials.arriving(partial));
     let read = move || {
-        let file = File::open(path)?;
-        let length = file.metadata()?.len();
+        let file = match arriving {
+            Some(arriving) => Source::Remote(arriving),
+            None => Source::Here(File::open(path)?),
+        };
+        let length = file.bytes()?;
         let count = bytes.end.min(length).saturating_sub(bytes.start).min(MOST_READ_BYTES);
         let mut body = vec![0; count as usize];
         file.read_exact_at(&mut body, bytes.start).map(|()| (length, body))

@@ -223,7 +223,18 @@ impl Partial {
             check(0)?;
             others.into_iter().try_for_each(|other| other.join().expect("a panic ends the process"))
         })?;
-        Ok(self.index.extent(self.file_bytes))
+        Ok(self.extent())
+    }
+
+    /// As its index has it.
+    pub fn extent(&self) -> Extent {
+        self.index.extent(self.file_bytes)
+    }
+
+    /// The bytes that follow its body.
+    pub fn encoded_index(&self) -> io::Result<Vec<u8>> {
+        let mut index = vec![0; (self.file_bytes - self.body_bytes) as usize];
+        self.file.read_exact_at(&mut index, self.body_bytes).map(|()| index)
     }
 
     pub fn read(

@@ -3,6 +3,7 @@
 //! Everything here blocks, streams in bounded memory, and checks each byte that it reads. Nothing
 //! is synced, since a lost partial is recomputed.
 
+mod arrival;
 mod cursor;
 mod draft;
 mod finish;
@@ -38,22 +39,22 @@ use gridspan_model::{
 use tempfile::NamedTempFile;
 
 pub use self::largest::Largest;
-use self::{
-    format::{Contents, Partial},
-    merge::Merge,
-    nan::NanScan,
-    source::Source,
-    writer::Writer,
-};
 pub use self::{
+    arrival::Arrival,
     guard::Guard,
     nan::spoils,
     output::{KernelOutput, Outputs},
     pool::{MemoryBudget, Pool, Reservation},
     resident::{Layout, Resident},
     set::{Fetched, Outgoing, PartialSet},
-    source::{Elsewhere, RemoteFile},
+    source::{Elsewhere, RemoteFile, Source},
     tiled::{TileWriter, TiledResult},
+};
+use self::{
+    format::{Contents, Partial},
+    merge::Merge,
+    nan::NanScan,
+    writer::Writer,
 };
 use crate::room::{Claim, Room};
 
@@ -83,6 +84,7 @@ pub struct Partials {
     /// `None` except on a replica.
     room: Option<Room>,
     elsewhere: Option<Arc<dyn Elsewhere>>,
+    arrivals: arrival::Arrivals,
 }
 
 /// Pairs of places in a list of parts: the second is combined into the first, in this order.
@@ -104,6 +106,7 @@ impl Partials {
             sections: sections.map(Arc::new),
             room: None,
             elsewhere: None,
+            arrivals: <_>::default(),
         })
     }
 

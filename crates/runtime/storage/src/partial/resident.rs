@@ -50,7 +50,7 @@ pub struct Layout {
 pub struct Encoded {
     partial: Arc<Resident>,
     headers: Vec<[[u8; 8]; 2]>,
-    index: Vec<u8>,
+    pub(super) index: Vec<u8>,
 }
 
 impl<'a> Filling<'a> {

@@ -47,6 +47,16 @@ pub enum Outgoing {
     File(File),
 }
 
+impl Outgoing {
+    /// Zero if the disk does not say.
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Memory(encoded) => encoded.bytes(),
+            Self::File(file) => file.metadata().map_or(0, |metadata| metadata.len()),
+        }
+    }
+}
+
 /// One of a combine's parts.
 enum Part {
     Resident(Arc<Resident>),
@@ -176,6 +186,16 @@ impl PartialSet {
         match self.resident(id) {
             Some(resident) => resident.encode(self.files.job, id).ok().map(Outgoing::Memory),
             None => self.files.file(id).ok().map(Outgoing::File),
+        }
+    }
+
+    /// What an outgoing partial ends with, which lets its receiver read it while it arrives.
+    pub fn index_of(&self, id: PartialId, outgoing: &Outgoing) -> Option<Vec<u8>> {
+        match outgoing {
+            Outgoing::Memory(encoded) => Some(encoded.index.clone()),
+            Outgoing::File(file) => {
+                self.files.open_file(id, file.try_clone().ok()?).ok()?.encoded_index().ok()
+            }
         }
     }
 

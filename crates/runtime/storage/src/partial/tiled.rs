@@ -113,8 +113,10 @@ impl Partials {
         &self,
         PartialVersion { id, digest }: PartialVersion,
     ) -> Result<Partial, Error> {
-        let partial = self.open_file(id, self.source(id)?)?;
-        (partial.digest() == digest).then_some(partial).ok_or(Error::Unreadable(id))
+        let open =
+            |source| self.open_file(id, source).ok().filter(|found| found.digest() == digest);
+        let arriving = self.arriving_source(id).and_then(open);
+        arriving.or_else(|| open(self.source(id).ok()?)).ok_or(Error::Unreadable(id))
     }
 }
 

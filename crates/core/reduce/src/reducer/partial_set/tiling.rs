@@ -13,7 +13,7 @@ use gridspan_catalog::{
     },
 };
 use gridspan_model::{
-    ChunkSet, PartialId, Peer, Site, Time,
+    ChunkSet, Extent, PartialId, Peer, Site, Time,
     job::{Divisible, Growth},
     tiles::{BLOCK_BYTES, Ingredient, ResultTiles, Tile},
 };
@@ -167,14 +167,18 @@ impl PartialSet {
     }
 
     pub(super) fn described(&self) -> Vec<HeldPartial> {
-        Vec::from_iter(self.partials.values().map(|(id, extent)| HeldPartial {
-            id: *id,
+        self.partials.values().map(|(id, extent)| self.describe(*id, extent)).collect()
+    }
+
+    pub(super) fn describe(&self, id: PartialId, extent: &Extent) -> HeldPartial {
+        HeldPartial {
+            id,
             digest: extent.digest,
             bytes: extent.bytes,
             tiles: extent.tiles.clone(),
             inputs: extent.inputs,
-            is_copy: self.copies.contains(id),
-        }))
+            is_copy: self.copies.contains(&id),
+        }
     }
 
     pub fn fetched(&mut self, now: Time, wanted: Wanted, outcome: Result<(), TileFault>) {
@@ -264,11 +268,13 @@ impl PartialSet {
             && self.tiling.take_review(context, self.partials.len(), has_all);
         let own = is_reviewed.then(|| self.described());
         let guard = self.guard(context);
+        let arriving = self.arriving.iter().map(|(&id, extent)| self.describe(id, extent));
+        let arriving = Vec::from_iter(arriving.take_while(|_| is_reviewed));
         let Some(tiles) = &mut self.tiling.tiles else { return Vec::new() };
         tiles.is_guard = guard == Some(self.me);
         let mut orders = Vec::new();
         let standing = own.map(|own| match is_sharing {
-            true => tiles.review(context, &own, &self.skipped, &mut orders),
+            true => tiles.review(context, &own, &arriving, &self.skipped, &mut orders),
             false => tiles.review_alone(context.now, &own, &self.skipped, &mut orders),
         });
         let priority = priority_of_partial(context.least_bytes().unwrap_or(0));

@@ -178,7 +178,7 @@ impl Tiles {
         skipped: &ChunkSet,
         orders: &mut Vec<TileOrder>,
     ) -> Standing {
-        let recipe = self.begin_review(now, &[(self.me, own)], skipped, orders);
+        let recipe = self.begin_review(now, &[(self.me, own)], &[], skipped, orders);
         if self.is_ready_to_seal() {
             return whole(&recipe, skipped);
         }
@@ -193,14 +193,17 @@ impl Tiles {
         &mut self,
         context: Context,
         own: &[HeldPartial],
+        arriving: &[HeldPartial],
         skipped: &ChunkSet,
         orders: &mut Vec<TileOrder>,
     ) -> Standing {
         let Context { now, reducers, inventories, .. } = context;
         let others = inventories.iter().filter(|&&(peer, _)| peer != self.me);
+        let arrivals = others.clone().map(|&(peer, other)| (peer, &other.holding.arriving[..]));
+        let arrivals = Vec::from_iter(arrivals.chain([(self.me, arriving)]));
         let lists = others.map(|&(peer, other)| (peer, &other.holding.described[..]));
         let lists = Vec::from_iter(lists.chain([(self.me, own)]));
-        let recipe = self.begin_review(now, &lists, skipped, orders);
+        let recipe = self.begin_review(now, &lists, &arrivals, skipped, orders);
         let steps =
             inventories.iter().map(|(_, other)| other.progress()).fold(0, u64::wrapping_add);
         let unchanged = self.progress.filter(|&(earlier, _)| earlier == steps);
@@ -226,10 +229,18 @@ impl Tiles {
         &mut self,
         now: Time,
         lists: &[(Peer, &[HeldPartial])],
+        arrivals: &[(Peer, &[HeldPartial])],
         skipped: &ChunkSet,
         orders: &mut Vec<TileOrder>,
     ) -> Recipe {
-        let recipe = Recipe::new(self.tree, &self.layout, lists, skipped);
+        let mut recipe = Recipe::new(self.tree, &self.layout, lists, skipped);
+        // Only the job's last partials are worth a tile that waits for their bytes.
+        if !recipe.is_complete && arrivals.iter().any(|(_, list)| !list.is_empty()) {
+            let coming = Recipe::new(self.tree, &self.layout, &[lists, arrivals].concat(), skipped);
+            if coming.is_complete {
+                recipe = coming;
+            }
+        }
         self.part_in = recipe.chunks.count() as f64 / self.tree.chunks() as f64;
         self.missing =
             self.tree.chunks().saturating_sub(recipe.chunks.clone().with(skipped).count());
