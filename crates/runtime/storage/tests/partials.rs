@@ -724,6 +724,18 @@ fn an_output_that_waits_to_be_taken_in_is_checked_and_can_no_longer_change() {
     assert_eq!(node.adopt_leaf(0, Digest([0; 32]), output, &mut <_>::default()).unwrap(), extent);
 }
 
+/// Two threads share it, and their border lies within a page, a window and a cell.
+#[test]
+fn a_huge_output_is_taken_in_whole_and_searched_to_its_end() {
+    const CELLS: usize = 33 << 20;
+    let (_folder, node) = node(1, sums(CELLS as u64 + 9, true), 1 << 30);
+    let long = Vec::from_iter((0..CELLS).map(|cell| value(0, cell)));
+    let written = [window(0, &long), window(CELLS as u64 + 3, &[f32::NEG_INFINITY])].concat();
+    assert_eq!(compute(&node, 0, &written).first_nan, Some(0));
+    let held = node.resident(PartialId::leaf(0)).unwrap().cells().concat();
+    assert!(held == [&written[16..][..4 * CELLS], &written[written.len() - 4..]].concat());
+}
+
 /// A replica that holds none of the partials.
 fn tiled(chunks: u64, output: Output) -> (TempDir, BlobStore, Arc<TiledResult>) {
     let (folder, partials) = store(chunks, output);

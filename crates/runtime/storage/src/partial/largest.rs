@@ -32,8 +32,12 @@ impl Largest {
             Cell::I64 => wide.map(i64::unsigned_abs).fold(0, u64::max) as f64,
             Cell::U64 => wide.map(i64::cast_unsigned).fold(0, u64::max) as f64,
         };
-        self.0 = self.0.into_iter().chain([largest.abs()]).max_by(f64::total_cmp);
+        self.include(Self(Some(largest.abs())));
         largest.is_finite()
+    }
+
+    pub(super) fn include(&mut self, other: Self) {
+        self.0 = self.0.into_iter().chain(other.0).max_by(f64::total_cmp);
     }
 
     /// Reads an output that is too large for memory. It blocks.

@@ -3,16 +3,19 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io::{self, BufReader, BufWriter, Read, Seek, Write},
+    io::{self, BufWriter, Write},
     ops::Range,
+    os::unix::fs::FileExt,
     sync::{Arc, Mutex},
+    thread,
 };
 
-use gridspan_model::{Chunk, Digest, Extent, InputDigest, PartialId};
+use gridspan_model::{Chunk, Digest, Extent, InputDigest, PartialId, job::Sections};
 
 use super::{
     Error, Largest, Partials,
     cursor::Cursor,
+    finish::thread_count,
     format::Partial,
     leaf,
     nan::spoils,
@@ -25,6 +28,9 @@ use super::{
 /// windows would take memory that the budget does not count.
 const BYTES_PER_WINDOW: u64 = 128;
 const WINDOWS_ANYWAY: u64 = 64;
+
+/// A save waits for its last output, so a huge one is taken in by a thread for each so many bytes.
+const BYTES_PER_THREAD: u64 = 64 << 20;
 
 /// The partials of one job on one node. Its methods block, for about as long as it takes to read
 /// what they are given.
@@ -55,6 +61,13 @@ impl Outgoing {
             Self::File(file) => file.metadata().map_or(0, |metadata| metadata.len()),
         }
     }
+}
+
+/// What one thread has read of a kernel's output.
+struct Share {
+    cells: Resident,
+    largest: Largest,
+    has_nan: bool,
 }
 
 /// One of a combine's parts.
@@ -220,7 +233,7 @@ impl PartialSet {
         &self,
         chunk: Chunk,
         input: Digest,
-        mut file: &File,
+        file: &File,
         bytes: u64,
         largest: &mut Largest,
     ) -> Result<Option<Resident>, Error> {
@@ -235,25 +248,72 @@ impl PartialSet {
         if windows.len() as u64 > most {
             return Ok(None);
         }
-        let mut leaf = Filling::new(sections.clone(), &self.memory);
+        let threads = thread_count((bytes / BYTES_PER_THREAD).max(1) as usize) as u64;
+        let share_bytes = bytes.div_ceil(threads);
+        let read = |turn: u64| {
+            self.read_share(file, sections, &windows, turn * share_bytes..(turn + 1) * share_bytes)
+        };
+        let shares = thread::scope(|scope| {
+            let others = Vec::from_iter((1..threads).map(|turn| scope.spawn(move || read(turn))));
+            let others = others.into_iter().map(|other| other.join().expect("it does not panic"));
+            [read(0)].into_iter().chain(others).collect::<io::Result<Option<Vec<_>>>>()
+        });
+        let Some(shares) = shares? else { return Ok(None) };
+        let has_nan = shares.iter().any(|share| share.has_nan);
+        shares.iter().for_each(|share| largest.include(share.largest));
+        let cells = shares.into_iter().map(|share| share.cells);
+        let leaf = cells.reduce(|left, right| left.absorb(right, &self.memory));
+        let mut leaf = leaf.expect("there is a share");
+        leaf.inputs = InputDigest::of(chunk, input);
+        leaf.first_nan = has_nan.then_some(chunk);
+        Ok(Some(leaf))
+    }
+
+    /// Reads and searches the cells that begin within these `bytes` of an output. `windows` are all of
+    /// its cells, and where they lie. `None` if memory has run out.
+    fn read_share(
+        &self,
+        file: &File,
+        sections: &Arc<Sections>,
+        windows: &[(Range<u64>, u64)],
+        bytes: Range<u64>,
+    ) -> io::Result<Option<Share>> {
+        let mut filling = Filling::new(sections.clone(), &self.memory);
+        let mut largest = Largest::default();
         let mut has_nan = false;
-        file.rewind()?;
-        let mut reader = BufReader::with_capacity(leaf::READ_BYTES, file);
-        let mut reached = 0;
-        for (cells, offset) in windows {
-            let section = sections.at(cells.start);
-            reader.seek_relative((offset - reached) as i64)?;
-            reached = offset + (cells.end - cells.start) * section.cell.bytes();
+        // Short windows are cut from this, and long ones are read straight into place.
+        let mut buffer = Vec::new();
+        let mut buffered = 0..0;
+        for (window, start) in windows {
+            let section = sections.at(window.start);
+            let cell_at = |offset: u64| {
+                let before = offset.saturating_sub(*start).div_ceil(section.cell.bytes());
+                window.end.min(window.start + before)
+            };
+            let cells = cell_at(bytes.start)..cell_at(bytes.end);
+            let mut offset = start + (cells.start - window.start) * section.cell.bytes();
             let fill = |_, stretch: &mut [u8]| {
-                reader.read_exact(stretch)?;
+                let end = offset + stretch.len() as u64;
+                if stretch.len() >= leaf::READ_BYTES {
+                    file.read_exact_at(stretch, offset)?;
+                } else {
+                    if end > buffered.end {
+                        buffer.resize(leaf::READ_BYTES, 0);
+                        buffered = offset..offset + file.read_at(&mut buffer, offset)? as u64;
+                    }
+                    let held = (offset - buffered.start) as usize
+                        ..(buffered.end - buffered.start) as usize;
+                    io::Read::read_exact(&mut &buffer[held], stretch)?;
+                }
+                offset = end;
                 has_nan |= !largest.note(section.cell, stretch) && spoils(section, stretch);
                 Ok(())
             };
-            if !leaf.append(cells, fill)? {
+            if !filling.append(cells, fill)? {
                 return Ok(None);
             }
         }
-        Ok(Some(leaf.finish(InputDigest::of(chunk, input), has_nan.then_some(chunk))))
+        Ok(Some(Share { cells: filling.finish(InputDigest::default(), None), largest, has_nan }))
     }
 
     /// Reads a stored partial into memory. `None` if it is to stay a file.
