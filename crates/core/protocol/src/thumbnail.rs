@@ -2,7 +2,10 @@
 
 use std::io;
 
-use gridspan_model::job::Blob;
+use gridspan_model::{
+    ChunkSet,
+    job::{Blob, Section},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::call::UnfinishedJob;
@@ -25,7 +28,8 @@ pub struct Grid {
 /// What a replica makes a thumbnail from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Subject {
-    Unfinished(UnfinishedJob),
+    /// Without the partials that have any of these chunks, which other replicas add.
+    Unfinished(UnfinishedJob, ChunkSet),
     Saved(Blob),
 }
 
@@ -34,6 +38,19 @@ pub struct Sampler {
     grid: Grid,
     position: u64,
     pub kept: Vec<u8>,
+}
+
+/// Adds the thumbnail of other chunks to `sum`. A cell of zeros is taken to be unwritten.
+pub fn add(section: &Section, sum: &mut [u8], more: &[u8]) {
+    let cell_bytes = section.cell.bytes() as usize;
+    let is_written = |cell: &[u8]| cell.iter().any(|&byte| byte != 0);
+    for (left, right) in sum.chunks_exact_mut(cell_bytes).zip(more.chunks_exact(cell_bytes)) {
+        if !is_written(left) {
+            left.copy_from_slice(right);
+        } else if is_written(right) {
+            section.operator.apply(section.cell, left, right);
+        }
+    }
 }
 
 impl Sampler {
@@ -104,6 +121,15 @@ mod tests {
             Vec::from_iter(0..99).chunks(step).for_each(|it| sampler.write_all(it).unwrap());
             assert_eq!(sampler.kept, [3, 4, 8, 9, 23, 24, 28, 29]);
         }
+    }
+
+    #[test]
+    fn a_cell_that_one_thumbnail_lacks_is_the_other_ones() {
+        use gridspan_model::job::{Cell, Operator, Sections};
+        let bytes = |cells: [i32; 3]| cells.map(i32::to_le_bytes).concat();
+        let mut least = bytes([5, 0, 4]);
+        add(Sections::one(Operator::Min, Cell::I32, 3).at(0), &mut least, &bytes([0, 7, 2]));
+        assert_eq!(least, bytes([5, 7, 2]));
     }
 
     #[test]

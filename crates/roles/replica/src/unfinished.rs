@@ -146,9 +146,9 @@ pub async fn thumbnail(
         return heartbeat::answer_in_bulk(stream, async { making.await.map_err(explain) }).await;
     }
     let making = blocking(move || match subject {
-        Subject::Unfinished(job) => {
+        Subject::Unfinished(job, unwanted) => {
             let (partials, _stand_in) = open(&shared, job)?;
-            Ok(partials.preview_into(begin).map_err(io::Error::other)?.1.kept)
+            Ok(partials.preview_into(&unwanted, begin).map_err(io::Error::other)?.1.kept)
         }
         Subject::Saved(blob) => {
             let (reader, mut sampler) = (shared.blob_store.reader(blob)?, begin()?);

@@ -13,7 +13,7 @@ use gridspan_protocol::{
     call::{Call, UnfinishedJob},
     client_api::{ApiError, KeptWork, PartialList, Preview},
     request::{JobStatus, Request, Response},
-    thumbnail::{Grid, Subject},
+    thumbnail::{self, Grid, Subject},
 };
 use gridspan_store::blob_store;
 use gridspan_transport::{Stream, heartbeat, wire};
@@ -95,29 +95,67 @@ pub async fn thumbnail(
     name: String,
     grid: Grid,
 ) -> Result<Vec<u8>, ApiError> {
-    let (subject, holders) = match find(context, user, name.clone()).await {
-        Ok((job, work)) => {
-            let holders = holders(context, &job, &work).await?.into_iter();
-            (Subject::Unfinished(job), holders.map(|(replica, _)| replica).collect())
-        }
-        Err(_) => {
-            let result = super::blob_store::result_of(context, user, name).await?;
-            let replicas: Vec<_> = context.fabric.config().replicas().collect();
-            (Subject::Saved(result), blob_store::nearest_first(&context.fabric, &replicas))
-        }
-    };
-    let (call, mut answer) = (Call::Thumbnail(subject, grid), Ok(Vec::new()));
-    for replica in holders {
-        let asking = async {
-            let stream = calls::call_member(&context.fabric, replica, Priority::Urgent, &call);
-            heartbeat::listen_in_bulk(&mut stream.await?).await
-        };
-        answer = asking.await.unwrap_or_else(|error| Err(unavailable(replica, error)));
+    if let Ok((job, work)) = find(context, user, name.clone()).await {
+        return unfinished_thumbnail(context, &job, &work, grid).await;
+    }
+    let subject = Subject::Saved(super::blob_store::result_of(context, user, name).await?);
+    let replicas: Vec<_> = context.fabric.config().replicas().collect();
+    let mut answer = Ok(Vec::new());
+    for replica in blob_store::nearest_first(&context.fabric, &replicas) {
+        answer = ask_for_thumbnail(context, replica, subject.clone(), grid).await;
         if answer.is_ok() {
             break;
         }
     }
     answer
+}
+
+/// A partial lies on one replica only. So each shows the chunks that those before it lack.
+async fn unfinished_thumbnail(
+    context: &Context,
+    job: &UnfinishedJob,
+    work: &Divisible,
+    grid: Grid,
+) -> Result<Vec<u8>, ApiError> {
+    let sections = work.output.sections().filter(|sections| grid.first_byte < sections.bytes());
+    let section = sections.as_ref().map(|sections| sections.at(sections.cell_at(grid.first_byte)));
+    let section = section.filter(|section| section.cell.bytes() == u64::from(grid.cell_bytes));
+    let mut lists = inventories(context, job).await?;
+    lists.sort_by_cached_key(|(_, list)| std::cmp::Reverse(chunks_in(list, work).count()));
+    let mut shown = ChunkSet::default();
+    let mut sum: Result<Vec<u8>, _> = Err(unavailable("the job's partials", "no replica answers"));
+    for (replica, mut list) in lists {
+        let tree = work.tree();
+        list.partials.retain(|&(id, _)| tree.has(id) && !shown.touches(&tree.span(id)));
+        if sum.is_ok() && (list.partials.is_empty() || section.is_none()) {
+            continue;
+        }
+        let subject = Subject::Unfinished(job.clone(), shown.clone());
+        let answer = ask_for_thumbnail(context, replica, subject, grid).await;
+        if answer.is_ok() {
+            shown = shown.with(&chunks_in(&list, work));
+        }
+        match (&mut sum, answer, section) {
+            (Ok(sum), Ok(more), Some(section)) => thumbnail::add(section, sum, &more),
+            (Ok(_), ..) => {}
+            (Err(_), answer, _) => sum = answer,
+        }
+    }
+    sum
+}
+
+async fn ask_for_thumbnail(
+    context: &Context,
+    replica: Peer,
+    subject: Subject,
+    grid: Grid,
+) -> Result<Vec<u8>, ApiError> {
+    let call = Call::Thumbnail(subject, grid);
+    let asking = async {
+        let stream = calls::call_member(&context.fabric, replica, Priority::Urgent, &call);
+        heartbeat::listen_in_bulk(&mut stream.await?).await
+    };
+    asking.await.unwrap_or_else(|error| Err(unavailable(replica, error)))
 }
 
 /// Each replica with the count of the chunks that it lists. Those with the most come first, and the

@@ -59,15 +59,17 @@ impl Partials {
         let claim = self.claim(result, self.result_bytes().unwrap_or(0))?;
         let begin =
             || result.set_len(0).and_then(|()| result.rewind()).map(|()| claim.writer(result));
-        self.preview_into(begin).map(|(missing, _)| missing)
+        self.preview_into(&ChunkSet::default(), begin).map(|(missing, _)| missing)
     }
 
     /// The same into a writer from `begin`, which is asked for another if a partial proves damaged.
+    /// It leaves out the partials that have any of the `unwanted` chunks.
     pub fn preview_into<W: Write>(
         &self,
+        unwanted: &ChunkSet,
         mut begin: impl FnMut() -> io::Result<W>,
     ) -> Result<(ChunkSet, W), Error> {
-        self.with_sound_parts(|parts, steps, missing| {
+        self.with_sound_parts(unwanted, |parts, steps, missing| {
             let mut result = begin()?;
             finish::write_result(self, parts, steps, &mut result)?;
             Ok((missing, result))
@@ -81,7 +83,7 @@ impl Partials {
         announce: impl FnOnce(Blob, ChunkSet) -> W,
     ) -> Result<(), Error> {
         let mut announce = Some(announce);
-        self.with_sound_parts(|parts, steps, missing| {
+        self.with_sound_parts(&ChunkSet::default(), |parts, steps, missing| {
             let mut hasher = blake3::Hasher::new();
             let bytes = finish::write_result(self, parts, steps, &mut hasher)?;
             let blob = Blob { digest: Digest(hasher.finalize().into()), bytes };
@@ -93,11 +95,14 @@ impl Partials {
     /// Tries `make` again without each part that proves damaged.
     fn with_sound_parts<T>(
         &self,
+        unwanted: &ChunkSet,
         mut make: impl FnMut(&[Partial], &Steps, ChunkSet) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let mut damaged = BTreeSet::new();
         loop {
-            let parts = self.largest_parts(&damaged)?;
+            let parts = self.largest_parts(|id| {
+                !damaged.contains(&id) && !unwanted.touches(&self.tree.span(id))
+            })?;
             let held: ChunkSet = parts.iter().map(|&(id, _)| self.tree.span(id)).collect();
             let missing = ChunkSet::from(0..self.tree.chunks()).without(&held);
             let opened = self.open_parts(self.tree.root(), parts, &missing);
@@ -110,11 +115,14 @@ impl Partials {
 
     /// Ascending and disjoint. They are open, so that it does no harm if they are combined
     /// meanwhile.
-    fn largest_parts(&self, except: &BTreeSet<PartialId>) -> io::Result<Vec<(PartialId, Source)>> {
+    fn largest_parts(
+        &self,
+        is_usable: impl Fn(PartialId) -> bool,
+    ) -> io::Result<Vec<(PartialId, Source)>> {
         let mut ids = self.list_all()?;
         ids.sort_by_key(|id| (id.first_chunk(), u8::MAX - id.level));
         let (mut parts, mut next) = (Vec::new(), 0);
-        for id in ids.into_iter().filter(|id| !except.contains(id)) {
+        for id in ids.into_iter().filter(|&id| is_usable(id)) {
             if id.first_chunk() >= next
                 && let Ok(file) = self.source(id)
             {
