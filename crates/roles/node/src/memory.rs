@@ -6,14 +6,16 @@ use gridspan_io::tasks::{blocking, ticks};
 
 use super::Context;
 
-/// Pages that short chunks use again and again are kept. Preparing them anew this seldom costs
-/// under a percent of a core for each hundred megabytes.
 const INTERVAL: Duration = Duration::from_secs(3);
+
+/// Partials' pages are kept for so many intervals. A node that adds up a run of chunks needs its
+/// most only every few chunks, and a fresh page costs as much as reading an output into it.
+const INTERVALS_FOR_PAGES: u64 = 5;
 
 /// Runs for ever.
 pub async fn give_back(context: Arc<Context>) {
     let (mut ticks, mut had_jobs) = (ticks(INTERVAL), false);
-    loop {
+    for round in 0u64.. {
         ticks.tick().await;
         let has_jobs = !context.jobs.lock().unwrap().is_empty();
         if std::mem::replace(&mut had_jobs, has_jobs) || has_jobs {
@@ -21,7 +23,9 @@ pub async fn give_back(context: Arc<Context>) {
             let jobs = Vec::from_iter(context.jobs.lock().unwrap().values().cloned());
             blocking(move || {
                 jobs.iter().for_each(|job| job.tiles.drop_spare_boxes());
-                pool.trim_idle();
+                if !has_jobs || round.is_multiple_of(INTERVALS_FOR_PAGES) {
+                    pool.trim_idle();
+                }
                 trim_heap();
             })
             .await;
