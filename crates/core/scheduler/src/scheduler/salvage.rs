@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridspan_catalog::{
-    Command, View,
+    Catalog, Command, View,
     homes::Homes,
     tuning::{ABSENCE, SALVAGE_TIMEOUT, SLOW_ROUND},
 };
@@ -77,7 +77,8 @@ impl Salvages {
         let mut earlier = std::mem::take(&mut self.0);
         let mut commands = Vec::new();
         for job in view.catalog.salvaging_jobs() {
-            let mut salvage = earlier.remove(&job).unwrap_or_else(|| Salvage::new(now, view, job));
+            let mut salvage =
+                earlier.remove(&job).unwrap_or_else(|| Salvage::new(now, view.catalog, job));
             let inventories = reducer.inventories(now, view, job);
             let anywhere;
             (anywhere, salvage.saved) = reducers::coverage(&inventories);
@@ -126,11 +127,11 @@ fn have_all(needed: &[Peer], inventories: &[(Peer, &Inventory)], chunks: &ChunkS
 }
 
 impl Salvage {
-    fn new(now: Time, view: View, job: JobId) -> Self {
-        let ending = view.catalog.job(job).and_then(|entry| entry.ending.as_ref());
+    fn new(now: Time, catalog: &Catalog, job: JobId) -> Self {
+        let ending = catalog.job(job).and_then(|entry| entry.ending.as_ref());
         let sites = ending.iter().flat_map(|ending| &ending.job_record.progress.sites);
         // A partial that has a home counts as saved, and its second copy is still on its node.
-        let work = view.catalog.job(job).and_then(|entry| entry.divisible());
+        let work = catalog.job(job).and_then(|entry| entry.divisible());
         let has_homes = work.is_some_and(|work| Homes::of(work).are_used());
         let holders = sites.filter(|site| site.unsaved > 0 || has_homes && site.chunks > 0);
         let awaited = holders.map(|site| site.site).collect();
@@ -143,11 +144,7 @@ impl Salvage {
             delivered,
             most_held: (0, now),
             next_proposal: now,
-            inherited: view
-                .catalog
-                .job(job)
-                .map(|entry| Inherited::new(now, entry))
-                .unwrap_or_default(),
+            inherited: catalog.job(job).map(|entry| Inherited::new(now, entry)).unwrap_or_default(),
         }
     }
 
@@ -172,7 +169,58 @@ impl Salvage {
 
 #[cfg(test)]
 mod tests {
+    use gridspan_catalog::{Ending, examples};
+    use gridspan_model::{
+        job::{Cell, Input, Operator, Output, Run, SiteFile, Survey},
+        status::{JobRecord, Outcome, SiteProgress},
+    };
+
     use super::*;
+
+    /// Its first report after a cancel may lack the job, as a new leader's does.
+    #[test]
+    fn a_site_whose_saved_chunks_have_their_second_copies_on_its_nodes_is_awaited() {
+        let leader = examples::peer("a", gridspan_model::Role::Gateway, "g");
+        let is_taken_for_empty = |cells| {
+            let spec = examples::spec("night", |work| {
+                let file =
+                    SiteFile { site: leader.site, path: "/in".into(), bytes: 1 << 30, stamp: 0 };
+                let runs = vec![Run { bytes: 1 << 27, repeat: 8 }];
+                work.survey = Survey::of(&[Input { file, header_bytes: 0, runs }]);
+                work.output = Output::Cells {
+                    operator: Operator::Sum,
+                    cell: Cell::F32,
+                    cells,
+                    windows: true,
+                };
+            });
+            let mut catalog = Catalog::default();
+            let job = catalog.next_job();
+            catalog.apply(Command::Submit(spec));
+            let mut job_record = JobRecord::default();
+            job_record.progress.sites.push(SiteProgress {
+                site: leader.site,
+                slots: 1,
+                busy_slots: 0,
+                chunks: 3,
+                unsaved: 0,
+                planned: 8,
+                set_aside: None,
+                chunk_s: None,
+                started_s: None,
+                finished_s: None,
+                forecast_s: None,
+            });
+            let ending = Ending { outcome: Outcome::Cancelled, job_record: Arc::new(job_record) };
+            catalog.apply(Command::End { job, ending });
+            let now = Time::default();
+            let mut salvages = Salvages([(job, Salvage::new(now, &catalog, job))].into());
+            salvages.handle_report(now, leader, &BTreeMap::new());
+            salvages.0[&job].at_sites.contains_key(&leader.site)
+        };
+        assert!(!is_taken_for_empty(10_000_000));
+        assert!(is_taken_for_empty(10), "a small result's partials have no homes");
+    }
 
     #[test]
     fn a_replica_without_room_is_not_awaited() {
