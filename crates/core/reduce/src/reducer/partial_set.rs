@@ -336,7 +336,7 @@ impl PartialSet {
             );
         } else if self.result.is_some() {
             effects.extend(self.adopt_first_result(inventories));
-        } else if self.tiling.is_sharing() || self.tiling.is_under_way() && has_all {
+        } else if self.tiling.is_under_way() {
             effects.extend(self.advance_tiles(context, &held));
         } else if has_all {
             effects.push(self.finish());
@@ -349,7 +349,6 @@ impl PartialSet {
                 .filter(|(peer, other)| reducers.needed.contains(peer) && other.has_room());
             let copying: Vec<_> = copying.map(|(_, inventory)| &inventory.chunks).collect();
             effects.extend(self.combine(held.clone(), &copying, WORTH_COMBINING));
-            effects.extend(self.advance_tiles(context, &held));
         }
         effects
     }
