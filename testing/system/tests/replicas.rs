@@ -631,6 +631,24 @@ fn a_preview_has_the_saved_chunks_of_every_home() {
         serde_json::from_slice::<Value>(&status).is_ok_and(|status| status["saved"] == 8)
     });
     lab.run("a", "gridspan fetch sum --partial -o preview; test $? = 5 && cmp preview local");
+    let script = r#"
+import array, json, subprocess, urllib.request
+server = subprocess.Popen(["gridspan", "dashboard", "--json"], stdout=subprocess.PIPE)
+try:
+    url = json.loads(server.stdout.readline())["url"] + "picture?job=sum&shape=100x95000"
+    picture = json.load(urllib.request.urlopen(url))
+finally:
+    server.kill()
+cells = array.array("f", open("local", "rb").read())
+low, high = picture["low"], picture["high"]
+assert low < high
+for place, pixel in enumerate(bytes.fromhex(picture["pixels"])):
+    row, column = divmod(place, picture["columns"])
+    cell = cells[row * 95000 + column * 297]
+    assert abs(pixel - 254 * min(1, max(0, (cell - low) / (high - low)))) < 1.1, place
+"#;
+    fs::write(lab.dir(site("a")).join("look.py"), script).unwrap();
+    lab.run("a", "no_proxy='*' python3 look.py");
 }
 
 #[test]
