@@ -166,9 +166,9 @@ fn tiles_are_made_while_a_combine_runs_and_a_duplicate_waits_to_be_removed() {
     let own = Inventory::new(Tree::new(8), set.holding());
     let context = Context { inventories: &[(me, &own)], ..context };
     let pair = |index| PartialId { level: 1, index };
+    // With no cells, any two are worth combining.
     let in_tile = |tile| Extent {
         bytes: 40,
-        cells: 0..10,
         tiles: [tile].into_iter().collect(),
         ..Extent::default()
     };
