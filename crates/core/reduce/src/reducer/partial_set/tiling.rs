@@ -207,6 +207,9 @@ impl PartialSet {
         }
         if let Some(layout) = &self.tiling.layout {
             self.tiling.tiles.get_or_insert_with(|| {
+                // Until the others know that this replica makes tiles, they take its own for theirs.
+                self.changed = true;
+                self.tiling.next_telling = context.now;
                 let inbound_mbit = context.network.inbound(self.me.site).mbit() as u32;
                 Tiles::new(
                     self.me,
