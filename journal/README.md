@@ -77,11 +77,13 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Who makes a tile, and when it crosses](who-makes-a-tile.md)
 - [One home for a partial](one-home-for-a-partial.md)
 - [A guard on the way back](a-guard-on-the-way-back.md)
+- [Tiles from a partial that is still arriving](tiles-from-a-partial-that-is-arriving.md)
 - [Copies of stragglers leave pieces](copies-of-stragglers-leave-pieces.md)
 - [Store hosts](store-hosts.md)
 - [Fetching in stripes](fetching-in-stripes.md)
 - [Reserving room](reserving-room.md)
 - [Huge pages for a kernel's output](huge-pages-for-outputs.md)
+- [What a node and a fetch spend](what-a-node-and-a-fetch-spend.md)
 
 ## Short jobs
 
