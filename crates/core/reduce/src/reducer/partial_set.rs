@@ -134,7 +134,7 @@ impl PartialSet {
         let combined_nan = self.heard_nan.filter(|_| result.is_some() || self.tiling.steps > 0);
         Holding {
             partials: self.ids(),
-            described: if self.tiling.is_tiled { self.described() } else { Vec::new() },
+            described: if self.tiling.describes() { self.described() } else { Vec::new() },
             arriving: self.arriving.iter().map(|(&id, extent)| self.describe(id, extent)).collect(),
             tiles: self.tiling.held(),
             tile_steps: self.tiling.steps,

@@ -60,6 +60,12 @@ impl Tiling {
         Self { is_tiled: layout.is_some(), layout, hosts: 1, ..Self::default() }
     }
 
+    /// Whether its partials are described yet. The others deal the tiles once they know all partials,
+    /// so by then they must know whether this replica makes any.
+    pub fn describes(&self) -> bool {
+        self.is_tiled && (self.tiles.is_some() || self.layout.is_none())
+    }
+
     pub fn is_under_way(&self) -> bool {
         self.tiles.is_some()
     }
