@@ -65,4 +65,8 @@ Nor is serving a saved result without a majority, which would ease all four.
 
 **What a write now costs was not measured.** It is one round trip inside the site after each sync, and for a leader's entries one before they leave.
 
-The whole simulator does not run the witnesses yet. Commit d76e563a, on the branch `recover-unfinished`, gives them a range of seeds and a planted bug. It also deletes `RollCallSupport`, which needs a sweep of all seeds.
+The whole simulator does not run the witnesses yet. Commit d76e563a, which is only in the history, gives them a range of seeds and a planted bug. It also deletes `RollCallSupport`, which needs a sweep of all seeds.
+
+## A gap that a reader found
+
+A gateway on the replica's own machine must not vouch, and a machine is known by its hostname. Containers on one virtual machine have different ones, so a memory snapshot of that machine restores both. The kernel's boot id would be the better name. This is open.

@@ -48,3 +48,6 @@ The date of a store is still that of its write-back. POSIX allows that, but a lo
 
 In place, a job marks each of its folders with a link, also folders of software that other jobs use. The link had only the id in its name, so a job of the same id in another folder, or in another consortium, removed it as it ended or was refused.
 The name now also has a hash of the user and the working folder. It is not random, so that a command which attaches to the job removes the same links.
+
+**An independent check refuted the claim for the repeated rows.** The known bug's own script, with its own instant of the kill, repeats nothing under the stock MPI. `crash-stock-mpi` gets its repeat only by moving the kill. That script is back among the known bugs. The claim for zlib's buffer holds.
+The same check refuted "well-formed rubbish" for the script in which one site is faulty, since one machine cannot mix good and bad rows so. It is back too. It confirmed the failing script, the rewritten model and the mapped survey.

@@ -21,7 +21,7 @@ MPI's streams are exempt, at both ends, since a broken one restarts the job and 
 
 ## An absent site's chunks
 
-**This and the next are built, but not merged:** commit 2d07f797, on the branch `recover-unfinished`. They move the simulator's ratios, which have yet to be recorded anew, and its seeds have not been run with them.
+**This and the next are built, but not merged:** commit 2d07f797, which is only in the history. They move the simulator's ratios, which have yet to be recorded anew, and its seeds have not been run with them.
 
 A site that was cut off for 40 s went on computing, and the others computed 85% of the same chunks first. Its share reached them as short stretches, and a site runs a short stretch first, taking it for one that has failed elsewhere.
 The directive now names an absent site's chunks, and they wait behind a site's own. In the simulator 159 of 159 were computed twice before, and under 10 now. In the lab it was 18 of 163, in one run on an overloaded machine, against 159 of 188 and 142 of 166.
@@ -41,3 +41,7 @@ A node that is ten times slower ends no chunk, since second attempts beat it, so
 The first was my guess, and lost. An age is only a lower bound, and it seems that the node's later attempts then looked nearly done, and were repeated later than an unknown node's.
 
 Not built: small jobs can still evict the second attempt at an overdue chunk any number of times.
+
+## A store host waits for its log host after all
+
+At first a store host also ended its session once the fabric had lost its log host. An independent reading showed that a stall of 3 s then dropped all its tiles, where it had taken 15, and that nothing was gained, since nobody takes a log host's place. That use is removed.

@@ -2,7 +2,7 @@
 
 All of an MPI job's bytes passed through one gateway of each site. With four gateways of 500 Mb/s, a broadcast of 100 MB took 2.0 s, where the bound is 0.4 s.
 
-**Neither design on this page is in the product.** Striping is built, with its tests and documents, in commit a0b9c6f2 of the branch `ranks-striping`, but its lab test fails on a busy machine.
+**Neither design on this page is in the product.** Striping is built, with its tests and documents, in commit a0b9c6f2, which is only in the history, but its lab test fails on a busy machine.
 
 ## Where to stripe
 

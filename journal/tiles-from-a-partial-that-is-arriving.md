@@ -37,7 +37,7 @@ The seal reads the younger ones as it did, so a short save costs the disk nothin
 
 ## One way fewer: built, and not merged
 
-A replica makes all tiles alone if partials are small, if the job is of a series, or if its save is stuck. 230c55c2, on the branch `save-one-way`, deletes that: every result of cells from 4 MiB on is made in shared tiles, and a stuck replica falls back as one with a failing disk does.
+A replica makes all tiles alone if partials are small, if the job is of a series, or if its save is stuck. 230c55c2, which is only in the history, deletes that: every result of cells from 4 MiB on is made in shared tiles, and a stuck replica falls back as one with a failing disk does.
 Simulated, `night`, `bad-night`, `salt` and `batches` did not move, and the later runs of `remigration` took 0.1 to 0.6% longer. 47 lab tests of replicas, store hosts and series passed before its last two fixes.
 Those mend one mistake: a replica described its partials before it had said that it makes tiles, so two owners fetched the same slices. A test of the simulator caught it.
 **It lacks a whole run of the simulator's tests, and new ratios.** Its price is that a series' partials get a second copy only from the keeper.

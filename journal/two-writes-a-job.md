@@ -84,3 +84,8 @@ No one thing does. In a profile of a lightly optimised build on a busy machine, 
 
 Raft still shares its thread with the scheduler, for [the reasons given before](more-users-than-slots.md#what-was-not-built).
 The 4 s that an inversion's step waits for its first chunk at full size were not taken apart. The job's own start is about 0.1 s on halvard, so the rest is probably the model's tiles and the loading.
+
+## It is off at most sites
+
+An independent reading found that `expects_short` compares the new job's kernel with the last one's, into which the log has since written the view's folders. So the two never agree at a site that has an export or a `readable` folder, and the figures above predate the view.
+To compare after `take_view_of` would mend that. It is left, because drafts have then never run with pins, and that needs a test of a change of leader first.

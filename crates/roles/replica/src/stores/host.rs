@@ -100,7 +100,8 @@ pub async fn run(home: Home, Options { data, replica }: Options) -> anyhow::Resu
     let mut logged = String::new();
     loop {
         let context = current.borrow().clone();
-        let Err(error) = fabric.while_heard(host.replica, host.attend(&context, &mut inputs)).await;
+        // Nobody can take a silent log host's place, so to give it up early would only lose tiles.
+        let Err(error) = host.attend(&context, &mut inputs).await;
         if std::mem::replace(&mut logged, error.to_string()) != logged {
             tracing::warn!(replica = %host.replica, %error, "out of touch with the log host");
         }
