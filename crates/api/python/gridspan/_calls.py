@@ -10,7 +10,7 @@ import pickle
 import struct
 import sys
 import traceback
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from types import ModuleType
 from typing import Any
 
@@ -114,6 +114,11 @@ class _OutcomePickler(_Pickler):
         if is_the_scripts and id(value) not in self.numbers and "<locals>" not in value.__qualname__:
             return _of_the_script, (value.__qualname__,)
         return super().reducer_override(value)
+
+
+def each(function: Callable[..., Any], items: list[tuple[Any, ...]]) -> list[Any]:
+    """What one call of a `map` does."""
+    return [function(*args) for args in items]
 
 
 def serve(chunk: Chunk, code: Sequence[Any], _packages: object) -> bytes:

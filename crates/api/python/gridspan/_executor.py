@@ -49,7 +49,7 @@ class _Batch:
     opened: float = field(default_factory=time.monotonic)
     joined: float = field(default_factory=time.monotonic)
     size: int = 0
-    chunks: list[list[bytes]] = field(default_factory=list)
+    calls: list[bytes] = field(default_factory=list)
     futures: list[_Call] = field(default_factory=list)
     code: list[list[Any]] = field(default_factory=list)
     """For each call, the program's objects to which its outcome may refer."""
@@ -122,7 +122,7 @@ class Executor(concurrent.futures.Executor):
     def submit(self, fn: Callable[..., Any] | str, /, *args: Any, **kwargs: Any) -> _Call:
         """`fn` may be a name, as for `gridspan.submit`. The future can be cancelled until its value has come."""
         function = Named(fn) if isinstance(fn, str) else fn
-        return self._submit(function, [(args, kwargs)], 1, is_shared=isinstance(fn, str))[0]
+        return self._submit(function, [(function, args, kwargs)], is_shared=isinstance(fn, str))[0]
 
     def map(  # type: ignore[override, unused-ignore]
         self, fn: Callable[..., Any] | str, *iterables: Iterable[Any], timeout: float | None = None, chunksize: int = 1
@@ -145,10 +145,11 @@ class Executor(concurrent.futures.Executor):
     def _map(self, fn: Callable[..., Any] | str, iterables: Iterable[Iterable[Any]], chunksize: int) -> list[_Call]:
         if not (isinstance(chunksize, int) and chunksize >= 1):
             raise InvalidJob(f"chunksize={chunksize!r}: give a number of calls, from 1")
-        calls: list[tuple[Any, Any]] = [(args, {}) for args in zip(*iterables, strict=False)]
-        return self._submit(Named(fn) if isinstance(fn, str) else fn, calls, chunksize, is_shared=True)
+        function, items = Named(fn) if isinstance(fn, str) else fn, list(zip(*iterables, strict=False))
+        chunks = (items[first : first + chunksize] for first in range(0, len(items), chunksize))
+        return self._submit(function, [(_calls.each, (function, chunk), {}) for chunk in chunks], is_shared=True)
 
-    def _submit(self, function: Any, calls: list[tuple[Any, Any]], chunksize: int, is_shared: bool) -> list[_Call]:
+    def _submit(self, function: Any, calls: list[tuple[Any, Any, Any]], is_shared: bool) -> list[_Call]:
         """A function that `is_shared` travels once, and not with each call."""
         if not callable(function):
             raise InvalidJob(f"function: {type(function).__name__} cannot be called")
@@ -157,21 +158,20 @@ class Executor(concurrent.futures.Executor):
             waiting.joined = math.inf
         pickler = _calls.CallPickler([function] if is_shared else [])
         with argument("a call's arguments", "give values that can be pickled"):
-            pickled = [pickler.pickled((function, args, kwargs)) for args, kwargs in calls]
+            pickled = [pickler.pickled(call) for call in calls]
         sent, key = self._code(pickler, is_by_name=type(function) is Named)
         futures = [_Call() for _ in calls]
         with self._lock:
-            for first in range(0, len(calls), chunksize):
-                chunk = pickled[first : first + chunksize]
+            for call, future in zip(pickled, futures, strict=True):
                 batch = self._open.get(key)
-                if batch is None or len(batch.chunks) >= _MOST_CHUNKS or batch.size >= _MOST_BYTES:
+                if batch is None or len(batch.calls) >= _MOST_CHUNKS or batch.size >= _MOST_BYTES:
                     batch = _Batch(sent)
                     self._jobs.submit(self._run, key, batch)
                     self._open[key] = batch
-                batch.chunks.append(chunk)
-                batch.futures += futures[first : first + chunksize]
-                batch.code += [pickler.code] * len(chunk)
-                batch.size += sum(map(len, chunk))
+                batch.calls.append(call)
+                batch.futures.append(future)
+                batch.code.append(pickler.code)
+                batch.size += len(call)
                 batch.joined = time.monotonic()
             self._unsettled.update(futures)
         return futures
@@ -214,13 +214,13 @@ class Executor(concurrent.futures.Executor):
         with tempfile.TemporaryDirectory(prefix="gridspan-") as folder:
             # A local job reads it as it runs, and the code's folder lasts as long as the batch.
             path = Path(batch.sent.folder if self._options["local"] else folder, f"{id(batch)}.calls")
-            boxes, numbers = [], iter(range(len(batch.futures)))
+            boxes = []
             with path.open("wb") as file:
-                for chunk in batch.chunks:
+                for number, call in enumerate(batch.calls):
                     start = file.tell()
-                    file.writelines(part for call in chunk for part in _calls.framed(next(numbers), call))
+                    file.writelines(_calls.framed(number, call))
                     boxes.append([(start, file.tell())])
-            batch.chunks.clear()
+            batch.calls.clear()
             kept: dict[str, Any] = {} if self._options["local"] else {"keep": _KEEP, "warm": True}
             return _jobs.submit(
                 batch.sent,
@@ -280,10 +280,10 @@ def _called_by_the_user() -> FrameType | None:
 
 
 def values_of(futures: list[_Call], is_ordered: bool, deadline: float | None) -> Generator[Any, None, None]:
-    """Cancels the calls that are left once nobody asks for their values."""
+    """Those of a `map`, whose futures give lists. Cancels the calls that are left once nobody asks for their values."""
     try:
         for future in futures if is_ordered else concurrent.futures.as_completed(futures):
-            yield future.result(None if deadline is None else max(deadline - time.monotonic(), 0))
+            yield from future.result(None if deadline is None else max(deadline - time.monotonic(), 0))
     finally:
         for future in futures:
             future.cancel()

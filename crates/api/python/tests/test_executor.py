@@ -55,6 +55,7 @@ def test_map_gives_the_values_in_order_and_of_the_programs_own_classes(picker, o
     traces = [numpy.arange(20_000.0) * shot for shot in range(30)]
     picks = gridspan.map(picker.pick, range(30), traces, software=False, **options)
     assert list(picks) == list(map(picker.pick, range(30), traces))
+    assert sorted(gridspan.map("operator:neg", [1, 2], ordered=False, software=False, **options)) == [-2, -1]
     assert list(gridspan.map(picker.pick, [], software=False, **options)) == []
 
 
@@ -77,8 +78,12 @@ def test_so_has_a_call_of_an_installed_function_though_a_loop_submits_it(executo
     assert [future.result(WAIT_S) for future in futures] == ["[0.33]", "[0.3333]", "[0.33]"]
 
 
+def in_one_job(executor, function, items):
+    return executor._submit(function, [(function, (item,), {}) for item in items], is_shared=True)
+
+
 def test_a_call_fails_alone_and_with_its_traceback(picker, executor):
-    futures = executor._map(picker.pick, [["dead", "odd", "lock", "crash", 5]], 1)
+    futures = in_one_job(executor, picker.pick, ["dead", "odd", "lock", "crash", 5])
     dead, odd, lock, crash = (future.exception(WAIT_S) for future in futures[:4])
     assert type(dead) is picker.Dead
     assert re.search(r'picker.py", line \d+, in pick\n.*Dead: no signal', str(dead.__cause__), re.DOTALL)
@@ -91,7 +96,7 @@ def test_a_call_fails_alone_and_with_its_traceback(picker, executor):
 
 
 def test_values_come_while_a_call_of_their_job_still_runs_and_a_cancel_ends_that(picker, executor):
-    futures = executor._map(picker.pick, [[0, "endless", 2, 3, 4]], 1)
+    futures = in_one_job(executor, picker.pick, [0, "endless", 2, 3, 4])
     ended = concurrent.futures.as_completed(futures, WAIT_S)
     assert {next(ended).result().shot for _ in range(4)} == {0, 2, 3, 4}
     assert futures[1].cancel()
