@@ -98,3 +98,7 @@ No daemon had been asked anything yet. The test's `curl` now asks again after a 
 `a_sites_operator_adds_a_store_host_hears_of_its_loss_and_dismisses_it` found a file `replica.draft` gone. The note of the host's replica had begun to be written through a draft of that name. It is now `.gridspan-replica`, and the test is unchanged.
 
 In the same run, at a load of 450 on 32 cores, three tests of `operator` gave up on a job of 1,500 chunks after 120 s, while it was still advancing steadily: those of a forwarded port, of an allocation that is cancelled, and of a revocation. The load is the likely cause, and that was not shown.
+
+## Software entered a site by two ways
+
+`software_enters_a_site_once_and_not_again_for_a_later_job` counted 7 chunks' bytes at the gateways, for 16. A site had begun to read an upload from its own replica while it also fetched it from the origin. That change is reverted, with its own test, and this test is unchanged.

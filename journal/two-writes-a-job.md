@@ -55,7 +55,7 @@ Then every kernel got the view. A sandbox now holds its job's mounts, which may 
 
 ## The model
 
-An upload crossed to a majority of replicas, and then crossed to the same sites again as the job's broadcast. A site now reads it from its own replica, if that has it.
+An upload crossed to a majority of replicas, and then crossed to the same sites again as the job's broadcast. 89db105e let a site read it from its own replica. It is reverted: a step gained nothing beyond the noise, and the bytes that enter a site came to depend on a race, which `software_enters_a_site_once_and_not_again_for_a_later_job` rightly counts.
 To begin the broadcast while the upload is still on its way would have both share the same links, so that was not built. Tiles of a cropped model still come from its origin.
 
 **Confirming the majority while Python pickles** was built and removed again (d3ffc120). The runs above have it. It gained nothing near the scheduler and about 4 ms on halvard, for a thread in every submission.

@@ -21,6 +21,7 @@ const PARTS_OF_BUDGET: u64 = 4;
 /// Long enough for a job to wait for a few others.
 const LONGEST_IDLENESS: Duration = Duration::from_secs(600);
 
+/// The objects that a gateway has on its disk, within a budget.
 pub struct Copies {
     folder: PathBuf,
     disk: Budget,

@@ -80,21 +80,6 @@ fn the_model_enters_each_site_once_lies_once_on_each_host_and_goes_with_the_job(
 }
 
 #[test]
-fn an_upload_does_not_cross_again_to_a_site_whose_replica_has_it() {
-    let world = World::new(&SLOW_LINKS.replace("nodes = 4", "nodes = 1"));
-    // So the upload's majority has the replica at east.
-    world.lab.event(r#"{ do = "kill", what = "replica", site = "west" }"#);
-    let own = world.outside("own");
-    fs::write(&own, noise(MODEL_BYTES as usize)).unwrap();
-    let options = format!("--tasks 1 --sites east -b m={} --reduce concat", own.display());
-    world.submit("job", &options, "cksum < {m}");
-    let expected = world.lab.run("north", &format!("cksum < {}", own.display()));
-    assert_eq!(world.result("job"), expected.as_bytes());
-    let crossed = world.lab.metric("east", "gridspan_imported_bytes_total ") as u64;
-    assert!(crossed < MODEL_BYTES * 3 / 4, "{crossed} bytes have crossed again");
-}
-
-#[test]
 fn the_broadcast_outlasts_dead_and_frozen_leaders_and_a_cut_link() {
     let world = World::new(SLOW_LINKS);
     let before = world.lab.metric("east", PAYLOAD);

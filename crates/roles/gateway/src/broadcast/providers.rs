@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Mutex, OnceLock},
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -24,11 +24,8 @@ use gridspan_model::{
 };
 use gridspan_protocol::call::{Call, Machine};
 use gridspan_site::gateway::SourceFault;
-use gridspan_store::{blob_store, download::Providers};
-use tokio::{
-    io::AsyncReadExt,
-    time::{sleep, timeout},
-};
+use gridspan_store::download::Providers;
+use tokio::time::{sleep, timeout};
 
 use super::{Context, GatewayJob, SharedFile, Source, origin, report_obstacle};
 
@@ -53,8 +50,6 @@ pub struct LeaderProviders<'a> {
     swarm: Swarm,
     source: &'a Source,
     bytes_from: Mutex<BTreeMap<Holder, u64>>,
-    /// Set once a replica at this site has shown that it has the file.
-    stored_here: OnceLock<()>,
 }
 
 /// What to expect of a file's source, or of the cutting of its tiles.
@@ -80,15 +75,7 @@ impl<'a> LeaderProviders<'a> {
         };
         file.download.assume_whole(Holder::Source);
         file.download.assume_whole(Holder::Site(swarm.origin));
-        Self {
-            context,
-            job,
-            file,
-            swarm,
-            source,
-            bytes_from: Mutex::default(),
-            stored_here: OnceLock::new(),
-        }
+        Self { context, job, file, swarm, source, bytes_from: Mutex::default() }
     }
 
     /// Follows what the other sites hold for as long as this one lacks something.
@@ -98,7 +85,7 @@ impl<'a> LeaderProviders<'a> {
         let others = sites.iter().filter(|&&site| site != me && site != origin);
         let name = &self.job.work.file(download.file).name;
         let following = async {
-            tokio::join!(self.look_for_own_copy(), join_all(others.map(|&site| self.follow(site))));
+            join_all(others.map(|&site| self.follow(site))).await;
             std::future::pending().await
         };
         let waiting = async {
@@ -117,24 +104,6 @@ impl<'a> LeaderProviders<'a> {
         let (seconds, bytes_from) =
             (began.elapsed().as_secs_f64(), self.bytes_from.lock().unwrap());
         tracing::info!(job = %self.job.id, file = name, seconds, ?bytes_from, "a file has arrived");
-    }
-
-    /// An upload has reached a majority of the replicas before its job began, and need not cross to
-    /// their sites again. A single block has arrived before the answer would be of use.
-    async fn look_for_own_copy(&self) {
-        let (fabric, download) = (&self.context.fabric, &self.file.download);
-        let Origin::Uploaded(blob) = self.job.work.file(download.file).origin else { return };
-        let config = fabric.config();
-        let own = Vec::from_iter(config.replicas().filter(|replica| replica.site == self.swarm.me));
-        if self.swarm.is_wanted_whole
-            && download.blob.blocks().count() > 1
-            && blob_store::load_range(fabric, &own, blob, 0..1, Priority::Urgent)
-                .read_u8()
-                .await
-                .is_ok()
-        {
-            self.stored_here.get_or_init(|| ());
-        }
     }
 
     async fn follow(&self, site: Site) {
@@ -178,7 +147,7 @@ impl Providers for LeaderProviders<'_> {
         let has_stood_in = self.bytes_from.lock().unwrap().contains_key(&Holder::Source);
         let stands_in = matches!(named.origin, Origin::Uploaded(_))
             && (has_stood_in || fetcher.starved_for(now) >= STARVED);
-        if self.swarm.me == self.swarm.origin || stands_in || self.stored_here.get().is_some() {
+        if self.swarm.me == self.swarm.origin || stands_in {
             providers.insert(Holder::Source.into(), source_of(self.file.carriage.blocks));
         }
         providers

@@ -28,6 +28,7 @@ use crate::{
     buckets::{NO_SUCH_BUCKET, as_folder},
 };
 
+/// A reader of bytes that lie in no single file of this host.
 pub struct AssembledRange {
     request: Read,
     disk: Box<dyn Store + Send + Sync>,
