@@ -610,10 +610,13 @@ impl Catalog {
         if !spec.globs.all.is_empty() {
             self.remember_globs(Arc::make_mut(&mut spec));
         }
+        // What a rank's job sees must not depend on where that rank was placed.
+        let ranks_home = spec.parent.map(|_| spec.owner.site);
         if spec.work.divisible().is_some_and(|work| work.kernel.view.is_some())
             && let Work::Divisible(work) = &mut Arc::make_mut(&mut spec).work
             && let Some(view) = &mut Arc::make_mut(work).kernel.view
         {
+            view.site = ranks_home.unwrap_or(view.site);
             view.folders = self.exports().viewed_at(view.site);
         }
         let is_queued = spec.work.divisible().is_some_and(|work| work.chain.is_waiting);
