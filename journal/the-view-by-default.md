@@ -4,7 +4,7 @@
 
 [The view](a-view-for-kernels.md) worked only behind `--view`, with six steps to go. The aim was to make it the only way, and to delete the tracer, the register and the closing check.
 
-**It is the default now, and the option and the closing check are gone. The tracer and the register are not.** The last section says who still needs them.
+**It is the default now, and the option is gone. The tracer, the register and the closing check are not.** The last section says who still needs them.
 
 ## The choices
 
@@ -41,7 +41,15 @@ The view cannot serve these, and a first draft (the parent of "Trace a kernel on
 | `MNT_EXPIRE` or inotify, to learn whether a `writable` folder was read | The first cannot tell a gate from a model. The second hears every process of the host. |
 | **The node traces paths exactly if it shows such a folder that is not `per_site`** | Chosen. Nothing is inferred from the command, and an operator ends the tracing with one line. Labs list their shared folder and inherited paths so. |
 
-Without the closing check, a traced file that only one site reads is compared only with the client's. That is a new known issue.
+## What was deleted too soon
+
+The closing check and some of the client's checks were deleted with their tests, while the tracer stayed. An independent reading of that change found cases that 0.6 caught, and that now gave exit 0 under default settings. The code and its tests were restored.
+
+| case | what catches it again |
+| --- | --- |
+| Each chunk reads its own traced table or module, and sites differ or the files change under the job. The result mixed versions, and so did a preview. | The closing check, and `require_one_version`. A register with no entry under `Rule::Everywhere` passes at once, so a job that has used only the view and the system's files waits for nothing. A short job's draft takes no report that needs the check, which goes by the log's register. |
+
+The mistake was to list the first case as a known issue. A check can go only with the last thing that it checks.
 
 ## The same on one machine
 

@@ -57,6 +57,7 @@ fn opening() -> Vec<Step> {
         is_stopped: false,
         is_input_touched: false,
         parent: None,
+        closing_check: None,
         job: JOB,
         spec: Some(spec("a", Work::Divisible(work()))),
         entitlement: <_>::default(),

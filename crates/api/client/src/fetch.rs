@@ -127,6 +127,9 @@ impl Client {
     pub async fn fetch_partial(&self, id: &str, sink: &mut impl Write) -> Result<Blob, Error> {
         let status = self.salvaged(id).await?;
         Self::require_result(&status)?;
+        if Self::output_of(&status).is_err() {
+            self.require_one_version(&status).await?;
+        }
         let request = ApiRequest::Preview { job: id.into() };
         let begin = || async {
             let mut connection = self.gateways.open(&request).await?;

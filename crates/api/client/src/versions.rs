@@ -1,4 +1,4 @@
-//! Holds the hosts' files that a job has read against this machine's.
+//! Holds what a job's kernels have read against this machine's files, and a preview's against the sites'.
 
 use std::{
     collections::BTreeMap,
@@ -127,6 +127,43 @@ impl Client {
              another id. If the nodes are right, `gridspan fetch {0}` gives the result",
             spec.name
         )))
+    }
+
+    /// For a job that has had no closing check. Fails if each site has another version of a file that
+    /// some other site's chunks have read, and that this other site still has.
+    pub(crate) async fn require_one_version(&self, status: &JobStatus) -> Result<(), Error> {
+        // Only its owner may see what it has read.
+        let may_mix = status.has_compared_reads && !status.spec.name.contains('/');
+        let Some(work) = status.spec.work.divisible().filter(|_| may_mix) else { return Ok(()) };
+        let reads = self.reads_of(status).await?;
+        let is_open = |used: &Use| (1..reads.sites.len()).contains(&reads.compared(used).count());
+        let uses = Vec::from_iter(reads.inputs().into_iter().filter(is_open));
+        if uses.is_empty() {
+            return Ok(());
+        }
+        let now = self.present(work.kernel.clone(), uses.clone()).await?;
+        let versions = |site, place: usize| {
+            let nodes = now.get(&site).into_iter().flatten();
+            Vec::from_iter(nodes.filter_map(|node| Some(node.get(place)?.contents)))
+        };
+        let dispute = |&site| {
+            uses.iter().enumerate().find_map(|(place, used)| {
+                let (reader, read) = reads.compared(used).next()?;
+                let own = versions(site, place);
+                let is_rival = !own.contains(&read) && own.iter().any(Option::is_some);
+                (is_rival && versions(reader, place).contains(&read))
+                    .then_some((used, site, reader))
+            })
+        };
+        let answering = reads.sites.keys().filter(|site| now.contains_key(site));
+        match answering.map(dispute).collect::<Option<Vec<_>>>().unwrap_or_default().first() {
+            None => Ok(()),
+            Some((used, site, reader)) => Err(Error::Failed(format!(
+                "a preview of job {} would mix two sites' files: {used} differs between {reader} and \
+                 {site}. Make them the same, and run the job again",
+                status.spec.name
+            ))),
+        }
     }
 
     async fn reads_of(&self, status: &JobStatus) -> Result<Reads, Error> {

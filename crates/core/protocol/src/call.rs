@@ -197,6 +197,8 @@ pub enum Call {
     /// An operator asks for the copies of all finished stages, or of one site's, whether finished or
     /// not. Answered in bulk with a `Result<Vec<StageCopies>, ApiError>`.
     CountStages { holder: Option<Site>, scrutiny: Scrutiny },
+    /// The closing check of a job's register, from a gateway to one of its nodes.
+    Compare(Box<crate::reads::Comparison>),
     /// Asks the leader where this host gets the job's tiles. Answered with an
     /// `Option<`[`TileSources`](crate::tiles::TileSources)`>`.
     TileSources { job: JobId, host: HostId },
@@ -415,7 +417,8 @@ impl Call {
                 Gateway,
             ) => true,
             (Self::Inspect(_) | Self::Base(_) | Self::Step(_), Gateway, Gateway) => true,
-            (Self::Read(..), Node, Gateway) | (Self::Present(..), Gateway, Node) => is_same_site,
+            (Self::Read(..), Node, Gateway)
+            | (Self::Present(..) | Self::Compare(_), Gateway, Node) => is_same_site,
             (Self::Present(..), Gateway, Gateway) => true,
             (Self::View(_), Node, Gateway) => is_same_site,
             (Self::ViewAtOrigin(_), Gateway, Gateway) => true,

@@ -5,6 +5,7 @@
 //! No output counts before the log has all that. So a job cannot mix two versions of a file, and its
 //! work is the same as a new job's if all is still as the log says.
 
+mod closing;
 mod listings;
 mod ruling;
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::pins::Pins;
 
+pub use closing::{Comparison, Differences, Expected, Finding, MOST_REPORT_BYTES};
 pub use listings::{Listing, Listings, Modules};
 pub use ruling::{Ruling, is_exclusion};
 
@@ -39,9 +41,6 @@ pub const UNTRACEABLE: &str = "cannot be traced, so what it reads cannot be comp
 /// Follows the reason why a job's kernel cannot be traced.
 pub const UNTRACED_REMEDY: &str = "Nobody can then tell whether what it reads in its host's search paths \
     and writable folders differs or changes. If you know that it does not, give --site-builds";
-
-/// Keeps a message and an entry of the log small.
-pub const MOST_REPORT_BYTES: usize = 512 << 10;
 
 /// A site has about one version of its system for each kind of node.
 const MOST_STATES: usize = 8;
@@ -145,7 +144,7 @@ pub struct Report {
     /// For those of the uses that are searches for modules.
     #[serde(default)]
     pub listings: BTreeMap<Use, Listing>,
-    /// Only in the logs of release 0.6, which are replayed: a site has compared all of the register.
+    /// It is the finding of a closing check.
     #[serde(default)]
     pub is_closing: bool,
     /// What the node has newly served through the job's view.

@@ -109,6 +109,10 @@ pub enum Request {
     Chain(crate::chain::ChainRequest),
     /// Keeps the user's lease of this number from ending. Answered with its `Grant`.
     Renew(JobId),
+    /// A gateway asks what its site is to hold against its nodes, in a job's closing check.
+    Expected(JobId),
+    /// It answers the question of this number. Answered with `Confirmed`.
+    Compared(JobId, u64, crate::reads::Finding),
     /// As `Reads`, for these paths alone. A colleague may ask this.
     ReadsAmong(String, BTreeSet<std::path::PathBuf>),
     /// A `Wait` by a rank of this MPI job, which then lends its nodes to the job that is awaited.
@@ -187,6 +191,7 @@ pub enum Response {
         count: u32,
         are_counted: bool,
     },
+    Expected(Vec<crate::reads::Expected>),
 }
 
 /// The open jobs, or those that have ended, as an operator sees them.

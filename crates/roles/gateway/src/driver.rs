@@ -151,6 +151,9 @@ impl Driver {
             }
             Err(error) => tracing::warn!(%from, %error, "cannot read a message"),
         }
+        for (&job, &number) in self.gateway.closing_checks() {
+            self.context.job(job).inspect(|job| publish(&job.closing_check, Some(number)));
+        }
         publish(&self.context.last_seen, self.gateway.seen());
         publish(&self.context.scheduler, self.gateway.scheduler());
         publish(&self.context.voters, self.gateway.voters().to_vec());
@@ -277,7 +280,10 @@ impl Driver {
                 let is_inherited = !self.gateway.is_first_leader_of(id);
                 let job = Arc::new(GatewayJob::new(&context, id, work, owner, is_inherited));
                 self.tasks.start((id, Task::Cache), follow_cache(context.clone(), job.clone()));
-                let verify = verify_input(context.clone(), job.clone());
+                let verify = futures::future::join(
+                    verify_input(context.clone(), job.clone()),
+                    super::verification::check_reads(context.clone(), job.clone()),
+                );
                 self.tasks.start((id, Task::Verify), verify.then(|_| std::future::pending()));
                 context.jobs.send_modify(|jobs| drop(jobs.insert(id, job)));
                 self.broadcast(id);

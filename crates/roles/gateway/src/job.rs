@@ -60,6 +60,8 @@ pub struct GatewayJob {
     pub left_out: watch::Sender<ChunkSet>,
     /// The latest answer to that, which goes with every report.
     pub left_out_hashed: Mutex<Option<LeftOut>>,
+    /// The number of the latest closing check that the scheduler has asked of this site.
+    pub closing_check: watch::Sender<Option<u64>>,
     /// Set once this site is to fetch the files that begin at other sites.
     pub wants_files: CancellationToken,
     /// Set once a host or a site has asked for the archive of the job's software.
@@ -121,6 +123,7 @@ impl GatewayJob {
             trees: LatestTrees::default(),
             left_out: watch::Sender::default(),
             left_out_hashed: Mutex::default(),
+            closing_check: watch::Sender::default(),
             digests,
             chunks,
             fetched,

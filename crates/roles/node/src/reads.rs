@@ -28,8 +28,8 @@ use gridspan_protocol::{
     call::Call,
     message::ChunkFault,
     reads::{
-        FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report, Rule, State, UNTRACED_REMEDY, Use,
-        Verdict,
+        Comparison, Differences, Expected, FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report,
+        Rule, State, UNTRACED_REMEDY, Use, Verdict,
     },
 };
 use gridspan_transport::heartbeat;
@@ -516,6 +516,33 @@ pub async fn present(
             false => context.digests.state_of(used, &scope),
         };
         uses.iter().map(|used| state_of(used).ok()).collect()
+    })
+    .await
+}
+
+/// Where this user's kernel would now find something else than a job's work has.
+pub async fn differences(context: Arc<Context>, comparison: Comparison) -> Option<Differences> {
+    blocking(move || {
+        let Comparison { user, kernel, allows_site_builds, expected } = comparison;
+        context.search_for_a_sandbox();
+        let scope = Scope::new(&context, user.user(), &kernel, allows_site_builds);
+        // What is expected in a `writable` folder is an input.
+        let is_compared = |sighted: Sighted| {
+            matches!(scope.rule_for(&sighted, sighted.find()), Rule::Everywhere | Rule::Mark)
+        };
+        let mut differences = Differences::new();
+        for Expected { used, contents, is_own } in expected {
+            let state = context.digests.state_of(&used, &scope).ok()?;
+            if state.contents == contents {
+                continue;
+            } else if states::sighted_by(&used, &scope).is_none_or(is_compared) {
+                differences.insert(used, state);
+            } else if !is_own && contents.is_some() {
+                // A site cannot speak for others where it has a file of its own, any more than if it had none.
+                differences.insert(used, State::default());
+            }
+        }
+        Some(differences)
     })
     .await
 }

@@ -78,6 +78,9 @@ async fn work(
         Call::Present(user, kernel, uses) => {
             calls::reply_after(stream, super::reads::present(context, user, kernel, uses)).await
         }
+        Call::Compare(comparison) => {
+            calls::reply_after(stream, super::reads::differences(context, *comparison)).await
+        }
         Call::Health => {
             let mut health = health::of(&context.fabric, &context.scratch).await;
             health.unenforced = context.isolation.gaps().into_iter().map(String::from).collect();

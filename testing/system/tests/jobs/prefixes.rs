@@ -68,7 +68,7 @@ fn install(sites: &Sites, site: &str, top: &str) -> String {
 }
 
 /// Puts `apps/SITE/env/bin` on the `PATH` of the site's kernels.
-fn use_own_prefix(sites: &Sites, site: &str) {
+pub fn use_own_prefix(sites: &Sites, site: &str) {
     let own = sites.path(&format!("apps/{site}"));
     let hosts = sites.workstation.lab.folder().logs().with_file_name(format!("sites/{site}/hosts"));
     let edit = r#"for file in "$0"/*/node*.env; do printf '\nPATH=%s:/usr/bin:/bin\n' "$1/earlier/bin:$1/env/bin" >>"$file"; done"#;

@@ -591,6 +591,24 @@ fn work_is_not_reused_once_another_file_of_a_listed_folder_is_the_newest() {
 }
 
 #[test]
+fn a_job_fails_if_a_file_changes_that_only_an_earlier_chunk_has_read() {
+    let sites = Sites::new();
+    let install = |text| (0..4).for_each(|chunk| sites.install(&chunk.to_string(), text));
+    // Whichever chunk comes last is held.
+    sites.kernel(
+        "chunk=$GRIDSPAN_CHUNK; echo >>$shared/$1; [ $(wc -l <$shared/$1) -lt 4 ] || GRIDSPAN_CHUNK=3 hold
+         cat $apps/$chunk || echo none",
+    );
+    let remove =
+        || (0..4).for_each(|chunk| fs::remove_file(sites.path(&chunk.to_string())).unwrap());
+    for (id, change) in [("written", &(|| install("new")) as &dyn Fn()), ("removed", &remove)] {
+        install("old");
+        sites.meanwhile(id, id, change);
+        sites.workstation.fails(&format!("gridspan wait {id}"), 1, &["has changed at west"]);
+    }
+}
+
+#[test]
 fn an_attempt_does_not_count_if_it_misses_a_late_mount_or_meets_an_upgrade_that_is_undone() {
     let sites = Sites::new();
     let result = |id: &str| {

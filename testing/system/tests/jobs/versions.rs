@@ -6,7 +6,7 @@ use std::{
     process::Command,
 };
 
-use gridspan_lab::testing::wait_until;
+use gridspan_lab::testing::{THREE_SITES, site, wait_until};
 use serde_json::Value;
 
 use crate::{Workstation, reads::Sites};
@@ -405,6 +405,34 @@ fn dates_a_links_text_a_module_under_another_prefix_and_another_commands_cache_e
 }
 
 #[test]
+fn a_file_that_only_one_chunk_reads_is_compared_before_the_job_is_saved() {
+    let sites = Sites::new();
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    let tables = |text| Vec::from_iter(names.iter().map(|name| (&**name, text)));
+    for (folder, at_east) in
+        [("stale", tables("old\n")), ("absent", Vec::new()), ("same", tables("new\n"))]
+    {
+        sites.at("north", folder, &tables("new\n"));
+        sites.at("east", folder, &at_east);
+        let script = format!("cat $apps/{folder}/$GRIDSPAN_CHUNK || echo none");
+        let job = sites.submit(folder, "--sites north,east", &script);
+        job.compute_at(&["north", "east"]);
+        let first = job.status()["number"].clone();
+        job.expect("new");
+        assert_eq!(job.status()["number"] == first, folder == "same", "{folder}");
+    }
+
+    // Without the submitter's site, those that compute are compared with each other.
+    for site in ["east", "west"] {
+        sites.at(site, "foreign", &tables(site));
+    }
+    let job = sites.submit("tie", "--sites east,west", "cat $apps/foreign/$GRIDSPAN_CHUNK");
+    job.compute_at(&["east", "west"]);
+    fs::write(sites.workstation.outside("tie"), "").unwrap();
+    sites.workstation.fails("gridspan wait tie", 1, &["/foreign/", "differs between"]);
+}
+
+#[test]
 fn a_file_of_data_that_the_command_names_is_the_submitting_machines() {
     let sites = Sites::new();
     sites.install("apps/velocity", "new\n");
@@ -513,4 +541,59 @@ fn a_file_that_only_one_rank_reads_is_held_against_the_users() {
     };
     sites.workstation.fails(&run("east"), 1, &["parts/1 on the nodes"]);
     assert_eq!(sites.workstation.run(&run("west")), "new\nnew\n");
+}
+
+#[test]
+fn a_preview_is_refused_if_its_chunks_have_read_two_sites_versions_of_their_own_tables() {
+    let sites = Sites::new();
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    let tables = |text| Vec::from_iter(names.iter().map(|name| (&**name, text)));
+    for (folder, at_east, code, words) in
+        [("stale", "old\n", 1, "would mix two sites' files"), ("same", "new\n", 5, "lacks")]
+    {
+        sites.at("north", folder, &tables("new\n"));
+        sites.at("east", folder, &tables(at_east));
+        let script = format!("cat $apps/{folder}/$GRIDSPAN_CHUNK");
+        sites.submit(folder, "--sites north,east", &script).compute_at(&["north", "east"]);
+        let preview =
+            format!("gridspan cancel {folder}; gridspan fetch {folder} --partial -o preview");
+        sites.workstation.fails(&preview, code, &[words]);
+    }
+}
+
+#[test]
+fn the_closing_check_waits_for_the_users_nodes_while_they_restart() {
+    let sites = Sites::new();
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    for (site, text) in [("north", "new\n"), ("east", "old\n")] {
+        sites.at(site, "tables", &Vec::from_iter(names.iter().map(|name| (&**name, text))));
+    }
+    let job = sites.submit("job", "--sites north,east", "cat $apps/tables/$GRIDSPAN_CHUNK");
+    job.compute_at(&["north", "east"]);
+    sites
+        .workstation
+        .lab
+        .event(r#"{ do = "kill", what = "nodes", site = "north", fraction = 1, for_s = 6 }"#);
+    job.expect("new");
+}
+
+#[test]
+fn two_sites_tables_are_compared_although_the_users_site_lists_them_as_its_own() {
+    // The job's chunks are too wide for the user's own nodes.
+    let topology = THREE_SITES.replace("nodes = 2", "nodes = 1, slots = 2").replacen(
+        "slots = 2",
+        "slots = 1",
+        1,
+    );
+    let sites = Sites::adjusted(&topology, |options, folder| {
+        options.node_configs.entry(site("north")).or_default().per_site.push(folder.join("tables"));
+    });
+    let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
+    for (site, text) in [("north", "own\n"), ("east", "new\n"), ("west", "old\n")] {
+        sites.at(site, "tables", &Vec::from_iter(names.iter().map(|name| (&**name, text))));
+    }
+    let job = sites.submit("job", "--cpus 2", "cat $apps/tables/$GRIDSPAN_CHUNK");
+    job.compute_at(&["east", "west"]);
+    fs::write(sites.workstation.outside("job"), "").unwrap();
+    sites.workstation.fails("timeout 200 gridspan wait job", 1, &["/tables/"]);
 }

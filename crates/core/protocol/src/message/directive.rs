@@ -97,6 +97,9 @@ pub struct JobDirective {
     /// The MPI job whose nodes it may use now, which need not be the one in its description.
     #[serde(default)]
     pub parent: Option<JobId>,
+    /// The site is to make the job's closing check, and to answer with this number.
+    #[serde(default)]
+    pub closing_check: Option<u64>,
 }
 
 /// The weights and the priority that decide a job's fair share.

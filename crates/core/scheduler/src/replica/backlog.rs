@@ -22,6 +22,14 @@ pub fn of(scheduler: &Scheduler, catalog: &Catalog, site: gridspan_model::Site) 
 
 fn of_job(scheduler: &Scheduler, job: JobId, entry: &Entry) -> Option<Backlog> {
     let user = entry.spec.owner.user();
+    if let Some(work) =
+        entry.spec.work.divisible().filter(|_| scheduler.closing_check_lacks_a_node(job))
+    {
+        let home = Some(entry.spec.owner.site).filter(|&home| work.needs.allows_site(home));
+        let sites = entry.kept.reads.sites.keys().copied().chain(home).collect();
+        let needs = Needs { sites, ..work.needs.clone() };
+        return Some(Backlog { job, user, needs, slots: 1, spans_nodes: false });
+    }
     match &entry.spec.work {
         Work::Divisible(_) if entry.waiting().is_some() => None,
         Work::Divisible(work) => {

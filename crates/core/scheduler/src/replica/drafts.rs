@@ -52,9 +52,15 @@ impl Drafts {
         match reads.rule_on(home, site, report) {
             Ruling::Known => true,
             Ruling::Add if uses <= MOST_DRAFT_USES => {
-                reads.add(site, report.clone());
-                reports.push((site, report.clone()));
-                true
+                let mut grown = reads.clone();
+                grown.add(site, report.clone());
+                // A closing check goes by the log's register.
+                let needs_no_check = !grown.has_found_any() && grown.is_all_read_at(home);
+                if needs_no_check {
+                    *reads = grown;
+                    reports.push((site, report.clone()));
+                }
+                needs_no_check
             }
             _ => false,
         }

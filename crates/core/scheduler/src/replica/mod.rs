@@ -223,6 +223,11 @@ impl Replica {
             }
             Event::Request { ticket, user, request } => match &mut self.lead {
                 Some(lead) => {
+                    if let (Role::Gateway, &Request::Compared(job, number, finding)) =
+                        (user.role, &request)
+                    {
+                        lead.scheduler.handle_finding(job, user.site, number, finding);
+                    }
                     let request = match request {
                         Request::WaitAmongRanks(name, ranks) => {
                             let running =

@@ -266,6 +266,10 @@ impl Pass<'_> {
         {
             return Step::Enter(Stage::Confirmed);
         }
+        // These concern this scheduler alone. If it has been deposed, it ends no job.
+        if matches!(open.request, Request::Expected(_) | Request::Compared(..)) {
+            return Step::Enter(Stage::Confirmed);
+        }
         self.confirmation = self.confirmation.or_else(|| self.log.confirm());
         let confirming = |number| Step::Enter(Stage::Confirming { number, asked_at: self.now });
         self.confirmation.map_or(Step::Stay, confirming)
@@ -331,6 +335,20 @@ impl Pass<'_> {
             }
             Request::AmendExports(changes) => return self.amend_exports(open.user.site, changes),
             Request::Read(job, report) => return self.read(open.user, *job, report),
+            Request::Expected(_) | Request::Compared(..) if open.user.role != Role::Gateway => {
+                return Step::End(Response::Rejected("only a gateway may ask that".into()));
+            }
+            &Request::Expected(job) => {
+                let is_asked =
+                    self.known.scheduler.has_asked_for_closing_check(job, open.user.site);
+                return Step::End(match self.catalog().job(job).filter(|_| is_asked) {
+                    Some(entry) => Response::Expected(entry.kept.reads.expected_at(open.user.site)),
+                    None => Response::Rejected(
+                        "the asker's site has not been asked to check that job".into(),
+                    ),
+                });
+            }
+            Request::Compared(..) => return Step::End(Response::Confirmed),
             Request::InputVerified(job, verdict) => {
                 return self.input_verified(open.user, *job, verdict);
             }

@@ -38,6 +38,11 @@ impl ScheduledJob {
                     .any(|(site, share)| is_due(share) || !self.ledger.waiting(site).is_empty()))
     }
 
+    pub(super) fn is_all_computed(&self, inventories: &[(Peer, &Inventory)]) -> bool {
+        self.all_kept_since.is_some()
+            || inventories.iter().any(|(_, inventory)| inventory.holding.result.is_some())
+    }
+
     /// What a result was computed from. Results that lack different chunks may have the same bytes.
     fn inputs_of(
         &self,
@@ -87,7 +92,7 @@ impl ScheduledJob {
         self.left_out = left_out;
         self.unverified = None;
         match verification::judge(work, &entry.kept, whole) {
-            Verdict::Sound => return saved,
+            Verdict::Sound => return saved.filter(|_| self.closing.has_passed(&entry.kept.reads)),
             Verdict::Awaited(site) => self.unverified = saved.map(|_| site),
             Verdict::Changed(why) => _ = self.failure.get_or_insert(why),
         }

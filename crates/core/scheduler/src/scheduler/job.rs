@@ -29,6 +29,7 @@ use gridspan_protocol::{
 use gridspan_reduce::reducer::{Inventory, first_nan};
 
 use super::{
+    closing::Closing,
     failing_fast::FailureCount,
     failures::Failures,
     fairness::{FairShare, OpenJob},
@@ -90,6 +91,7 @@ pub struct ScheduledJob {
     pub(super) failures: Failures,
     pub(super) failure_count: FailureCount,
     pub(super) verifier: Verifier,
+    pub(super) closing: Closing,
     preempted: Preempted,
 
     /// The MPI jobs whose ranks depend on it, although they may not have submitted it.
@@ -171,6 +173,7 @@ impl ScheduledJob {
             failures: Failures::default(),
             failure_count: FailureCount::default(),
             verifier: Verifier::default(),
+            closing: Closing::default(),
             preempted: Preempted::default(),
 
             lenders: BTreeSet::new(),
@@ -493,6 +496,7 @@ impl ScheduledJob {
             is_stopped: false,
             is_input_touched: false,
             parent: None,
+            closing_check: self.closing.question_for(site),
             left_out: self.left_out.clone(),
             spec: with_spec.then(|| self.spec.clone()),
             leased_slots: self.lease.as_ref().map(|lease| lease.slots_at(site)),

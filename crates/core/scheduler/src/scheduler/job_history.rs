@@ -312,6 +312,9 @@ impl ScheduledJob {
         if let Some(site) = self.unverified {
             return Some(format!("{site} is hashing the input, to show that it has not changed"));
         }
+        if let Some(why) = self.closing.waiting_for() {
+            return Some(why);
+        }
         let obstacle = self.present().find_map(|(_, share)| share.report.waiting_for.clone());
         let out_of_reach = |site: Site| format!("the input at {site} is out of reach");
         if !self.is_admitted() {

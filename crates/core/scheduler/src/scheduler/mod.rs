@@ -9,6 +9,7 @@ mod balance;
 mod blame;
 mod calibration;
 mod census;
+mod closing;
 mod credits;
 pub(crate) mod dismissals;
 mod ending;
@@ -67,6 +68,7 @@ use gridspan_protocol::{
     carried::Carried,
     chain::ChainStep,
     message::{Directive, Report, Serial},
+    reads::Finding,
 };
 use gridspan_reduce::reducer::Reducer;
 use job::ScheduledJob;
@@ -245,11 +247,26 @@ impl Scheduler {
         self.waits.note(ranks, name);
     }
 
+    pub fn closing_check_lacks_a_node(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|run| run.closing.waiting_for().is_some())
+    }
+
+    pub fn has_asked_for_closing_check(&self, job: JobId, site: Site) -> bool {
+        self.jobs.get(&job).is_some_and(|run| run.closing.question_for(site).is_some())
+    }
+
+    pub fn handle_finding(&mut self, job: JobId, site: Site, number: u64, finding: Finding) {
+        self.jobs.entry(job).and_modify(|run| run.closing.hear(site, number, finding));
+    }
+
     /// Whoever proposes a job's end must have the log carry its result, if that is among the `offered`.
     pub fn advance(&mut self, now: Time, view: View, reducer: &Reducer, offered: &Carried) {
-        let news = self.follow_catalog(now, view);
+        let mut news = self.follow_catalog(now, view);
         for run in self.jobs.values_mut() {
             let inventories = reducer.inventories(now, view, run.job());
+            if run.is_all_computed(&inventories) {
+                news |= run.check_reads(now, view, &self.sites);
+            }
             let ending = run.conclude(now, view, &inventories, offered);
             self.effects.extend(ending.map(Effect::Propose));
         }

@@ -71,6 +71,10 @@ impl Sites {
         }
     }
 
+    pub fn age(&self, now: Time) -> Duration {
+        now - self.began
+    }
+
     pub fn leaders(&self) -> BTreeMap<Site, Peer> {
         self.leaderships.iter().map(|(&site, leadership)| (site, leadership.gateway)).collect()
     }

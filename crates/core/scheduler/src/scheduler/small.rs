@@ -78,7 +78,9 @@ impl ScheduledJob {
 
     pub(super) fn is_known_at(&self, site: Site) -> bool {
         match &self.reach {
-            Reach::OneSite { told, .. } => told.contains(&site),
+            Reach::OneSite { told, .. } => {
+                told.contains(&site) || self.closing.question_for(site).is_some()
+            }
             Reach::Undecided | Reach::Planned => true,
         }
     }

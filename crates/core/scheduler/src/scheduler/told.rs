@@ -40,7 +40,7 @@ impl Told {
 
 /// A site takes these for withdrawn as soon as a directive lacks them.
 fn lasts_one_directive(part: &JobDirective) -> bool {
-    part.is_input_touched || !part.left_out.is_empty()
+    part.is_input_touched || part.closing_check.is_some() || !part.left_out.is_empty()
 }
 
 #[cfg(test)]

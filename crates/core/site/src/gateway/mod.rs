@@ -141,6 +141,11 @@ impl Gateway {
             .unwrap_or_default()
     }
 
+    /// The jobs whose closing check the scheduler wants of this site, with its questions' numbers.
+    pub fn closing_checks(&self) -> impl Iterator<Item = (&JobId, &u64)> {
+        self.leader.iter().flat_map(|leader| &leader.closing_checks)
+    }
+
     /// The chunks that the job's result lacks, if the scheduler wants their digests.
     pub fn left_out(&self, job: JobId) -> Option<&ChunkSet> {
         self.leader.as_ref()?.left_out.get(&job)

@@ -6,6 +6,7 @@
 //! and the scheduler saves only a result that was computed from the same bytes. If the result lacks
 //! skipped chunks, the leader hashes those once more, so that the scheduler can allow for them.
 
+mod closing;
 mod pacing;
 
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -33,6 +34,7 @@ use gridspan_site::gateway::SourceFault;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
+pub use self::closing::check_reads;
 use self::pacing::{Pacer, Step, batches};
 use super::{Context, exports::find_reader, job::GatewayJob, peers::ask_host, relay};
 

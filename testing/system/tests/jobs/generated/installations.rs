@@ -1,18 +1,18 @@
-//! However a kernel comes to a `readable` file that differs somewhere, the result has one version of
-//! it, or the job fails by its name.
+//! However a kernel comes to a file that differs somewhere, the result has one version of it, or the
+//! job fails by its name. Under `--site-files`, north and east have their installations under different prefixes.
 
 use std::{fs, os::unix::fs::symlink};
 
 use gridspan_lab::testing::{THREE_SITES, wait_until};
 
 use super::{one_of, try_all};
-use crate::reads::Sites;
+use crate::{prefixes::use_own_prefix, reads::Sites};
 
 const CHUNKS: usize = 8;
 const HOSTS: [(&str, usize); 4] = [("north", 0), ("north", 1), ("east", 0), ("east", 1)];
 
 /// Where the files lie in a host's `apps`, and how a kernel comes to have that folder in `$at`.
-const WAYS: [(&str, &str); 8] = [
+const WAYS: [(&str, &str); 10] = [
     ("tables", "at=$apps/apps/tables"),
     ("tables", "cd $apps/apps; at=./tables"),
     ("tables", "at=$apps/apps/tables/../tables"),
@@ -21,7 +21,12 @@ const WAYS: [(&str, &str); 8] = [
     ("SITE/release", "cd $apps/apps/current; at=."),
     ("SITE/release", "at=$(readlink -f $apps/apps/current)"),
     ("SITE/tool", "at=$($apps/apps/linked)"),
+    ("SITE/env/share/solver", "at=$(prefix)/share/solver"),
+    ("SITE/env/libexec/solver", "at=$(prefix)/libexec/solver"),
 ];
+
+/// The later ways need a prefix of the site's own.
+const VIEWED_WAYS: usize = 8;
 
 /// The end of a file's name, its text, and how a kernel has it print its version.
 const KINDS: [(&str, &str, &str); 6] = [
@@ -43,13 +48,15 @@ struct Case {
     /// They get it once every host has finished a chunk.
     is_late: bool,
     has_file_for_each_chunk: bool,
+    options: &'static str,
 }
 
-fn installations() -> Sites {
+fn installations(has_site_files: bool) -> Sites {
     let sites = Sites::on(THREE_SITES);
     for (site, number) in HOSTS {
         let own = format!("apps-{site}{number}");
         sites.install(&format!("licences-{site}{number}/host"), &own);
+        sites.install(&format!("{own}/{site}/env/bin/prefix"), "#!/bin/sh\necho ${0%/bin/*}\n");
         sites.install(&format!("{own}/{site}/tool/run"), "#!/bin/sh\ndirname $(readlink -f $0)\n");
         for (folder, _) in WAYS {
             fs::create_dir_all(sites.path(&own).join(folder.replace("SITE", site))).unwrap();
@@ -59,6 +66,9 @@ fn installations() -> Sites {
         }
     }
     for site in ["north", "east"] {
+        if has_site_files {
+            use_own_prefix(&sites, site);
+        }
         for top in ["apps", "licences"] {
             fs::create_dir_all(sites.path(top)).unwrap();
             let own = |number| sites.path(&format!("{top}-{site}{number}"));
@@ -104,7 +114,8 @@ impl Case {
         workstation.lab.wait_until_nodes_have_no_job();
         workstation.run(&format!(
             "gridspan submit --id {id} --tasks {CHUNKS} --reduce concat --sites north,east \
-             --software none -- ./kernel"
+             --software none {} -- ./kernel",
+            self.options
         ));
         if self.is_late {
             let done = || marks.join("done").read_dir().unwrap().count();
@@ -136,11 +147,22 @@ impl Case {
 
 #[test]
 fn a_result_has_one_version_or_the_job_fails_by_name_and_equal_installations_are_all_used() {
-    let sites = installations();
+    try_cases(false);
+}
+
+#[test]
+fn so_it_is_with_the_sites_own_files() {
+    try_cases(true);
+}
+
+fn try_cases(has_site_files: bool) {
+    let sites = installations(has_site_files);
+    let (ways, options) =
+        if has_site_files { (&WAYS[..], "--site-files") } else { (&WAYS[..VIEWED_WAYS], "") };
     try_all(
         0..12,
         |random| Case {
-            way: one_of(random, &WAYS),
+            way: one_of(random, ways),
             kind: one_of(random, &KINDS),
             odd_hosts: one_of(
                 random,
@@ -149,6 +171,7 @@ fn a_result_has_one_version_or_the_job_fails_by_name_and_equal_installations_are
             odd_version: one_of(random, &[Some("old"), None]),
             is_late: one_of(random, &[false, false, true]),
             has_file_for_each_chunk: one_of(random, &[false, true]),
+            options,
         },
         |id, case| case.run(&sites, id),
     );

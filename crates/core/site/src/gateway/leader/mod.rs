@@ -73,6 +73,8 @@ pub struct Leader {
     pub touched_inputs: BTreeSet<JobId>,
     /// The chunks that these jobs' results lack, and that are to be hashed.
     pub left_out: BTreeMap<JobId, gridspan_model::ChunkSet>,
+    /// The numbers of the closing checks that the scheduler wants of this site.
+    pub closing_checks: BTreeMap<JobId, u64>,
 }
 
 impl Leader {
@@ -104,6 +106,7 @@ impl Leader {
             first_own_job: None,
             touched_inputs: BTreeSet::new(),
             left_out: BTreeMap::new(),
+            closing_checks: BTreeMap::new(),
         };
         sessions.for_each(|hello| leader.request_inventory(site, hello.clone()));
         leader
@@ -265,6 +268,8 @@ impl Leader {
             directive.jobs.iter().filter(|it| it.is_input_touched).map(|it| it.job).collect();
         let incomplete = directive.jobs.iter().filter(|it| !it.left_out.is_empty());
         self.left_out = incomplete.map(|it| (it.job, it.left_out.clone())).collect();
+        self.closing_checks =
+            directive.jobs.iter().filter_map(|job| Some((job.job, job.closing_check?))).collect();
         for job_directive in directive.jobs {
             let id = job_directive.job;
             self.leases.follow(site.now, &job_directive);
