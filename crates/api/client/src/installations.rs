@@ -89,11 +89,18 @@ impl Client {
         if let Some(doubt) = self.doubt_about_pins(earlier, &reads, purpose).await? {
             return Ok(doubt);
         }
-        if reads.sites.values().all(|table| table.is_empty()) {
-            return Ok(compare_reads(&reads, programs, &PresentEverywhere::new()));
+        let now = match reads.sites.values().all(|table| table.is_empty()) {
+            true => PresentEverywhere::new(),
+            false => self.present(kernel, reads.inputs()).await?,
+        };
+        let comparison = compare_reads(&reads, programs, &now);
+        if purpose == Purpose::Attach
+            && comparison == Comparison::Same
+            && let Some(used) = self.changed_here(&earlier.spec, reads).await
+        {
+            return Ok(Comparison::Changed(format!("{used} on this machine")));
         }
-        let now = self.present(kernel, reads.inputs()).await?;
-        Ok(compare_reads(&reads, programs, &now))
+        Ok(comparison)
     }
 
     /// `None` if the job's view would serve all that it has served, or if it has none.

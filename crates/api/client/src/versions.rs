@@ -84,6 +84,17 @@ impl Client {
             }
     }
 
+    /// A file that this job's kernels have read, and of which this machine has another version now.
+    pub(crate) async fn changed_here(&self, spec: &JobSpec, reads: Reads) -> Option<String> {
+        (spec.work.divisible().is_some() && self.is_for_here(spec)).then_some(())?;
+        blocking(move || {
+            first_that_differs_here(&reads, Duration::MAX, true)
+                .map(|used| used.to_string())
+                .or_else(|| first_served_otherwise(&reads.pins, Duration::MAX))
+        })
+        .await
+    }
+
     /// Whether this machine has another version of one of the `files` that a lease's step has read.
     pub(crate) async fn has_other_version(
         &self,

@@ -486,6 +486,7 @@ fn so_is_one_that_the_kernel_finds_by_itself() {
     assert_eq!(sites.workstation.run(&again), "same\n");
     sites.install("apps/same", "edited afterwards\n");
     sites.workstation.run("gridspan wait same");
+    sites.workstation.fails(&again, 2, &["apps/same on this machine"]);
 }
 
 #[test]

@@ -251,3 +251,15 @@ fn the_user_is_told_if_their_machine_has_another_version_of_a_file_that_was_serv
     sites.workstation.fails(&format!("{run} --id stale -- ./kernel table"), 1, &words);
     assert_eq!(sites.workstation.run("gridspan fetch stale -o /dev/stdout"), "old\n");
 }
+
+#[test]
+fn a_repeated_id_is_refused_once_the_users_copy_of_a_served_file_is_edited() {
+    let sites = Sites::new();
+    sites.install("apps/same", "same\n");
+    sites.at("north", "apps", &[("same", "same\n")]);
+    sites.kernel("cat $apps/apps/same");
+    let run = "gridspan run --id same --tasks 1 --reduce concat -o /dev/stdout -- ./kernel";
+    assert_eq!(sites.workstation.run(&format!("{run}; {run}")), "same\nsame\n");
+    sites.install("apps/same", "edited afterwards\n");
+    sites.workstation.fails(run, 2, &["apps/same on this machine"]);
+}
