@@ -49,6 +49,7 @@ The closing check and some of the client's checks were deleted with their tests,
 | --- | --- |
 | Each chunk reads its own traced table or module, and sites differ or the files change under the job. The result mixed versions, and so did a preview. | The closing check, and `require_one_version`. A register with no entry under `Rule::Everywhere` passes at once, so a job that has used only the view and the system's files waits for nothing. A short job's draft takes no report that needs the check, which goes by the log's register. |
 | The user edits their machine's copy of a file that the command does not name, and repeats the `--id`. The old result came. | `changed_here`, which now looks at pins too. It exits with 2. |
+| Only the user's machine has an optional file, in a folder that the nodes have. It was ignored. | `only_here`, which now looks at the pins of absent names too. It exits with 1. |
 
 The mistake was to list the first case as a known issue. A check can go only with the last thing that it checks.
 

@@ -196,7 +196,7 @@ fn as_nodes_name_it(word: &Path) -> Option<PathBuf> {
     })
 }
 
-fn may_be_built(path: &Path) -> bool {
+pub(crate) fn may_be_built(path: &Path) -> bool {
     is_software(path) || digest_of(path).is_some()
 }
 

@@ -13,17 +13,21 @@ use std::{
 use gridspan_model::{
     Digest,
     folder::RawPath,
-    job::{JobSpec, Work},
+    job::{JobSpec, Kernel, Work},
 };
 use gridspan_protocol::{
     pins::Pins,
-    reads::{Depth, Reads, Use},
+    reads::{Depth, Present, Reads, Use},
     request::{JobStatus, Request, Response},
 };
 use gridspan_software::Stamp;
 use gridspan_storage::input::vouchers::{has_settled, stamp_will_show_writes};
 
-use crate::{Client, Error, client::unexpected, installations::digest_of_data};
+use crate::{
+    Client, Error,
+    client::unexpected,
+    installations::{digest_of_data, may_be_built},
+};
 
 /// The earlier jobs of a loop have been compared as it went.
 const MOST_JOBS: usize = 32;
@@ -125,19 +129,54 @@ impl Client {
         let search = move || {
             let served =
                 || first_served_otherwise(&reads.pins, submitted_at).filter(|_| is_for_here);
-            first_that_differs_here(&reads, submitted_at, is_for_here)
+            let differing = first_that_differs_here(&reads, submitted_at, is_for_here)
                 .map(|used| used.to_string())
-                .or_else(served)
+                .or_else(served);
+            let missed = is_for_here.then(|| only_here(&reads, submitted_at));
+            (differing, missed.unwrap_or_default())
         };
-        let Some(used) = blocking(search).await else { return Ok(()) };
-        let found = format!(
-            "has read {used} on the nodes, and this machine has another version of that file"
-        );
+        let (differing, (unserved, missed)) = blocking(search).await;
+        let missed = match spec.work.divisible() {
+            Some(work) => self.first_in_a_folder_of_the_nodes(&work.kernel, missed).await?,
+            None => None,
+        };
+        let found = match (differing, unserved.or(missed)) {
+            (Some(used), _) => {
+                format!(
+                    "has read {used} on the nodes, and this machine has another version of that file"
+                )
+            }
+            (_, Some(used)) => {
+                format!("has missed {used} on the nodes, and this machine has that file")
+            }
+            _ => return Ok(()),
+        };
         Err(Error::Failed(format!(
             "job {0} {found}. Make them the same, or send yours with the job, and run the job under \
              another id. If the nodes are right, `gridspan fetch {0}` gives the result",
             spec.name
         )))
+    }
+
+    /// A folder that the nodes lack altogether is this machine's own, such as the one in which the kernel was built.
+    async fn first_in_a_folder_of_the_nodes(
+        &self,
+        kernel: &Kernel,
+        missed: Vec<Use>,
+    ) -> Result<Option<Use>, Error> {
+        if missed.is_empty() {
+            return Ok(None);
+        }
+        let folder_of = |used: &Use| {
+            let folder = used.path().parent().unwrap_or(used.path());
+            Use { path: RawPath::new(folder), depth: Depth::Looked }
+        };
+        let now = self.present(kernel.clone(), missed.iter().map(folder_of).collect()).await?;
+        let is_shown = |place: usize| {
+            let has_it = |node: &Present| node.get(place).is_some_and(|it| it.contents.is_some());
+            now.is_empty() || now.values().flatten().any(has_it)
+        };
+        Ok(missed.into_iter().enumerate().find(|&(place, _)| is_shown(place)).map(|(_, used)| used))
     }
 
     /// For a job that has had no closing check. Fails if each site has another version of a file that
@@ -212,6 +251,16 @@ fn was_here(path: &Path, submitted_at: Duration) -> bool {
         file.is_file()
             && Duration::new(file.ctime() as u64, file.ctime_nsec() as u32) < submitted_at
     })
+}
+
+/// The files of data that kernels have looked for in vain, and that this machine has: the first in a
+/// folder of their view, and all on their hosts. It blocks.
+fn only_here(reads: &Reads, submitted_at: Duration) -> (Option<Use>, Vec<Use>) {
+    let is_here = |used: &Use| was_here(used.path(), submitted_at) && !may_be_built(used.path());
+    let looked = |path| Use { path: RawPath::new(path), depth: Depth::Looked };
+    let mut unserved = gridspan_view::absent(&reads.pins).map(looked);
+    let missed = reads.inputs().into_iter().filter(|used| reads.has_missed(used) && is_here(used));
+    (unserved.find(|used| used.may_be_data() && is_here(used)), missed.collect())
 }
 
 /// A file of the view of which this machine has another version. It blocks.

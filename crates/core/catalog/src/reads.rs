@@ -113,7 +113,7 @@ impl Catalog {
 
     /// Whether the job has opened or missed anything that must be the same everywhere.
     pub fn has_compared_reads(&self, kept: &Record) -> bool {
-        if gridspan_protocol::pins::files(&kept.reads.pins).next().is_some() {
+        if !kept.reads.pins.is_empty() {
             return true;
         }
         let shared = kept.shared_reads.values().filter_map(|number| self.shared_reads.get(number));

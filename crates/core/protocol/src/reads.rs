@@ -263,6 +263,11 @@ impl Reads {
         all.into_iter().cloned().collect()
     }
 
+    /// Whether the work has found nothing at this path, and it may be one of data.
+    pub fn has_missed(&self, used: &Use) -> bool {
+        used.may_be_data() && self.compared(used).any(|(_, contents)| contents.is_none())
+    }
+
     /// The files and folders that the work has opened, and the programs that it has run.
     pub fn opened(&self) -> impl Iterator<Item = &Path> {
         let uses = self.sites.values().flat_map(|table| table.iter());

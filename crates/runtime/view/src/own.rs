@@ -29,6 +29,12 @@ pub fn first_that_differs_here(
     pins.iter().find(|&pinned| differs(pinned) == Some(true)).map(|(pin, _)| &*pin.path)
 }
 
+/// The names that kernels have looked for in vain, each in a folder that the view has.
+pub fn absent(pins: &Pins) -> impl Iterator<Item = &Path> {
+    let nothing = digest_of(&Ok(None::<Original>)).ok();
+    pins.iter().filter(move |&(_, &served)| Some(served) == nothing).map(|(pin, _)| &*pin.path)
+}
+
 fn extent_of(path: &Path, file_bytes: u64, number: u64) -> Option<Arc<Extent>> {
     let file = File::open(path).ok()?;
     let first = number.checked_mul(EXTENT_BLOCKS)?;

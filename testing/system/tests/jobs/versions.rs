@@ -545,6 +545,26 @@ fn a_file_that_only_one_rank_reads_is_held_against_the_users() {
 }
 
 #[test]
+fn an_optional_file_that_only_the_submitting_machine_has_is_missed_in_a_folder_that_nodes_have() {
+    let sites = Sites::new();
+    sites.install("apps/lib/gain", "2\n");
+    sites.install("apps/build/gain", "2\n");
+    for site in ["north", "east", "west"] {
+        sites.at(site, "apps", &[("lib/other", "")]);
+    }
+    sites.kernel("if [ -e $apps/apps/$1 ]; then cat $apps/apps/$1; else echo 1; fi");
+    let words = ["apps/lib/gain on the nodes, and this machine has that file"];
+    for options in ["", "--site-files"] {
+        let run =
+            format!("gridspan run {options} --tasks 1 --reduce concat -o /dev/stdout -- ./kernel");
+        sites.workstation.fails(&format!("{run} lib/gain"), 1, &words);
+        for name in ["absent", "build/gain"] {
+            assert_eq!(sites.workstation.run(&format!("{run} {name}")), "1\n");
+        }
+    }
+}
+
+#[test]
 fn a_preview_is_refused_if_its_chunks_have_read_two_sites_versions_of_their_own_tables() {
     let sites = Sites::new();
     let names = Vec::from_iter((0..CHUNKS).map(|chunk| chunk.to_string()));
