@@ -102,3 +102,8 @@ In the same run, at a load of 450 on 32 cores, three tests of `operator` gave up
 ## Software entered a site by two ways
 
 `software_enters_a_site_once_and_not_again_for_a_later_job` counted 7 chunks' bytes at the gateways, for 16. A site had begun to read an upload from its own replica while it also fetched it from the origin. That change is reverted, with its own test, and this test is unchanged.
+
+## A rank's job saw the rank's site
+
+`a_ranks_job_reads_no_older_model_than_the_rank_has_wherever_the_rank_runs` failed once the view was the default. A job had the view of the site at which its client ran, so a rank at another site could not show its kernels the user's exports.
+The log now gives such a job its owner's site. That uncovered a wrong answer: the distant rank did not hold the pins against its own folder, and got the result of an older model. It does now. The test is unchanged.

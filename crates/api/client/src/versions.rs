@@ -126,9 +126,11 @@ impl Client {
         }
         let reads = self.reads_of(status).await?;
         let submitted_at = spec.submitted_at;
+        let home = spec.owner.site;
         let search = move || {
-            let served =
-                || first_served_otherwise(&reads.pins, submitted_at).filter(|_| is_for_here);
+            // A rank at any site has its job's folder, which may be newer than what was served.
+            let counts = |path: &Path| is_for_here || crate::rank_view::is_in_folder(home, path);
+            let served = || first_served_otherwise_among(&reads.pins, submitted_at, counts);
             let differing = first_that_differs_here(&reads, submitted_at, is_for_here)
                 .map(|used| used.to_string())
                 .or_else(served);
@@ -265,7 +267,16 @@ fn only_here(reads: &Reads, submitted_at: Duration) -> (Option<Use>, Vec<Use>) {
 
 /// A file of the view of which this machine has another version. It blocks.
 fn first_served_otherwise(pins: &Pins, submitted_at: Duration) -> Option<String> {
+    first_served_otherwise_among(pins, submitted_at, |_| true)
+}
+
+fn first_served_otherwise_among(
+    pins: &Pins,
+    submitted_at: Duration,
+    counts: impl Fn(&Path) -> bool,
+) -> Option<String> {
     let own = |path: &Path| {
+        counts(path).then_some(())?;
         let real = path.canonicalize().ok().filter(|real| was_here(real, submitted_at))?;
         gridspan_storage::base::original(&real).ok()?
     };
