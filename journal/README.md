@@ -72,6 +72,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Where the time goes at full size](where-the-time-goes-at-full-size.md)
 - [The second table at full size](the-second-table-at-full-size.md)
 - [The third table at full size](the-third-table-at-full-size.md)
+- [The fourth table at full size](the-fourth-table-at-full-size.md)
 - [An honest limit](an-honest-limit.md)
 
 ## Large results

@@ -32,3 +32,19 @@ Of the four scripts that showed the other form to be inexact:
 **Reading the state for each call is dear once an installed package is involved:** 145 ms a call under a profiler on a loaded machine, two fifths of it in comparing the package's values. Dask submits 70 calls for one stack.
 Three cheaper ways were weighed. To send no settings for an installed function is what process pools do, but it is silently inexact. To read them once a batch misses a `with` block between two calls.
 So calls without own code share one look only if they come from the same running call of the user's into a package, such as one `compute()`. The user's code cannot have gone on in between.
+
+## The figures
+
+`scripts/time-python-calls` on a quiet machine of 32 cores, at 9be0466d: four slots beside four processes, in turn, as medians of three rounds in each of three runs. The third run's host was busy.
+
+| | a pool of processes | Gridspan | over the pool | required |
+| --- | --- | --- | --- | --- |
+| one empty call | 1 ms | 80, 83, 93 ms | | |
+| 32 calls of 0.5 s | 4.01 s | 4.26, 4.58, 4.36 s | 1.06 to 1.14 | 1.2 |
+| an xarray stack of 36 MB | 0.46, 0.38, 0.61 s | 3.5, 3.1, 5.5 s | **7.7 to 9.0** | 3 |
+| 100,000 empty calls, in chunks of 1,000 | 0.065 s | 3.1 s | 48 | |
+
+The last row had a future and a pickle for each item. A chunk of a `map` is now one call, which took 1.0 s on a loaded machine, and was not timed again on a quiet one.
+
+**The stack misses.** Dask makes seven rounds of it, and about 190 MB pass through the program. Each round is a job whose arguments and values are both saved on a majority. An unsaved job that takes crops would avoid that.
+Two of twelve stacks took 20 s, by a stall of 15 s on a cropped upload's tiles.
