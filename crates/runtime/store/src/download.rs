@@ -190,16 +190,48 @@ impl Download {
         wanted: &[Block],
         stream: &mut Stream,
     ) -> io::Result<()> {
-        let blocks = self.blob.blocks();
-        if wanted.iter().any(|&block| block >= blocks.count()) {
-            return Err(io::ErrorKind::InvalidInput.into());
-        }
+        self.require_blocks(wanted)?;
         self.want_early(wanted.iter().copied());
+        self.send_each(wanted, stream, |block| self.read_first(block)).await
+    }
+
+    /// As [`fetch_and_send_each`](Self::fetch_and_send_each), but a block that is not here comes from
+    /// `make`, and is not kept. It needs no room in a window, so it can answer a peer for whom all this
+    /// download's requests are waiting.
+    pub async fn make_and_send_each<F: Future<Output = Bytes>>(
+        &self,
+        wanted: &[Block],
+        stream: &mut Stream,
+        make: impl Fn(Block) -> F,
+    ) -> io::Result<()> {
+        self.require_blocks(wanted)?;
+        let make = &make;
+        let obtain = |block| async move {
+            match self.blob.read(block).await {
+                Ok(bytes) => bytes,
+                Err(_) => make(block).await,
+            }
+        };
+        self.send_each(wanted, stream, obtain).await
+    }
+
+    fn require_blocks(&self, wanted: &[Block]) -> io::Result<()> {
+        let are_known = wanted.iter().all(|&block| block < self.blob.blocks().count());
+        are_known.then_some(()).ok_or(io::ErrorKind::InvalidInput.into())
+    }
+
+    async fn send_each<F: Future<Output = Bytes>>(
+        &self,
+        wanted: &[Block],
+        stream: &mut Stream,
+        obtain: impl Fn(Block) -> F,
+    ) -> io::Result<()> {
+        let blocks = self.blob.blocks();
         let ranges = wanted.iter().map(|&block| blocks.range(block));
         get::accept(stream, ranges.map(|range| range.end - range.start).sum(), None).await?;
         self.until_closed(async {
             for &block in wanted {
-                let bytes = tokio::time::timeout(PATIENCE, self.read_first(block)).await?;
+                let bytes = tokio::time::timeout(PATIENCE, obtain(block)).await?;
                 get::send_step(stream, &bytes).await?;
             }
             Ok(())

@@ -134,7 +134,8 @@ impl Array {
         self.context.connections.get_all(Machine::Gateway(gateway), Priority::Urgent, get).await
     }
 
-    async fn cut(&self, tile: Block) -> Bytes {
+    /// One tile, cut here whichever band it is in.
+    pub async fn cut(&self, tile: Block) -> Bytes {
         let (tiling, blocks) = (&self.source.tiling, self.download.blob.blocks());
         let covering = |from: u64, bytes: u64| {
             blocks.covering(&(from..from + bytes)).expect("a tile's rows are in its array")

@@ -98,8 +98,12 @@ pub async fn give_tiles(
         None => demand_file(context, job, file).await?,
     };
     admit(&copy, caller)?;
-    if let Some(array) = copy.array.as_ref().filter(|_| tiles.is_empty()) {
-        array.begin_reading();
+    if let Some(array) = copy.array.as_ref().filter(|_| caller.role == Role::Gateway) {
+        if tiles.is_empty() {
+            array.begin_reading();
+        }
+        // This gateway's window may be full of requests to the caller, as the caller's is of these.
+        return copy.download.make_and_send_each(&tiles, stream, |tile| array.cut(tile)).await;
     }
     copy.download.fetch_and_send_each(&tiles, stream).await?;
     if caller.role == Role::Node {
