@@ -47,4 +47,4 @@ So calls without own code share one look only if they come from the same running
 The last row had a future and a pickle for each item. A chunk of a `map` is now one call, which took 1.0 s on a loaded machine, and was not timed again on a quiet one.
 
 **The stack misses.** Dask makes seven rounds of it, and about 190 MB pass through the program. Each round is a job whose arguments and values are both saved on a majority. An unsaved job that takes crops would avoid that.
-Two of twelve stacks took 20 s, by a stall of 15 s on a cropped upload's tiles.
+Two of twelve stacks took 20 s, by [a stall of 15 s on a cropped file's tiles](bugs/two-gateways-wait-for-each-others-tiles.md), which has since been fixed.

@@ -28,6 +28,13 @@ d8465afa ran `league --scale 50 --shrink 4` on 144 machines with 528 cores: 12,0
 
 [Keeping results off the survey's links](a-guard-on-the-way-back.md) ends the chunks 14 to 38 s sooner than the third table's builds did. The save now binds: it took 10 to 20 s there. The last machines got chunks of the usual length, which is 20 s.
 
+The user's disk was too full for this result, so it was checked by its digest, which is that of the next run.
+
+### With oslo lost at 150 s
+
+All of oslo's programs were killed, on 16 machines. It had 6,092 chunks at 146 s, so about 6,260 at the kill, and 5,120 of those counted in the end. **So about 18% of its finished chunks were computed again,** where a third is allowed.
+The last chunks ended at 289 / 291 / 293 s, and the result was saved after 352 s and was right in every cell. **That save took 59 s,** with a quarter of the chunks still unsaved in its last seconds. Why was not traced.
+
 ## `quick`: 1.40 floors, where it took 1.49
 
 | | |
@@ -43,7 +50,7 @@ The result was right in every cell. Two replicas were still copying the 16 GB of
 Remembering each file's hosts took bergen from 69 chunks a second to 83, but 0.6 did 88. **So the search was only part of it.** Loading takes 4.7% of all slots' time, which would be 28% of bergen's if it is all there: a node fetches nothing while its kernel runs.
 Loading ahead is built, and is only in the history (b9541657). It is the next thing to try.
 
-## `inversion`: later steps take 1.65 floors, where they took 1.48 to 1.60
+## `inversion`: later steps take 1.58 to 1.66 floors, where they took 1.48 to 1.60
 
 | seconds; the limit is 50 | step 1 | step 2 | step 3 |
 | --- | --- | --- | --- |
@@ -54,5 +61,7 @@ Loading ahead is built, and is only in the history (b9541657). It is the next th
 | slots up to the 90%: computing; loading; waiting for input or links | 49%; 13%; 35% | 70%; 9%; 15% | 74%; 9%; 10% |
 | cores that nodes' daemons took | 40 | 43 | 43 |
 
-**The chunks end as they did, and the save has gone from 4 s to 9 and 12.** `offsets`' save has doubled too. Two changes touch it: heavy partials now stay at their own site's replica, and tiles are made while partials arrive. Neither has been tried alone at this size, nor the old build on these machines.
+Step 4 took 79.1 s, or 1.58 floors: its last chunks ended at 65 / 67 / 73 s, and its save took 5.7. All four results were right.
+
+**The chunks end as they did, and the save has gone from 4 s to 6, 9 and 12.** `offsets`' save has doubled too. Two changes touch it: heavy partials now stay at their own site's replica, and tiles are made while partials arrive. Neither has been tried alone at this size, nor the old build on these machines.
 Staging took one minute, where it took five to seven. But the caches were full of the other two surveys, and step 1 still read 42 GB at bergen, so that stage cannot have placed all of it.
