@@ -65,3 +65,28 @@ Step 4 took 79.1 s, or 1.58 floors: its last chunks ended at 65 / 67 / 73 s, and
 
 **The chunks end as they did, and the save has gone from 4 s to 6, 9 and 12.** `offsets`' save has doubled too. Two changes touch it: heavy partials now stay at their own site's replica, and tiles are made while partials arrive. Neither has been tried alone at this size, nor the old build on these machines.
 Staging took one minute, where it took five to seven. But the caches were full of the other two surveys, and step 1 still read 42 GB at bergen, so that stage cannot have placed all of it.
+
+## The league computes everything, and then does not save
+
+1608871f, with the boxes' fix, ran the same league on a new set of 144 machines. **It was given up at 1,020 s, or 1.63 floors, with all of its chunks computed and 96% saved.** So no result was checked.
+
+| | |
+| --- | --- |
+| the first chunk starts: half, 90%, the last of 100 machines | 18 / 22 / 26 s |
+| the last chunk ends | 753 / 884 / 903 s |
+| computed at 200, 400, 600 and 710 s | 24%, 55%, 87%, **99.5%** |
+| saved at 710, 807, 912 and 1,017 s | 82%, 94.6%, 95.8%, **95.9%** |
+| slots up to the 90%: computing; the last chunks; waiting for input; loading | 73%; 21%; 2.0%; 0.8% |
+| kernels' time in vain | 3% at the worst site. houston ran 1.04 kernels a chunk, where 0.6 ran 2.3 |
+| cores: 24 gateways; 12,000 nodes' daemons | 15; 64 |
+| **GB of partials that left the sites; that log hosts and store hosts wrote,** for a result of 0.4 | **69; 67 and 27** |
+| GB of partials that nodes sent; of probes that gateways sent | 2,790; 34 |
+
+**Feeding is no longer the limit:** 99.5% was computed by 1.13 floors, and no site collapsed. The end is.
+
+- **The last half percent took 190 s.** The last chunks took three times as long as most, as those of the hot stretch do. They began late, or were begun again: a few machines of delft and santos stopped answering for a while.
+- **Then the save stood still.** In its last minutes, gateways logged uploads of partials of one to 2,048 chunks, each of 4 to 9 MB, that timed out at a replica and were sent to another. Two took 118 and 134 s. The leading replica took 1.5 cores, and its loop held up the log for a tenth of a second again and again.
+- A partial of one chunk is as large as one of 128, so each fragment costs a whole box on links that are 50 times slower. This looks like the third table's stall at 92%: fragments leave, the uploads time out, and their retries take the room of the rest. That is a reading of the logs, and is not traced.
+- **What to try:** find why 69 GB leave the sites; let an upload wait its turn at a replica without a deadline, as the rule for overload demands; and keep bulk off the log hosts, which took 54 GB in beside idle store hosts.
+
+The three clusters took about 430 core-hours. `night`, `racetrack` and `league-gathers` were not run.
