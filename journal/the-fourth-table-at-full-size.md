@@ -89,4 +89,4 @@ Staging took one minute, where it took five to seven. But the caches were full o
 - A partial of one chunk is as large as one of 128, so each fragment costs a whole box on links that are 50 times slower. This looks like the third table's stall at 92%: fragments leave, the uploads time out, and their retries take the room of the rest. That is a reading of the logs, and is not traced.
 - **What to try:** find why 69 GB leave the sites; let an upload wait its turn at a replica without a deadline, as the rule for overload demands; and keep bulk off the log hosts, which took 54 GB in beside idle store hosts.
 
-The three clusters took about 430 core-hours. `night`, `racetrack` and `league-gathers` were not run.
+The three clusters took about 445 core-hours. `night`, `racetrack` and `league-gathers` were not run.
