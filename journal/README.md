@@ -4,7 +4,26 @@ One file for each key decision: the problem and how it was known, the options wi
 wrong guesses, and the choice. Each was written when the decision was made, and its figures are of that
 time; [the present ones](../docs/results/performance.md) are elsewhere.
 
-Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/README.md). [The work that CI refused](the-work-that-was-refused.md) says what was kept of it.
+## Read these twelve first
+
+They explain most of why Gridspan is as it is. [The architecture](../docs/design/architecture.md) has the words that they use.
+
+| the decision | why it matters |
+| --- | --- |
+| 1. [Sum in a fixed tree](the-fixed-tree-or-an-exact-sum.md) | The tree makes every chunk count once and fixes the bits, but lets a site add up only neighbours. An exact sum was weighed against it. |
+| 2. [Keep the schedule out of the log](shares-outside-the-log.md) | Since no schedule can change the answer, work moves between sites without waiting for consensus. |
+| 3. [Order the tree's leaves by place](leaves-in-the-order-of-their-places.md) | In the order in which a ship sails them, the shots put 17 to 24 images on the links. |
+| 4. [Give the scheduler three ideas](three-ideas.md) | One ledger, one estimate of the time left and one table of blame replaced a tangle of flags and timers. |
+| 5. [Route each segment by its queues](queues-as-prices.md) | Direct links alone cannot come within 1.35 times the floor, and a plan of routes is too old to follow. |
+| 6. [Control congestion once for each link](quic-and-one-controller.md) | Five mechanisms had each fought Linux's own controller. |
+| 7. [Let receivers pull](one-store-one-request-one-fetcher.md) | When senders decided who got what, one slow host or link left whole sites idle. |
+| 8. [Make large results in tiles](results-in-tiles.md) | Every replica had copied every partial, which cost far more than the result itself. |
+| 9. [Suspect every restarted disk](disks-that-come-back-old.md) | Raft assumes that a disk never forgets, and a restored backup breaks that silently. |
+| 10. [Judge each attempt by itself](an-attempt-is-judged-by-itself.md) | 3,298 lines that guessed whether an output looked usual still gave wrong results. A stated contract replaced them. |
+| 11. [Treat an MPI restart as a crash](a-restart-is-a-crash.md) | A checkpoint that was put together from each rank's own moment could be a state that never existed. |
+| 12. [Start each sandbox empty](a-sandbox-that-starts-empty.md) | No list of what to hide can be complete, and the first one let a kernel read the consortium's keys. |
+
+The rest of this page lists every entry, by subject. Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/README.md). [The work that CI refused](the-work-that-was-refused.md) says what was kept of it.
 
 ## Contracts in place of guesses
 
@@ -26,6 +45,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Shares, three ways](shares-three-ways.md)
 - [Shares are not in the log, and reducers make the result themselves](shares-outside-the-log.md)
 - [The rooms](the-rooms.md)
+- [The mechanisms in detail](the-mechanisms-in-detail.md)
 - [What the log hosts were reading](what-the-log-hosts-were-reading.md)
 - [Packing short rows](packing-short-rows.md)
 - [Long runs](long-runs.md)
@@ -131,7 +151,7 @@ Bugs that have been fixed since 6ee5efc3 have [a folder of their own](bugs/READM
 - [Raft without its clock](raft-without-its-clock.md)
 - [Refused, or unknown: what a client may say, and how soon](three-or-four.md)
 - [A fluid for the fabric](a-fluid-for-the-fabric.md)
-- [What the simulator found](what-the-simulator-found.md)
+- [What the simulator found](what-the-simulator-found.md), and [its long runs](the-simulators-long-runs.md)
 - [Hung samples, old failures and late requests](hung-samples-and-late-requests.md)
 - [Ranks in the simulator](ranks-in-the-simulator.md)
 - [What seeds with node sets and MPI jobs found](what-seeds-with-node-sets-found.md)

@@ -35,4 +35,4 @@ adds nothing and an old gateway drops the count, so it is full either everywhere
 - Two crashes in random trials at one site were the vendors' own, and recur under their launchers: MPICH 4.0's `MPI_Reduce` in place at a root other
   than 0, and Open MPI 4.1 at 17 ranks, in `MPI_Ialltoall`.
 
-**Not done.** Nothing here has met an RDMA device; [the guide](../docs/guide/interconnect.md#what-is-unproved) lists what that leaves open.
+**Not done.** Nothing here has met an RDMA device; [the guide](../docs/reference/mpi.md#what-is-unproved) lists what that leaves open.

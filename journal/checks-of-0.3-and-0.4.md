@@ -89,7 +89,7 @@ The 100 schedules that compare a job's folder with one machine's all passed at 7
 
 ## Fuzzing
 
-All 19 [targets](../docs/design/security.md#fuzzing) ran for 200 s each on the code of 1720aed with the client's changes of
+All 19 [targets](../docs/reference/lab.md#fuzzing) ran for 200 s each on the code of 1720aed with the client's changes of
 dbdf1b3, four at once, on a machine that was overloaded fourfold. So each had well under a core, and these runs are short.
 Four ran for another 260 or 300 s on dbdf1b3.
 
@@ -173,7 +173,7 @@ bytes that were there at first. That is the stricter of the two.
 **It has not been run in full on 0.4.** The parts `folder-keys` and `mpi-files-unshared` pass. `three-replicas` gave no wrong answer in 230 jobs, but reported seven breaches:
 four came from a seismic job that now needs `:unsorted`, and has it; two from `mpirun --checkpoint-on` exiting with 5 after a restart, where the audit demands 0; and one from a library
 that a kernel could not load. It has not been run again. Separate scripts, which are not kept here, ran 347 jobs under 110 faults, with crops, series, dense results and sick parts.
-Every result was exact, and they found [one stall](../docs/design/faults.md#slow-and-hung-parts). Only 36 of those jobs ran on the last change to the product. The rest of this page is about 0.3.0.
+Every result was exact, and they found [one stall](../docs/reference/replicas.md#slow-and-hung-parts). Only 36 of those jobs ran on the last change to the product. The rest of this page is about 0.3.0.
 
 It was run twice, the second time on 780c888. **That round found no wrong answer, and one breach.** The product has changed since only in the command that
 had that breach, and **only the part `upgrade` has been repeated after that fix.**

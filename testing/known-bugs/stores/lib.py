@@ -1,4 +1,4 @@
-"""A consortium on loopback, founded and run with the commands of docs/guide/operating.md and large-results.md.
+"""A consortium on loopback, founded and run with the commands of docs/guide/operating.md and changing-hosts.md.
 
 Each host is a folder. The script runs in network, mount and process namespaces of its own, so it
 takes no port of the machine and leaves no process. VERBOSE=1 prints every command; KEEP=1 keeps the folder.
