@@ -284,6 +284,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 
 - [A layout and names for newcomers](a-layout-and-names.md)
 - [A site from the same pages](a-site-from-the-same-pages.md)
+- [A manual in three layers](a-manual-in-three-layers.md)
 - [A picture of a job](a-picture-of-a-job.md)
 - [A table for every job](a-table-for-every-job.md)
 - [The scheduler's constants, and what sweeping them found](the-constants.md)
