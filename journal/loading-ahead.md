@@ -4,8 +4,6 @@
 That page says that nothing is fetched while a kernel runs. In fact a leader did queue a node's next chunk, but only while the job had over eight rounds left, for fear of the tail.
 A step has thirteen rounds, and a node gets no queue until its first chunk has ended. So about eight of its thirteen loads held its slot.
 
-**The cure is built, and not in use:** it is the commit "Load a node's next chunk ahead until a job's last round". It moves `workloads/ratios.txt`, and has not been through the simulator's `nights`, `seeds` and `planted`.
-
 ## Options
 
 `inversion --thin 20 --core-speed 0.15`, simulated, so that a load takes a few tenths of a second. These are the means of the three later steps of two seeds.
@@ -21,7 +19,7 @@ A step has thirteen rounds, and a node gets no queue until its first chunk has e
 Queueing in the last round gains nothing that can be told from noise. A queued chunk cannot move to another site, and with a quarter of a round the later runs of `few-rounds`,
 `few-shots` and `batches` lost up to 0.03, 0.04 and 0.24. With a whole round they moved by 0.05 at most, and the other nights by 0.03, either way.
 
-With that commit a leader also takes queued chunks back when slots stand idle with nothing left to start. That costs only the load, and means that a slow kernel holds up no chunk but its own.
+A leader now also takes queued chunks back when slots stand idle with nothing left to start. That costs only the load, and means that a slow kernel holds up no chunk but its own.
 
 **Not built:** telling a node which chunk it will probably get, without giving it. That binds nobody. But the last runs are of one or two chunks, so half of the loads would have had no guess.
 

@@ -7,6 +7,7 @@ mod failing_fast;
 mod kept_work;
 mod large_sites;
 mod leases;
+mod loading;
 mod many_users;
 mod mishaps;
 mod node_sets;

@@ -136,6 +136,13 @@ impl Attempts {
             .copied()
     }
 
+    /// The first attempts that wait on their nodes for a slot, the latest first.
+    pub fn latest_queued(&self) -> impl Iterator<Item = Place> {
+        let since = Reverse(Time(Duration::MAX));
+        let first = Place { loss: Loss::PlaceInQueue, since, chunk: 0, node: NodeId(0) };
+        self.cheapest_first(Some(first)).take_while(|place| place.loss == Loss::PlaceInQueue)
+    }
+
     pub fn live_within(
         &self,
         chunks: impl RangeBounds<Chunk>,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use gridspan_catalog::tuning::{
-    CHECKPOINT_NOTICE, JITTER, LAST_ROUNDS, LEAST_HANDOVER, LOADING_TIME, OVERHEAD, SLICE, SLOW,
+    CHECKPOINT_NOTICE, JITTER, LEAST_HANDOVER, LOADING_TIME, OVERHEAD, SLICE, SLOW,
 };
 use gridspan_model::{Chunk, NodeId, Time, planted::Bug};
 use gridspan_protocol::message::ToNode;
@@ -368,7 +368,7 @@ impl SiteJob {
         }
     }
 
-    /// Queues short chunks on a node whose slots are full, so that none stands idle while one
+    /// Queues chunks on a node whose slots are full, so that none stands idle while one
     /// loads. Retries are not queued, so nothing is queued while one waits for a slot.
     pub fn queue_ahead(&mut self, cx: &mut Context, id: NodeId) {
         while self.node_set_size() == 1
@@ -390,9 +390,8 @@ impl SiteJob {
     pub(super) fn queue_depth(&self, node: &Node, chunk: Chunk) -> usize {
         let loading = self.loading_time.max(LOADING_TIME);
         let is_worth_it = |&expected: &Duration| {
-            expected.mul_f64(OVERHEAD) < loading
-                && expected.saturating_mul(LAST_ROUNDS) < self.finish_in
-                && self.counts.waiting >= self.counts.due
+            // The last round stays free for whichever slots come free first, here or at another site.
+            expected.mul_f64(OVERHEAD) < loading && self.counts.waiting >= self.counts.due
         };
         self.pace.expected(node.hello.node, chunk).filter(is_worth_it).map_or(0, |expected| {
             let slots = f64::from(node.slots(&self.request));

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, ops::RangeBounds, time::Duration};
 
 use gridspan_catalog::tuning::{
-    DEFAULT_WAIT, JITTER, LONG_WAIT, MAX_FAILURES, OUTLIER, SLOW, SLOW_ROUND,
+    DEFAULT_WAIT, JITTER, LONG_WAIT, MAX_FAILURES, OUTLIER, SLICE, SLOW, SLOW_ROUND,
 };
 use gridspan_model::{Chunk, HostId, NodeId, Time, planted::Bug, status::NoteKind};
 use gridspan_protocol::message::Straggler;
@@ -173,6 +173,7 @@ impl SiteJob {
         let late = lagging.iter().filter(|it| self.is_long(it.chunk, it.left.unwrap_or(it.age)));
         let late: Vec<Chunk> = late.map(|it| it.chunk).collect();
         self.make_way_for_first_attempts(cx);
+        self.recall_for_idle_slots(cx);
         let may_repeat = self.counts.usable.nodes > 1 && !self.is_crowded;
         self.attempts.set_stragglers(late.into_iter().filter(|_| may_repeat));
         self.lagging = lagging;
@@ -200,6 +201,15 @@ impl SiteJob {
             && self.attempts.live_at(chunk).count() > 1
         {
             self.is_crowded = true;
+            self.recall(cx, node, chunk);
+        }
+    }
+
+    /// A chunk that waits on a busy node would start sooner in a slot that has nothing left to do.
+    fn recall_for_idle_slots(&mut self, cx: &mut Context) {
+        let wanted = self.counts.idle.saturating_sub(self.counts.waiting).min(SLICE as u64);
+        let queued = self.attempts.latest_queued().take(wanted as usize);
+        for Place { node, chunk, .. } in Vec::from_iter(queued) {
             self.recall(cx, node, chunk);
         }
     }
