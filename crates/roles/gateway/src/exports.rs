@@ -111,6 +111,7 @@ pub async fn hash(context: &Context, caller: Peer, request: Read, cached: Versio
     let (request, call) = (&request, &Call::Hash(request.clone(), cached));
     let ask = |machine| async move {
         let _unanswered = context.readers.begin_read(machine);
+        let _turn = context.readers.turn_to_hash(machine).await;
         let asking = context.connections.ask_patiently::<Hashed>(machine, call);
         asking.await.map_err(|error| out_of_reach(&request.file, error))?
     };

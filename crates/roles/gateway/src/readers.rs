@@ -5,16 +5,24 @@ use std::{
     net::IpAddr,
     os::unix::ffi::OsStrExt,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use gridspan_model::job::SiteFile;
 use gridspan_protocol::{call::Machine, exports::ListedReaders};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// They take 20 MB. Forgetting costs only another search.
 pub const MAX_REMEMBERED_FILES: usize = 450_000;
 
 /// Each search has a connection to many hosts, and a gateway keeps only so many when they are idle.
 const SEARCHES_AT_ONCE: usize = 4;
+
+/// Each question under way has a connection, and a handshake costs far more than an answer.
+const HASHES_AT_ONCE: usize = 8;
+
+/// After so long a question is asked out of turn, since those before it may wait for a hung mount.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 /// A cache of who has read each version of a file.
 #[derive(Default)]
@@ -23,6 +31,7 @@ pub struct ReaderCache {
     searching: [tokio::sync::Mutex<()>; SEARCHES_AT_ONCE],
     /// How many reads each machine has yet to answer. None is zero.
     unanswered: Mutex<BTreeMap<Machine, usize>>,
+    hashing: Mutex<BTreeMap<Machine, Arc<Semaphore>>>,
 }
 
 /// Counts a read as unanswered for as long as this lasts.
@@ -61,6 +70,19 @@ impl ReaderCache {
     /// Hundreds of reads of a new file arrive at once, and one search serves them all.
     pub async fn turn_to_search(&self, file: &SiteFile) -> tokio::sync::MutexGuard<'_, ()> {
         self.searching[key(file) as usize % SEARCHES_AT_ONCE].lock().await
+    }
+
+    /// The sites confirm their cached chunks in the survey's order, so hundreds of questions come for
+    /// one host at once, and then for the next.
+    pub async fn turn_to_hash(&self, machine: Machine) -> Option<OwnedSemaphorePermit> {
+        let turns = {
+            let mut all = self.hashing.lock().unwrap();
+            if !all.contains_key(&machine) {
+                all.retain(|_, turns| Arc::strong_count(turns) > 1);
+            }
+            all.entry(machine).or_insert_with(|| Semaphore::new(HASHES_AT_ONCE).into()).clone()
+        };
+        tokio::time::timeout(LONGEST_TURN, turns.acquire_owned()).await.ok()?.ok()
     }
 
     pub fn begin_read(&self, machine: Machine) -> Unanswered<'_> {
@@ -153,7 +175,21 @@ pub fn key(file: &SiteFile) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use futures::{FutureExt, future::join_all};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_host_is_asked_for_a_few_hashes_at_a_time_unless_those_hang() {
+        let [busy, other] = [1, 2].map(|host| Machine::Node(([10, 0, 0, host], 1).into()));
+        let cache = ReaderCache::default();
+        let mut under_way = join_all([busy; HASHES_AT_ONCE].map(|it| cache.turn_to_hash(it))).await;
+        assert!(cache.turn_to_hash(other).await.is_some());
+        assert!(cache.turn_to_hash(busy).now_or_never().is_none());
+        assert!(cache.turn_to_hash(busy).await.is_none(), "it is asked out of turn");
+        under_way.pop();
+        assert!(cache.turn_to_hash(busy).await.is_some());
+    }
 
     #[test]
     fn a_files_readers_take_turns_unless_they_are_behind_or_fail() {

@@ -21,9 +21,11 @@ use serde::de::DeserializeOwned;
 use super::{Answer, Refusal, out_of_reach};
 use crate::calls;
 
-/// A few to each gateway, and to each of the hosts from which bytes have lately come. A gateway
-/// reads a file through up to 64 hosts in turn.
+/// A few to each gateway, and to each of the hosts from which bytes have lately come.
 const MOST_IDLE: usize = 128;
+
+/// A gateway reads through up to 64 hosts in turn, and asks each for eight hashes at once.
+const MOST_IDLE_AT_A_GATEWAY: usize = 512;
 
 /// A further connection to one machine is closed if it has not been needed for so long. So a gateway
 /// keeps one for each of its nodes, and not as many as each needed in its first burst.
@@ -155,7 +157,9 @@ impl Keeper {
             let machine = self.1;
             idle.retain(|other| other.machine != machine || other.since.elapsed() < SPARE_TIME);
             idle.push(Idle { machine, stream, since: Instant::now() });
-            let excess = idle.len().saturating_sub(MOST_IDLE);
+            let is_gateway = self.0.fabric.peer().role == Role::Gateway;
+            let most = if is_gateway { MOST_IDLE_AT_A_GATEWAY } else { MOST_IDLE };
+            let excess = idle.len().saturating_sub(most);
             idle.drain(..excess);
         }
     }
