@@ -30,3 +30,18 @@ fn a_chunk_that_waits_on_a_busy_node_moves_to_a_slot_that_has_nothing_to_do() {
     assert!(world.run_until(seconds(4.0), |world| begun(world) > 8));
     assert!(world.run_until(seconds(1.0), |world| begun(world) == 17), "{}", begun(&world));
 }
+
+/// In how many eighths of the survey the site works in the second eighth of its job.
+fn places_of_work(chunk_bytes: u64) -> usize {
+    let mut world = consortium(&[32, 0, 0], 1);
+    Submission { chunk_bytes, ..job("job", 4096, 0.25) }.follow(&mut world);
+    world.saves_within("job", 45.0);
+    let runs = world.kernels("job").skip(768).take(64);
+    BTreeSet::from_iter(runs.map(|run| run.chunk / 512)).len()
+}
+
+#[test]
+fn slots_that_outrun_one_disk_work_at_several_places_of_their_sites_survey() {
+    assert!(places_of_work(3_000_000) >= 4);
+    assert_eq!(places_of_work(500_000), 1);
+}

@@ -80,6 +80,7 @@ struct Submission {
     name: String,
     chunks: u64,
     chunk_s: f64,
+    chunk_bytes: u64,
     priority: i8,
     needs: Needs,
     doomed: BTreeSet<u64>,
@@ -102,6 +103,7 @@ fn job(name: &str, chunks: u64, chunk_s: f64) -> Submission {
         name: name.into(),
         chunks,
         chunk_s,
+        chunk_bytes: CHUNK_BYTES,
         priority: 0,
         needs,
         doomed,
@@ -134,6 +136,7 @@ impl Submission {
             name,
             chunks,
             chunk_s,
+            chunk_bytes,
             priority,
             needs,
             doomed,
@@ -146,7 +149,7 @@ impl Submission {
             chunk_timeout,
         } = self;
         let survey = [(world.topology.sites[0].name, chunks)];
-        let mut work = describe(world.jobs.len(), survey, CHUNK_BYTES, None, None);
+        let mut work = describe(world.jobs.len(), survey, chunk_bytes, None, None);
         Arc::make_mut(&mut work).needs = needs;
         Arc::make_mut(&mut work).costs = costs;
         Arc::make_mut(&mut work).kernel.timeout = chunk_timeout;
@@ -157,7 +160,7 @@ impl Submission {
         {
             Arc::make_mut(&mut work).survey = first.work.survey.clone();
         }
-        let node_seconds_per_gb = chunk_s * 1e9 / CHUNK_BYTES as f64;
+        let node_seconds_per_gb = chunk_s * 1e9 / chunk_bytes as f64;
         let compute = Compute { node_seconds_per_gb, spread: 0.2, hot };
         let image = image.unwrap_or(Image { gb: 1e-6, dtype: Dtype::F32, aperture: 1.0 });
         let counting = || CheckedJob::counting(&name, chunks as usize);

@@ -34,11 +34,17 @@ const BEFORE_FINALE: u64 = 1 << 32;
 /// The rank of the chunks that run first.
 const SAMPLE: u64 = u64::MAX;
 
+/// What a site expects of one disk or file server. See `journal/reading-at-several-places.md`.
+const DISK_BYTES_PER_SECOND: f64 = 100e6;
+/// Each place in the survey at which a site works leaves a few more partials.
+const MOST_FRONTS: u64 = 8;
+
 /// One job's input at one site.
 pub struct Prefetcher {
     queues: Vec<SourceQueue>,
     /// Only its own site can give a chunk. Otherwise this site's leader finds another that can.
     needs_sources: bool,
+    has_fronts: bool,
     knows_cache: bool,
     assigned: ChunkQueue,
     /// The chunks that run last, unless they are too long for that.
@@ -150,6 +156,7 @@ impl Prefetcher {
         Self {
             queues,
             needs_sources: survey.is_exported(),
+            has_fronts: false,
             knows_cache: false,
             assigned,
             finale,
@@ -173,6 +180,35 @@ impl Prefetcher {
         let halves: Vec<_> = halves.collect();
         self.queues.extend(halves);
         self.queues.retain(|queue| !queue.chunks.is_empty());
+    }
+
+    /// Splits the queue of the site's own chunks, once, if its slots use more than one disk gives. The
+    /// queues are served in turn, and chunks that lie far apart are rarely on one disk.
+    pub fn open_fronts(&mut self, site: Site, waiting: &ChunkSet, slots: u64, each: Rate) {
+        let is_own = |queue: &&mut SourceQueue| queue.source == site && !queue.is_cached;
+        let own = self.queues.iter_mut().find(is_own);
+        let Some(own) = own.filter(|_| self.needs_sources && !self.has_fronts) else { return };
+        let disks = (slots as f64 * each.bytes_per_second / DISK_BYTES_PER_SECOND).ceil() as u64;
+        let rounds = own.weight / slots.max(1);
+        let fronts = disks.min(rounds / u64::from(LAST_ROUNDS)).min(MOST_FRONTS);
+        if fronts < 2 {
+            return;
+        }
+        self.has_fronts = true;
+        let mut free = waiting.shared_with(&own.chunks).without(&self.kept).without(&own.needed);
+        own.booked.all().for_each(|chunk| free.remove(chunk..chunk + 1));
+        let length = free.count() / fronts;
+        // Whole subtrees need no partner from another front.
+        let subtree = 1 << (length / MOST_FRONTS).max(1).ilog2();
+        let starts = free.ranges().flatten().step_by(length.max(1) as usize).take(fronts as usize);
+        let mut starts = Vec::from_iter(starts.skip(1).map(|it| it.next_multiple_of(subtree)));
+        starts.push(Chunk::MAX);
+        let others = Vec::from_iter(starts.windows(2).map(|ends| {
+            let chunks = ChunkSet::from_iter(free.within(ends[0]..ends[1]));
+            own.chunks = std::mem::take(&mut own.chunks).without(&chunks);
+            SourceQueue { gateway: own.gateway, drawn: own.drawn, ..SourceQueue::new(site, chunks) }
+        }));
+        self.queues.extend(others);
     }
 
     pub fn ready(&self) -> &ChunkSet {

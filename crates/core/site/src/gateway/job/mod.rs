@@ -28,7 +28,7 @@ use attempts::Attempts;
 pub use attempts::{Loss, Place, State};
 use gridspan_catalog::{homes::Homes, tuning::SLICE};
 use gridspan_model::{
-    Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Time, Tree,
+    Chunk, ChunkSet, Extent, JobId, NodeId, PartialId, Rate, Time, Tree,
     job::{Divisible, Growth, JobSpec},
     planted::Bug,
     status::NoteKind,
@@ -285,6 +285,10 @@ impl SiteJob {
 
         let expected = |chunk| self.attempts.live_chunks().contains(chunk);
         cx.site.cached.get(&cx.job).inspect(|cached| self.prefetcher.note_cached(cached));
+        if let Some(pace) = self.pace.finished_pace() {
+            let each = Rate { bytes_per_second: self.chunk_bytes as f64 / pace.mean.as_secs_f64() };
+            self.prefetcher.open_fronts(cx.site.me.site, &self.unplaced, self.counts.due, each);
+        }
         let to_run = self.coming.clone().with(&self.unplaced);
         let waiting = (&self.unplaced, &self.unverified.comparisons.open);
         let in_runs = self.runs.chunks();
