@@ -51,6 +51,8 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [Long runs](long-runs.md)
 - [Who reads each file](who-reads-each-file.md)
 - [Loading a node's next chunk ahead](loading-ahead.md)
+- [Reading a survey at several places](reading-at-several-places.md)
+- [A handshake for each hash](a-handshake-for-each-hash.md)
 - [One import for all jobs](one-import-for-all-jobs.md)
 - [Every gateway carries bulk](every-gateway-carries-bulk.md)
 - [Finding sick parts, and going round them](sick-parts.md)
@@ -93,6 +95,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [The second table at full size](the-second-table-at-full-size.md)
 - [The third table at full size](the-third-table-at-full-size.md)
 - [The fourth table at full size](the-fourth-table-at-full-size.md)
+- [The fifth table at full size](the-fifth-table-at-full-size.md)
 - [An honest limit](an-honest-limit.md)
 
 ## Large results
