@@ -59,6 +59,62 @@ fn a_damaged_block_is_never_handed_on() {
     blob_store.verify(blob).unwrap();
 }
 
+/// To add it to five bytes of a block leaves that block's CRC-32 as it was.
+const CRC_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+
+#[test]
+fn damage_that_keeps_a_blocks_crc_is_never_handed_on_and_is_mended() {
+    for (length, is_draft) in [(2000, false), (2000, true), (3 << 20, false), (3 << 20, true)] {
+        let folder = tempfile::tempdir().unwrap();
+        let blob_store = BlobStore::open(folder.path()).unwrap();
+        let (bytes, blob) = bytes(length);
+        let blocks = Vec::from_iter(bytes.chunks(BLOCK_BYTES as usize));
+        if is_draft {
+            let draft = blob_store.draft(length).unwrap();
+            (0..)
+                .zip(&blocks)
+                .for_each(|(number, block)| draft.write_block(number, block).unwrap());
+            assert_eq!(draft.finish().unwrap(), blob);
+        } else {
+            put(&blob_store, &bytes, blob).unwrap();
+        }
+        let path = fs::read_dir(folder.path()).unwrap().next().unwrap().unwrap().path();
+        let sound = fs::read(&path).unwrap();
+        let mut damaged = sound.clone();
+        let last = (blocks.len() as u64 - 1) * BLOCK_BYTES;
+        let changed = damaged[last as usize + 1000..].iter_mut().zip(CRC_POLYNOMIAL);
+        changed.for_each(|(byte, change)| *byte ^= change);
+        fs::write(&path, damaged).unwrap();
+
+        let reader = blob_store.reader(blob).unwrap();
+        assert!(reader.read_block(last / BLOCK_BYTES).is_ok(), "the CRC has changed");
+        assert!(reader.read(last..last + 1500).is_err());
+        let mender = blob_store.mender(blob).unwrap();
+        assert_eq!(mender.damage(), std::slice::from_ref(&(last..length)));
+        mender.replace(last, blocks[blocks.len() - 1]).unwrap();
+        mender.finish().unwrap();
+        assert!(fs::read(&path).unwrap() == sound);
+    }
+}
+
+#[test]
+fn a_file_of_0_6_is_read_and_mended_without_a_table_of_hashes() {
+    let folder = tempfile::tempdir().unwrap();
+    let blob_store = BlobStore::open(folder.path()).unwrap();
+    let (bytes, blob) = bytes(BLOCK_BYTES + 5);
+    let blocks = bytes.chunks(BLOCK_BYTES as usize);
+    let checksums = Vec::from_iter(blocks.flat_map(|block| crc32fast::hash(block).to_le_bytes()));
+    let sound = [&bytes[..], &checksums, &blob.digest.0].concat();
+    let path = folder.path().join(format!("{}-{}", blob.digest, blob.bytes));
+    fs::write(&path, [b"rot", &sound[3..]].concat()).unwrap();
+    let rest = blob_store.reader(blob).unwrap().read(BLOCK_BYTES..blob.bytes).unwrap();
+    assert_eq!(rest, bytes[BLOCK_BYTES as usize..]);
+    let mender = blob_store.mender(blob).unwrap();
+    mender.replace(0, &bytes[..BLOCK_BYTES as usize]).unwrap();
+    mender.finish().unwrap();
+    assert!(fs::read(&path).unwrap() == sound);
+}
+
 #[test]
 fn a_blob_that_was_just_verified_is_not_removed() {
     let folder = tempfile::tempdir().unwrap();

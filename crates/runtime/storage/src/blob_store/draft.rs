@@ -24,11 +24,11 @@ use gridspan_recorder::{Purpose, count_written};
 use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
 use tempfile::NamedTempFile;
 
-use super::{BLOCK_BYTES, BlobStore};
+use super::{BLOCK_BYTES, BlobStore, reader::trailer};
 use crate::{room::Claim, start_write_back};
 
 /// No block of zeros has this checksum, so a hole cannot be read.
-const HOLE_CHECKSUM: u32 = 0;
+const HOLE: (u32, Digest) = (0, Digest([0; 32]));
 
 /// A blob of known length that is being written. It leaves nothing behind unless it is finished.
 pub struct BlobDraft {
@@ -47,8 +47,9 @@ pub struct BlobDraft {
 #[derive(Clone, Copy)]
 struct Block {
     checksum: u32,
-    /// For a blob's only block, this is the blob's digest.
     hash: Digest,
+    /// The blob's digest, if this is its only block.
+    digest: Option<Digest>,
 }
 
 impl BlobDraft {
@@ -81,11 +82,11 @@ impl BlobDraft {
         self.file.as_file().write_all_at(block, offset)?;
         count_written(Purpose::Results, block.len() as u64);
         start_write_back(self.file.as_file(), offset..offset + BLOCK_BYTES);
-        let hash = match self.bytes <= BLOCK_BYTES && !self.blob_store.has_shares {
-            true => Digest(blake3::hash(block).into()),
-            false => hash_block(self.origin + offset, block),
+        let written = Block {
+            checksum: crc32fast::hash(block),
+            hash: hash_block(self.origin + offset, block),
+            digest: (self.bytes <= BLOCK_BYTES).then(|| Digest(blake3::hash(block).into())),
         };
-        let written = Block { checksum: crc32fast::hash(block), hash };
         self.blocks.lock().unwrap().insert(number, written);
         Ok(())
     }
@@ -120,7 +121,7 @@ impl BlobDraft {
         let all = self.piece(0..self.bytes);
         let digest = match all.hashes[..] {
             [] => Digest(blake3::hash(&[]).into()),
-            [only] => only,
+            [_] => self.blocks.lock().unwrap()[&0].digest.expect("it is the only block"),
             _ => digest_of(self.bytes, [&all]).expect("the piece covers the blob"),
         };
         self.keep_as(digest)
@@ -144,9 +145,10 @@ impl BlobDraft {
 
     fn keep_as(self, digest: Digest) -> io::Result<Blob> {
         let blocks = self.blocks.into_inner().unwrap();
-        let checksum = |number| blocks.get(&number).map_or(HOLE_CHECKSUM, |block| block.checksum);
-        let checksums = (0..self.bytes.div_ceil(BLOCK_BYTES)).map(checksum);
-        let trailer: Vec<u8> = checksums.flat_map(u32::to_le_bytes).chain(digest.0).collect();
+        let all = (0..self.bytes.div_ceil(BLOCK_BYTES)).map(|number| blocks.get(&number));
+        let sums = all.map(|block| block.map_or(HOLE, |block| (block.checksum, block.hash)));
+        let (checksums, hashes): (Vec<_>, Vec<_>) = sums.unzip();
+        let trailer = trailer(self.origin, digest, &checksums, &hashes);
         self.file.as_file().write_all_at(&trailer, self.bytes)?;
         self.blob_store.keep(self.file, Blob { digest, bytes: self.bytes })
     }

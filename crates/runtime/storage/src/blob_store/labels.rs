@@ -15,7 +15,7 @@ use std::{
 use gridspan_model::{
     codec,
     job::Blob,
-    stores::{Piece, Share, hash_block},
+    stores::{Piece, Share},
 };
 use tempfile::NamedTempFile;
 
@@ -64,7 +64,7 @@ impl ShareStore {
         if !self.read_spare_label(share.file).is_ok_and(|found| found == label) {
             // Nothing waits for the spare. If it fails or is lost, the next scrub writes it.
             let file = File::options().write(true).open(path);
-            let _ = file.and_then(|file| file.write_all_at(&label, file_bytes(share.file)));
+            let _ = file.and_then(|file| file.write_all_at(&label, file_bytes(&file, share.file)));
         }
         Ok(())
     }
@@ -121,7 +121,7 @@ impl ShareStore {
         let bytes = piece.bytes.clone();
         require(piece.lies_in(&(origin..origin.saturating_add(file.bytes))))?;
         let reader = self.files.reader(file)?;
-        let hash = |offset| Ok(hash_block(offset, &reader.read(offset - origin..file.bytes)?));
+        let hash = |offset| Ok(reader.read_and_hash((offset - origin) / BLOCK_BYTES, origin)?.1);
         let hashes: io::Result<Vec<_>> =
             bytes.clone().step_by(BLOCK_BYTES as usize).map(hash).collect();
         require(Piece::of(bytes, &hashes?) == *piece)
@@ -134,7 +134,7 @@ impl ShareStore {
     /// Empty if the file has none.
     fn read_spare_label(&self, file: Blob) -> io::Result<Vec<u8>> {
         let mut open = File::open(self.files.path(file))?;
-        open.seek(SeekFrom::Start(file_bytes(file)))?;
+        open.seek(SeekFrom::Start(file_bytes(&open, file)))?;
         let mut label = Vec::new();
         open.read_to_end(&mut label).map(|_| label)
     }

@@ -5,11 +5,11 @@
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 
-use gridspan_model::job::Blob;
+use gridspan_model::{job::Blob, stores::hash_block};
 
 use super::{
     BLOCK_BYTES, BlobReader, BlobStore,
-    reader::{CHECKSUM_BYTES, digest_offset, file_bytes, require},
+    reader::{CHECKSUM_BYTES, digest_offset, file_bytes, hash_offset, require},
 };
 
 /// A damaged copy that is being repaired.
@@ -21,8 +21,10 @@ pub struct BlobMender {
 impl BlobMender {
     pub(super) fn open(blob_store: BlobStore, blob: Blob) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(blob_store.path(blob))?;
-        require(file.metadata()?.len() == file_bytes(blob))?;
-        Ok(Self { blob_store, copy: BlobReader { file, blob } })
+        require(file.metadata()?.len() == file_bytes(&file, blob))?;
+        let copy = BlobReader::of(file, blob);
+        require(copy.origin.is_none_or(|origin| origin == 0))?;
+        Ok(Self { blob_store, copy })
     }
 
     /// The runs of blocks that fail their checksums, or cannot be read.
@@ -38,6 +40,10 @@ impl BlobMender {
     pub fn replace(&self, start: u64, block: &[u8]) -> io::Result<()> {
         let checksum_at = self.copy.blob.bytes + start / BLOCK_BYTES * CHECKSUM_BYTES;
         self.copy.file.write_all_at(block, start)?;
+        if self.copy.origin.is_some() {
+            let hash_at = hash_offset(self.copy.blob, start / BLOCK_BYTES);
+            self.copy.file.write_all_at(&hash_block(start, block).0, hash_at)?;
+        }
         self.write_and_sync(&crc32fast::hash(block).to_le_bytes(), checksum_at)
     }
 

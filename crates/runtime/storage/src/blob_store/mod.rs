@@ -1,7 +1,7 @@
 //! Blobs on one replica's disk, each named by its hash. Everything here blocks.
 //!
-//! A file holds the blob's bytes, a CRC for each block of them, and the hash. The CRCs let a reader
-//! start anywhere and never hand on a bad byte, so that another replica can take over in
+//! A file holds the blob's bytes, a CRC for each block of them, the hash, and a hash of each block.
+//! So a reader can start anywhere and never hand on a bad byte, and another replica can take over in
 //! mid-stream.
 
 mod draft;
@@ -30,7 +30,7 @@ pub use writer::BlobWriter;
 
 use crate::{create_synced_folder, room::Room};
 
-/// The unit of checking and of handing between threads. Its CRCs are 8 KB for a 2 GB result.
+/// The unit of checking and of handing between threads. A 2 GB result has 72 KB of their sums.
 pub const BLOCK_BYTES: u64 = gridspan_model::tiles::BLOCK_BYTES;
 
 /// A blob cannot be removed for this long after it was written or verified. Whoever ordered the

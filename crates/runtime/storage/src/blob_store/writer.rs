@@ -13,11 +13,14 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use gridspan_model::{Digest, job::Blob};
+use gridspan_model::{Digest, job::Blob, stores::hash_block};
 use gridspan_recorder::{Purpose, count_written};
 use tempfile::NamedTempFile;
 
-use super::{BLOCK_BYTES, BlobStore};
+use super::{
+    BLOCK_BYTES, BlobStore,
+    reader::{digest_of_blocks, trailer},
+};
 use crate::{room::Claim, start_write_back};
 
 /// Lets each thread ride out another's pause, in a few megabytes.
@@ -111,14 +114,19 @@ impl<T: Send + 'static> Stage<T> {
 
 /// The blob's name, and what follows its bytes in the file.
 fn hash(blocks: Receiver<Block>) -> (Blob, Vec<u8>) {
-    let (mut hasher, mut trailer) = (blake3::Hasher::new(), Vec::new());
+    let mut checksums = Vec::new();
+    let mut hashes = Vec::new();
+    let mut bytes = 0;
+    let mut last_block = Block::default();
     for block in blocks {
-        hasher.update(&block);
-        trailer.extend(crc32fast::hash(&block).to_le_bytes());
+        checksums.push(crc32fast::hash(&block));
+        hashes.push(hash_block(bytes, &block));
+        bytes += block.len() as u64;
+        last_block = block;
     }
-    let digest = Digest(hasher.finalize().into());
-    trailer.extend(digest.0);
-    (Blob { digest, bytes: hasher.count() }, trailer)
+    let digest = digest_of_blocks(bytes, &hashes);
+    let digest = digest.unwrap_or_else(|| Digest(blake3::hash(&last_block).into()));
+    (Blob { digest, bytes }, trailer(0, digest, &checksums, &hashes))
 }
 
 fn write(mut file: File, blocks: Receiver<Block>) -> io::Result<()> {

@@ -194,7 +194,7 @@ impl TiledResult {
         let before = state();
         let block = match &*self.file.read().unwrap() {
             Stage::Draft(draft) => draft.read_block(number),
-            Stage::Sealed(reader) => reader.read(number * BLOCK_BYTES..self.sections.bytes()),
+            Stage::Sealed(reader) => reader.read_block(number),
             Stage::Lost => Err(io::ErrorKind::NotFound.into()),
         };
         if before.name != Some(name) || state() != before {
