@@ -48,6 +48,13 @@ impl Globs {
             && path.ancestors().any(matches)
     }
 
+    /// Whether a glob would match this name if it did not begin with a dot.
+    pub(crate) fn pass_over(&self, name: &Path) -> bool {
+        let options = MatchOptions { require_literal_leading_dot: false, ..AS_IN_A_SHELL };
+        let text = name.to_string_lossy();
+        !text.starts_with(RESERVED) && self.0.iter().any(|glob| glob.matches_with(&text, options))
+    }
+
     pub(crate) fn name_hidden_files(&self) -> bool {
         self.0.iter().any(|glob| glob.as_str().starts_with('.'))
     }

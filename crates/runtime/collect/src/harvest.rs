@@ -49,7 +49,7 @@ struct Entry {
     path: PathBuf,
     /// `None` for a folder.
     bytes: Option<u64>,
-    is_executable: bool,
+    mode: u32,
 }
 
 struct Walk<'a> {
@@ -78,6 +78,16 @@ impl Walk<'_> {
             let path = path.join(&name);
             // The working folder is also the kernel's home, in which libraries keep their caches.
             let is_cache = path.as_os_str().as_bytes().starts_with(b".");
+            // Caches are folders. A file at the top that only its dot keeps from a glob may be a result.
+            if level == 0
+                && is_cache
+                && self.globs.pass_over(&path)
+                && !self.globs.take(&path)
+                && let Ok((FileType::RegularFile, about)) = describe(folder, &name)
+            {
+                self.note_uncollected(path, &about);
+                continue;
+            }
             if is_cache && !self.globs.name_hidden_files() {
                 continue;
             }
@@ -102,7 +112,7 @@ impl Walk<'_> {
                     };
                     let is_new = is_taken && !is_given;
                     if is_new {
-                        let entry = Entry { path: path.clone(), bytes: None, is_executable: true };
+                        let entry = Entry { path: path.clone(), bytes: None, mode: mode_of(&about) };
                         self.harvest.entries.push(entry);
                     }
                     self.visit_folder(&inner, &path, level + 1)?;
@@ -160,10 +170,17 @@ impl Walk<'_> {
         // The kernel may have made its folder read-only.
         let moved = rename().or_else(|_| fchmod(folder, Mode::RWXU).and_then(|()| rename()));
         moved.map_err(unreadable(&path))?;
-        let is_executable = about.st_mode & 0o100 != 0;
-        self.harvest.entries.push(Entry { path, bytes: Some(about.st_size as u64), is_executable });
+        let mode = mode_of(about);
+        self.harvest.entries.push(Entry { path, bytes: Some(about.st_size as u64), mode });
         Ok(())
     }
+}
+
+/// Says who may read it, and whether it is a program. The user's `umask` decides who may write.
+fn mode_of(about: &Stat) -> u32 {
+    let readers = about.st_mode & 0o044 | 0o400;
+    let runs = about.st_mode & 0o100 != 0;
+    0o200 | readers | if runs { readers >> 2 } else { 0 }
 }
 
 fn unreadable(path: impl AsRef<Path>) -> impl Fn(rustix::io::Errno) -> Error {
@@ -218,7 +235,7 @@ impl Harvest {
 
 impl Entry {
     fn file(path: PathBuf, bytes: u64) -> Self {
-        Self { path, bytes: Some(bytes), is_executable: false }
+        Self { path, bytes: Some(bytes), mode: 0o644 }
     }
 }
 
@@ -227,7 +244,7 @@ fn append(piece: &mut Builder<impl Write>, entry: &Entry, content: impl Read) ->
     let mut header = Header::new_gnu();
     header.set_entry_type(entry.bytes.map_or(EntryType::Directory, |_| EntryType::Regular));
     header.set_size(bytes);
-    header.set_mode(if entry.is_executable { 0o755 } else { 0o644 });
+    header.set_mode(entry.mode);
     header.set_uid(0);
     header.set_gid(0);
     let mut content = content.take(bytes);

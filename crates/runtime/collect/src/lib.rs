@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | `.gridspan/N.out` | what chunk N has written to its standard output |
 //! | `.gridspan/N.left` | only if it has left a file that is not collected: that file's name |
-//! | its files and folders | sorted by name, with no owner, no date, and only the mode 644 or 755 |
+//! | its files and folders | sorted by name, with no owner, no date, and a mode of at least 600 and at most 755 |
 //!
 //! The bytes thus depend only on what the kernel wrote, wherever it ran.
 

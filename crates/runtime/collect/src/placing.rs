@@ -117,10 +117,11 @@ impl Placing<'_> {
         if renameat_with(draft, name, target, name, RenameFlags::NOREPLACE).is_ok() {
             return Ok(());
         }
-        if describe(draft, name).map_err(at(path))?.0 != FileType::Directory {
+        let (kind, new) = describe(draft, name).map_err(at(path))?;
+        if kind != FileType::Directory {
             return self.replace(draft, target, name, path).map_err(at(path));
         }
-        match mkdirat(target, name, Mode::from_raw_mode(0o777)) {
+        match mkdirat(target, name, Mode::from_raw_mode(new.st_mode & 0o777)) {
             Ok(()) | Err(Errno::EXIST) => {}
             Err(error) => return Err(at(path)(error)),
         }

@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, BufReader, Read, Seek, Write},
-    os::unix::{ffi::OsStringExt, fs::OpenOptionsExt},
+    os::unix::{ffi::OsStringExt, fs::{DirBuilderExt, OpenOptionsExt}},
     path::{Path, PathBuf},
 };
 
@@ -75,7 +75,8 @@ impl Staged {
                     continue;
                 }
                 Part::Folder(path) => {
-                    fs::create_dir_all(staged.draft.path().join(&path)).map_err(|why| (path, why))
+                    let mode = mode_for(entry.header().mode()? | 0o100);
+                    staged.make_folder(&path, mode).map_err(|why| (path, why))
                 }
                 Part::File(path) => staged.write(&path, &mut entry).map_err(|why| (path, why)),
             };
@@ -99,9 +100,16 @@ impl Staged {
         Ok(())
     }
 
+    /// If several chunks leave it, it has the mode of the first.
+    fn make_folder(&self, path: &Path, mode: u32) -> io::Result<()> {
+        let path = self.draft.path().join(path);
+        fs::create_dir_all(path.parent().expect("it lies in the draft"))?;
+        fs::DirBuilder::new().recursive(true).mode(mode).create(path)
+    }
+
     fn write(&mut self, path: &Path, entry: &mut tar::Entry<impl Read>) -> io::Result<()> {
         let path = self.draft.path().join(path);
-        let mode = if entry.header().mode()? & 0o100 != 0 { 0o777 } else { 0o666 };
+        let mode = mode_for(entry.header().mode()?);
         let create = || File::options().write(true).create_new(true).mode(mode).open(&path);
         let mut file = match create() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -125,6 +133,12 @@ impl Staged {
         let syncs_singly = self.files <= MOST_SYNCED_SINGLY;
         placing::place(&draft, &self.folder, syncs_singly)
     }
+}
+
+/// What to ask for, before the user's `umask`: every right for those whom the kernel has let read.
+fn mode_for(archived: u32) -> u32 {
+    let readers = archived & 0o044 | 0o400;
+    readers | readers >> 1 | if archived & 0o100 != 0 { readers >> 2 } else { 0 }
 }
 
 fn open(mut archive: &File) -> io::Result<Archive<impl Read>> {

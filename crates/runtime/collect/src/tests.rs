@@ -70,19 +70,44 @@ fn matching_files_come_home_and_the_first_of_the_others_is_named() {
 }
 
 #[test]
-fn a_piece_depends_on_no_date_order_or_umask_and_tar_reads_the_joined_pieces() {
+fn a_piece_depends_on_no_date_order_or_right_to_write_and_tar_reads_the_joined_pieces() {
     let bytes = |script| {
         let archive = archive_of(&globs(&["*"]), &[script, "echo c >c"]);
         fs::read(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&archive))).unwrap()
     };
-    let one = bytes("echo a >a; echo b >b");
-    assert_eq!(one, bytes("umask 077; echo b >b; echo a >a; touch -d 2001-01-01 a"));
+    let one = bytes("umask 022; echo a >a; echo b >b");
+    assert_eq!(one, bytes("umask 002; echo b >b; echo a >a; touch -d 2001-01-01 a"));
     let folder = tempdir().unwrap();
     fs::write(folder.path().join("all.tar"), one).unwrap();
     let mut tar = Command::new("tar");
     let listed = tar.args(["tf", "all.tar"]).current_dir(folder.path()).output().unwrap();
     assert_eq!(listed.stdout, b".gridspan/0.out\na\nb\n.gridspan/1.out\nc\n");
     assert!(listed.status.success());
+}
+
+#[test]
+fn what_a_kernel_has_made_private_comes_home_private() {
+    let globs = globs(&["*"]);
+    let script = "umask 022; touch open; umask 077; mkdir own; touch key run; chmod u+x run";
+    let folder = tempdir().unwrap();
+    deliver(&archive_of(&globs, &[script]), &globs, &folder).unwrap();
+    fs::write(folder.path().join("usual"), "").unwrap();
+    let mode = |name| folder.path().join(name).metadata().unwrap().mode() & 0o777;
+    assert_eq!(["key", "run", "own", "open"].map(mode), [0o600, 0o700, 0o700, mode("usual")]);
+}
+
+#[test]
+fn a_file_that_only_its_dot_keeps_from_a_glob_is_named_and_a_cache_is_not() {
+    let left_by = |texts: &[&str]| {
+        let globs = globs(texts);
+        let archive = archive_of(&globs, &["mkdir .cache; touch .cache/x .result a.out"]);
+        let folder = tempdir().unwrap();
+        let staged = Staged::unpack(&archive, &globs, folder.path(), &mut io::sink()).unwrap();
+        staged.uncollected.clone().map(|left| left.first_path)
+    };
+    assert_eq!(left_by(&["*"]), Some(".result".into()));
+    assert_eq!(left_by(&["*", ".result"]), None);
+    assert_eq!(left_by(&["*.out"]), None);
 }
 
 #[test]

@@ -55,6 +55,8 @@ impl Setup {
         let mut command = Command::new(program, folder);
         command.arguments.extend(arguments);
         command.takes_usr1 = self.takes_usr1();
+        // Who may read a collected file is part of the result, so it must not depend on the node.
+        command.umask = self.kernel.collecting.as_ref().map(|_| 0o022);
         command.envs(env::var_os("PATH").map(|path| ("PATH", path)));
         let is_in_image = self.kernel.software == Some(software::Software::Image);
         let temporary = if is_in_image { folder.to_owned() } else { sandbox.temporary() };
