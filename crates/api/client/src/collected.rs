@@ -7,10 +7,7 @@ use std::{
 };
 
 use gridspan_collect::{Globs, Replaced, Staged, Uncollected};
-use gridspan_model::{
-    job::{Collecting, Divisible, Output},
-    status::NoteKind,
-};
+use gridspan_model::job::{Collecting, Divisible, Output};
 
 use crate::{Client, Error, JobStatus, OutputFile, ResultFiles, ValidJob, results::NewFolder};
 
@@ -117,23 +114,6 @@ impl Destination {
 }
 
 impl Client {
-    /// For a finished job whose tasks may be a batch script's. Only some of a job's messages are kept, and
-    /// none while its record is out of reach.
-    pub async fn dropped_file_warning(&self, status: &JobStatus) -> Option<String> {
-        let work = status.spec.work.divisible()?;
-        let is_plain = work.kernel.collecting.is_none() && !work.kernel.long_lived;
-        let may_have_dropped = match work.output {
-            Output::Concat => work.survey.has_no_input,
-            _ => work.acceptance.allowed.empty,
-        };
-        if !(is_plain && may_have_dropped) {
-            return None;
-        }
-        let notes = self.job_record(&status.spec.name).await.ok()?.job_record.notes.clone();
-        let mut messages = notes.iter().filter(|note| note.kind == NoteKind::Output);
-        messages.find_map(|note| dropped_file_warning(&note.text))
-    }
-
     /// Fetches the saved archive of a job that collects files, outlasting any partition.
     pub async fn fetch_archive(
         &self,
@@ -218,16 +198,6 @@ impl Write for CollectedFiles {
     fn flush(&mut self) -> io::Result<()> {
         self.archive.flush()
     }
-}
-
-/// From the message of an attempt that has counted, in a job that collects nothing.
-pub(crate) fn dropped_file_warning(message: &str) -> Option<String> {
-    let (_, rest) = message.split_once(gridspan_executor::DROPPED_FILE)?;
-    Some(format!(
-        "tasks have left files that are not kept, such as {}. Name them with --collect, or keep \
-         scratch files in $TMPDIR",
-        rest.lines().next()?
-    ))
 }
 
 fn describe_uncollected(Uncollected { chunks, first_chunk, first_path }: &Uncollected) -> String {

@@ -262,12 +262,13 @@ impl LocalJob {
             };
             Ok((sink, shortfall(job.require_whole(&self.id))?))
         });
+        let dropped_file = job.dropped_file();
         let (first_nan, ended) = (job.first_nan(), self.latest());
         *self.ended.lock().expect("no holder panics") = ended;
         let work = self.work.lock().expect("no holder panics").take();
         py.detach(|| drop((job, work)));
         let (sink, lack) = outcome?;
-        let progress = Progress { first_nan, ..Progress::default() };
+        let progress = Progress { first_nan, dropped_file, ..Progress::default() };
         warn(py, &self.id, progress.warning())?;
         hand_over(py, &self.id, (sink, lack), &progress)
     }

@@ -82,6 +82,20 @@ pub struct Progress {
     /// For each site that has yet to begin for want of the job's files: the one that it waits for.
     #[serde(default)]
     pub arriving: Vec<(Site, Transfer)>,
+    /// A file, in quotes, that an attempt which counts has left in its working folder for nobody.
+    #[serde(default)]
+    pub dropped_file: Option<String>,
+}
+
+/// Begins the message of a task whose output counts although it has left a file that nobody collects.
+pub const DROPPED_FILE: &str =
+    "gridspan: this file, and any other that the task left, is not kept: ";
+
+/// The name that follows [`DROPPED_FILE`] in an attempt's message.
+pub fn dropped_file_in(message: &str) -> Option<String> {
+    const MOST_CHARACTERS: usize = 200;
+    let name = message.split_once(DROPPED_FILE)?.1.lines().next()?;
+    Some(name.chars().filter(|letter| !letter.is_control()).take(MOST_CHARACTERS).collect())
 }
 
 /// Why a job fails when a chunk is condemned and may not be skipped.
@@ -148,7 +162,14 @@ impl Progress {
                 builds.join("; one at ")
             )
         });
-        nan.into_iter().chain(builds).reduce(|first, second| format!("{first}; and {second}"))
+        let dropped = self.dropped_file.as_ref().map(|name| {
+            format!(
+                "kernels have left files that are not kept, such as {name}: name them with --collect, \
+                 or keep scratch files in $TMPDIR"
+            )
+        });
+        let all = nan.into_iter().chain(builds).chain(dropped);
+        all.reduce(|first, second| format!("{first}; and {second}"))
     }
 }
 

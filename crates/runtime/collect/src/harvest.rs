@@ -112,7 +112,8 @@ impl Walk<'_> {
                     };
                     let is_new = is_taken && !is_given;
                     if is_new {
-                        let entry = Entry { path: path.clone(), bytes: None, mode: mode_of(&about) };
+                        let entry =
+                            Entry { path: path.clone(), bytes: None, mode: mode_of(&about) };
                         self.harvest.entries.push(entry);
                     }
                     self.visit_folder(&inner, &path, level + 1)?;

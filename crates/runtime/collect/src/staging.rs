@@ -4,7 +4,10 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, BufReader, Read, Seek, Write},
-    os::unix::{ffi::OsStringExt, fs::{DirBuilderExt, OpenOptionsExt}},
+    os::unix::{
+        ffi::OsStringExt,
+        fs::{DirBuilderExt, OpenOptionsExt},
+    },
     path::{Path, PathBuf},
 };
 

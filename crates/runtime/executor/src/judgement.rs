@@ -149,8 +149,7 @@ impl Runner {
         }
         let is_empty = written.len() == 0 && !is_meant && !is_whole_array && !collects;
         let stderr = self.judge(&Mishaps::default(), is_empty, stderr)?;
-        let may_be_in_files = *shape == Output::Concat || is_empty;
-        let stderr = if may_be_in_files { self.with_dropped_file(task, stderr) } else { stderr };
+        let stderr = self.with_dropped_file(task, stderr);
         let Some(check) = &self.setup.acceptance.check else { return Ok(stderr) };
         match self.run_check(check, task, output).await {
             Err(Error::Kernel(why)) => Err(Error::Kernel(format!(

@@ -56,7 +56,6 @@ pub use self::{
     slots::{Slot, Slots},
     stopwatch::{Lap, Stopwatch},
     task::{SpareBox, Standing, Task},
-    working_folder::DROPPED_FILE,
 };
 pub use gridspan_collect::Harvest;
 
@@ -283,7 +282,8 @@ impl Runner {
         let stderr = self.judge_processes(&sandbox, stderr);
         let stderr = stderr.map_err(|error| self.explain(error, &sandbox));
         let stderr = self.check_output_is_whole(output, stderr)?;
-        self.harvest(&task, (&sandbox, Default::default()), [input, output], &stderr).await?;
+        self.harvest(&task, (&sandbox, Default::default()), output, &stderr).await?;
+        let stderr = self.with_ranks_dropped_file(&task, stderr);
         self.recycle(sandbox, compiled, &mut process, &task.sightings).await.map(|()| stderr)
     }
 

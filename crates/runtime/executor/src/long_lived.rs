@@ -57,6 +57,8 @@ struct LongLived {
     serves: u64,
     /// It has written an output through the library.
     has_written: bool,
+    /// How many it has finished.
+    chunks: u64,
     sandbox: Sandbox,
     compiled: Lease,
     /// Where it finds the files that change while it lives: each job's, and each chunk's boxes.
@@ -166,7 +168,12 @@ impl Runner {
         let done = done.map_err(|error| self.explain(error, &kernel.sandbox));
         let stderr = self.check_output_is_whole(files[1], done)?;
         let stderr = self.require_only_messages_on_stdout(&mut kernel, (task, files[1]), stderr)?;
-        self.harvest(task, (&kernel.sandbox, began), files, &stderr).await?;
+        kernel.chunks += 1;
+        // Its scratch files may be many, and stay. For a mere warning they are looked at ever more rarely.
+        let only_warns = self.setup.kernel.collecting.is_none() && files[1].metadata()?.len() > 0;
+        if !only_warns || kernel.chunks.is_power_of_two() {
+            self.harvest(task, (&kernel.sandbox, began), files[1], &stderr).await?;
+        }
         // To read the cache after each chunk would cost too much. If a later one writes to it, the next
         // kernel finds it changed, and empties it.
         if is_first {
@@ -285,6 +292,7 @@ impl Runner {
                 rested: None,
                 serves,
                 has_written: false,
+                chunks: 0,
                 sandbox,
                 compiled,
                 links,

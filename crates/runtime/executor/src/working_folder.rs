@@ -8,14 +8,10 @@ use std::{
 };
 
 use gridspan_collect::{Globs, Harvest, WorkingFolder, is_plain};
-use gridspan_model::job::Collecting;
+use gridspan_model::{job::Collecting, status::DROPPED_FILE};
 use rustix::fs::Timespec;
 
 use crate::{Error, Runner, Setup, Task, sandbox::Sandbox, with_stderr};
-
-/// Begins the message of a task whose output counts although it has left a file that nobody collects.
-pub const DROPPED_FILE: &str =
-    "gridspan: this file, and any other that the task left, is not kept: ";
 
 impl From<gridspan_collect::Error> for Error {
     fn from(error: gridspan_collect::Error) -> Self {
@@ -29,6 +25,12 @@ impl From<gridspan_collect::Error> for Error {
 fn given_paths(collecting: &Collecting) -> Vec<PathBuf> {
     let links = collecting.links.iter().map(|(_, place)| place);
     collecting.folders.iter().chain(links).map(PathBuf::from).collect()
+}
+
+/// Names that begin with a dot are caches, since the working folder is also the kernel's home.
+fn has_visible_names(folder: &Path) -> bool {
+    let is_visible = |entry: fs::DirEntry| !entry.file_name().as_encoded_bytes().starts_with(b".");
+    fs::read_dir(folder).map_or(true, |entries| entries.flatten().any(is_visible))
 }
 
 impl Setup {
@@ -62,34 +64,35 @@ impl Runner {
     }
 
     /// Notes in the `task` what its kernel has left since that time, and takes the collected files out of
-    /// the sandbox. A job that collects nothing needs to know only if there is no output, or
-    /// if the kernel may be a batch script.
+    /// the sandbox.
     pub(crate) async fn harvest(
         &self,
         task: &Task,
         (sandbox, since): (&Sandbox, Timespec),
-        [input, output]: [&File; 2],
+        output: &File,
         stderr: &str,
     ) -> Result<(), Error> {
         let collecting = self.setup.kernel.collecting.as_ref();
-        // Their MPI keeps its own files in the working folder.
-        let has_ranks = self.setup.policy.has_ranks;
-        let is_script = !self.setup.kernel.long_lived && input.metadata()?.len() == 0;
-        if collecting.is_none() && (has_ranks || !is_script && output.metadata()?.len() > 0) {
+        // Most kernels leave nothing, and that is found with no other thread.
+        if collecting.is_none() && !has_visible_names(&sandbox.home()) {
+            *task.harvest.lock().unwrap() = Harvest::default();
             return Ok(());
         }
+        let only_warns =
+            collecting.is_none() && (self.setup.policy.has_ranks || output.metadata()?.len() > 0);
         let globs = collecting.map_or(&[][..], |collecting| &collecting.globs);
         let globs = Globs::new(globs).map_err(Error::Kernel)?;
         let given = collecting.map(given_paths).unwrap_or_default();
         let folder = WorkingFolder { path: sandbox.home(), given, since };
         let scratch = self.setup.policy.scratch.clone();
         let harvest = tokio::task::spawn_blocking(move || folder.harvest(&globs, &scratch));
-        let harvest =
-            harvest.await.map_err(io::Error::from)?.map_err(|error| match error.into() {
-                Error::Kernel(why) => Error::Kernel(with_stderr(why, stderr)),
-                system => system,
-            })?;
-        *task.harvest.lock().unwrap() = harvest;
+        let harvest = harvest.await.map_err(io::Error::from)?;
+        *task.harvest.lock().unwrap() = match harvest.map_err(Error::from) {
+            Ok(harvest) => harvest,
+            Err(_) if only_warns => Harvest::default(),
+            Err(Error::Kernel(why)) => return Err(Error::Kernel(with_stderr(why, stderr))),
+            Err(system) => return Err(system),
+        };
         Ok(())
     }
 
@@ -102,6 +105,16 @@ impl Runner {
             }
             _ => stderr,
         }
+    }
+
+    /// A rank's attempt is judged on another node, to which only its message goes.
+    pub(crate) fn with_ranks_dropped_file(&self, task: &Task, stderr: String) -> String {
+        if !self.setup.policy.has_ranks {
+            return stderr;
+        }
+        let stderr = self.with_dropped_file(task, stderr);
+        task.harvest.lock().unwrap().uncollected = None;
+        stderr
     }
 
     /// For an accepted attempt of a job that collects files: what is to be packed with its output.

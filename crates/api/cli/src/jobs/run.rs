@@ -17,7 +17,7 @@ use gridspan_client::{
 use gridspan_model::job::Output;
 use gridspan_model::status::Progress;
 use indicatif::DecimalBytes;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{CommonOptions, collected, json, progress::Display, text};
 use crate::terminal;
@@ -105,21 +105,13 @@ async fn run_and_say(
         report_end(&status, common);
         return Client::result_of(&status).and(delivery);
     }
-    let (written, dropped) =
-        tokio::join!(write_output(client, &job, &status), warning_in_time(client, &status));
+    let written = write_output(client, &job, &status).await;
     written.map_err(|error| not_written(&job.id, error))?;
-    dropped.into_iter().for_each(|warning| eprintln!("warning: {warning}"));
     if let Some(path) = &job.output_path {
         warn_of_segy_headers(path, &job.output, status.job_record.progress.chunks);
     }
     report_end(&status, common);
     Client::result_of(&status).map(drop)
-}
-
-/// A result that is saved does not wait out an election for the sake of a warning.
-async fn warning_in_time(client: &Client, status: &JobStatus) -> Option<String> {
-    const PATIENCE: Duration = Duration::from_secs(5);
-    timeout(PATIENCE, client.dropped_file_warning(status)).await.ok()?
 }
 
 async fn write_output(client: &Client, job: &ValidJob, status: &JobStatus) -> Result<(), Error> {
@@ -151,7 +143,6 @@ fn not_written(id: &str, error: Error) -> Error {
 pub async fn wait(id: &str, common: &CommonOptions) -> Result<(), Error> {
     let client = common.client()?;
     let (status, delivery) = follow(&client, id).await?;
-    warning_in_time(&client, &status).await.inspect(|warning| eprintln!("warning: {warning}"));
     report_end(&status, common);
     let result = Client::result_of(&status).map(drop);
     if Client::output_of(&status).is_ok() && collected::destination(&status, None).is_some() {
@@ -193,6 +184,7 @@ pub async fn locally(
             forecast_s,
             first_nan,
             skipped,
+            dropped_file: local.dropped_file(),
             ..Progress::default()
         }
     };
@@ -207,7 +199,6 @@ pub async fn locally(
      never = show_forever(progress) => match never {},
     };
     output.map(|files| keep_whole(files, &progress())).transpose()?;
-    local.dropped_file_warning().inspect(|warning| eprintln!("warning: {warning}"));
     let delivery = match collected {
         Some(files) => collected::deliver(files, &job.id, common)?,
         None => Ok(()),

@@ -54,9 +54,7 @@ use tempfile::TempDir;
 pub(crate) use self::listing::{divide, find, find_input, is_assembled};
 use self::protection::Protection;
 use self::{outside::OutsideReads, runners::Runners, steady::Originals};
-use crate::{
-    Client, Error, ValidJob, collected::dropped_file_warning, objects, replaced::Replaced,
-};
+use crate::{Client, Error, ValidJob, objects, replaced::Replaced};
 
 /// As many as the nodes on which a cluster tries a chunk.
 const ATTEMPTS: usize = 3;
@@ -100,7 +98,7 @@ pub struct LocalJob {
     next: AtomicU64,
     computed: AtomicU64,
     first_nan: Mutex<Option<Chunk>>,
-    dropped_file_warning: OnceLock<String>,
+    dropped_file: OnceLock<String>,
     /// The chunks that are left out, and why each failed.
     skipped: Mutex<BTreeMap<Chunk, String>>,
     /// Partials whose siblings are not there yet.
@@ -235,7 +233,7 @@ impl LocalJob {
             next: 0.into(),
             computed: 0.into(),
             first_nan: Mutex::default(),
-            dropped_file_warning: OnceLock::new(),
+            dropped_file: OnceLock::new(),
             outside,
             skipped: Mutex::default(),
             waiting: Mutex::default(),
@@ -267,9 +265,9 @@ impl LocalJob {
         self.first_nan.lock().expect("no holder panics").map(|it| self.work.survey.number_of(it))
     }
 
-    /// As [`Client::dropped_file_warning`].
-    pub fn dropped_file_warning(&self) -> Option<&String> {
-        self.dropped_file_warning.get()
+    /// A file that a kernel has left for nobody.
+    pub fn dropped_file(&self) -> Option<String> {
+        self.dropped_file.get().cloned()
     }
 
     pub fn work(&self) -> &Divisible {
@@ -504,7 +502,8 @@ impl LocalJob {
             match self.blocking(adopt).await {
                 Ok(extent) => {
                     standing.confirm();
-                    dropped_file_warning(&stderr).map(|why| self.dropped_file_warning.set(why));
+                    gridspan_model::status::dropped_file_in(&stderr)
+                        .map(|name| self.dropped_file.set(name));
                     self.note_counted(chunk, digest);
                     let mut first = self.first_nan.lock().expect("no holder panics");
                     *first = first.iter().copied().chain(extent.first_nan).min();

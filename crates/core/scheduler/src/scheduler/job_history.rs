@@ -99,6 +99,10 @@ impl JobHistory {
         let lagging = report.stragglers.iter().map(|it| it.chunk).take(SlowChunk::NAMED);
         self.job_record.lagging.insert(site, lagging.collect());
         for (kind, text) in std::mem::take(&mut report.notes) {
+            let dropped_file = &mut self.job_record.progress.dropped_file;
+            if kind == NoteKind::Output && dropped_file.is_none() {
+                *dropped_file = gridspan_model::status::dropped_file_in(&text);
+            }
             self.note(at_s, Some(site), kind, text);
         }
     }
@@ -268,6 +272,7 @@ impl ScheduledJob {
             stall: None,
             skipped: Default::default(),
             first_nan: self.first_nan,
+            dropped_file: self.job_record().progress.dropped_file.clone(),
             inputs: self.inputs,
             failed_attempts: self.failure_count.total,
             first_failure: self.failure_count.first.clone(),
