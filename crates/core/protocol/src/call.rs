@@ -52,6 +52,8 @@ pub enum Call {
         partial: PartialId,
         from: SocketAddr,
         to: Peer,
+        bytes: u64,
+        priority: Priority,
         user: gridspan_model::User,
     },
     /// Has a host send back all that follows, so that a gateway can measure its own machine.

@@ -312,9 +312,10 @@ impl Driver {
             Effect::Upload { job, partial, from, .. } if is_step(job) => {
                 context.steps.tell(job, Ok((partial, from)))
             }
-            Effect::Upload { job, partial, via, from, to } => {
+            Effect::Upload { job, partial, via, from, to, bytes, priority } => {
                 let user = self.job(job).owner.user();
-                let task = upload::upload(context, Upload { job, partial, from, to, user }, via);
+                let upload = Upload { job, partial, from, to, bytes, priority, user };
+                let task = upload::upload(context, upload, via);
                 let task = task.map(move |outcome| Event::Uploaded { job, partial, outcome });
                 self.tasks.start((job, Task::Upload(partial)), task);
             }

@@ -40,6 +40,7 @@ mod site;
 mod steps;
 mod throughput;
 mod upload;
+mod upload_queue;
 mod verification;
 mod view;
 mod witness;
@@ -100,6 +101,7 @@ pub struct Context {
     leaders: watch::Sender<BTreeMap<Site, Peer>>,
     hosts: Hosts,
     uploads: client_api::ownership::Uploads,
+    upload_queue: upload_queue::UploadQueue,
     upkeep: held::Upkeep,
     callers: callers::Callers,
     checkpoints: checkpoints::Checkpoints,
@@ -165,6 +167,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
         leaders: watch::Sender::default(),
         hosts,
         uploads: <_>::default(),
+        upload_queue: <_>::default(),
         upkeep: <_>::default(),
         callers: <_>::default(),
         checkpoints: <_>::default(),

@@ -166,8 +166,13 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
                 .await
         }
         Call::Hold(hold) => holds::hold(&context, caller, hold, stream).await,
-        Call::Upload { job, partial, from, to, user } => {
-            upload::serve(&context, upload::Upload { job, partial, from, to, user }, stream).await
+        Call::Upload { job, partial, from, to, bytes, priority, user } => {
+            upload::serve(
+                &context,
+                upload::Upload { job, partial, from, to, bytes, priority, user },
+                stream,
+            )
+            .await
         }
         Call::Examine => {
             let hosts_in_reach = Some(context.checkups.hosts_in_reach());

@@ -1,23 +1,20 @@
 //! Streams a partial from a node to a replica. The gateway keeps none of it.
+//!
+//! However full the links are, only the loss of the replica or the node ends an upload. The site's
+//! leader replaces one whose replica is sick.
 
 use std::{io, net::SocketAddr, sync::Arc, time::Instant};
 
 use gridspan_catalog::ways;
 use gridspan_daemon::calls;
-use gridspan_io::transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, TransferError, within};
+use gridspan_io::transfer::{self, INTRA_SITE_STALL, TransferError, UNTIL_LOST, within};
 use gridspan_model::{JobId, PartialId, Peer, Priority, User, stores::LEAST_SPREAD_BYTES};
-use gridspan_protocol::{
-    call::Call,
-    message::{LARGE_BYTES, priority_of_partial},
-};
+use gridspan_protocol::{call::Call, message::LARGE_BYTES};
 use gridspan_site::gateway::UploadFault;
 use gridspan_transport::{Fabric, Stream, wire};
 use tokio::io::AsyncReadExt;
 
 use super::Context;
-
-/// A partial of this size takes long enough to send that a round trip to another site is cheap.
-const WORTH_A_ROUND_TRIP_BYTES: u64 = 32 << 20;
 
 /// A partial, the node that has it, and the replica that is to get it.
 #[derive(Clone, Copy)]
@@ -26,6 +23,9 @@ pub struct Upload {
     pub partial: PartialId,
     pub from: SocketAddr,
     pub to: Peer,
+    /// About how large it is.
+    pub bytes: u64,
+    pub priority: Priority,
     /// The job's owner.
     pub user: User,
 }
@@ -35,9 +35,9 @@ pub async fn upload(context: Arc<Context>, upload: Upload, via: Peer) -> Result<
     if via == context.fabric.peer() {
         return upload_here(&context, upload).await;
     }
-    let Upload { job, partial, from, to, user } = upload;
+    let Upload { job, partial, from, to, bytes, priority, user } = upload;
     let exchange = async {
-        let call = Call::Upload { job, partial, from, to, user };
+        let call = Call::Upload { job, partial, from, to, bytes, priority, user };
         let mut stream =
             calls::call_member(&context.fabric, via, Priority::Interactive, &call).await?;
         wire::read(&mut stream).await
@@ -67,8 +67,7 @@ async fn upload_here(context: &Context, upload: Upload) -> Result<(), UploadFaul
 
 /// The replica itself, or the store host that it names.
 async fn host_for(fabric: &Fabric, replica: Peer, job: JobId, bytes: u64) -> io::Result<Peer> {
-    let is_near = replica.site == fabric.peer().site;
-    if bytes < if is_near { LEAST_SPREAD_BYTES } else { WORTH_A_ROUND_TRIP_BYTES }
+    if bytes < LEAST_SPREAD_BYTES
         || !fabric.network().reachable.iter().any(|&host| calls::may_serve(host, replica))
     {
         return Ok(replica);
@@ -98,36 +97,44 @@ pub async fn open_partial(
 /// Returns the replica's answer.
 async fn carry(
     context: &Context,
-    Upload { job, partial, from, to, user }: Upload,
+    Upload { job, partial, from, to, bytes, priority, user }: Upload,
 ) -> Result<Result<(), UploadFault>, TransferError> {
+    let queued = Instant::now();
+    let here = context.fabric.peer().site;
+    let rate = context.fabric.network().outbound(here);
+    let _turn = match to.site == here {
+        true => None,
+        false => Some(context.upload_queue.wait_for_turn(to, priority, bytes, rate).await),
+    };
     let started = Instant::now();
     let (mut node, bytes, index) =
         open_partial(context, from, job, partial).await.map_err(TransferError::Source)?;
     let begin = async {
         let to = host_for(&context.fabric, to, job, bytes).await?;
-        let route =
-            ways::route_for(&context.fabric.network(), context.fabric.peer().site, to.site, bytes);
-        let mut replica = context.fabric.open(to, priority_of_partial(bytes), route)?;
+        let route = ways::route_for(&context.fabric.network(), here, to.site, bytes);
+        let mut replica = context.fabric.open(to, priority, route)?;
         calls::send(&mut replica, &Call::Store { job, partial }).await?;
         // Tiles would wait for a partial that crosses a thin link, and hold up those that need not.
-        let is_near = to.site == context.fabric.peer().site;
-        wire::write(&mut replica, &if is_near { index } else { Vec::new() }).await?;
+        wire::write(&mut replica, &if to.site == here { index } else { Vec::new() }).await?;
         wire::write(&mut replica, &Some(bytes)).await.map(|()| replica)
     };
-    let mut replica = within(INTER_SITE_STALL, begin).await.map_err(TransferError::Sink)?;
-    // The node may give up while the wide area is slow. Only a new attempt shows that it is at
-    // fault.
-    let relayed =
-        transfer::relay((&mut node, INTRA_SITE_STALL), (&mut replica, INTER_SITE_STALL)).await;
+    let mut replica = begin.await.map_err(TransferError::Sink)?;
+    // Either end may have failed. Only a new attempt shows that the node is at fault.
+    let relayed = transfer::relay((&mut node, INTRA_SITE_STALL), (&mut replica, UNTIL_LOST)).await;
     if relayed.map_err(TransferError::Sink)? != bytes {
         return Err(TransferError::Source(io::ErrorKind::UnexpectedEof.into()));
     }
-    if bytes >= LARGE_BYTES {
-        let took_s = started.elapsed().as_secs_f64();
-        tracing::info!(%job, %partial, %to, bytes, took_s, "sent a large partial");
-    }
-    if to.site != context.fabric.peer().site {
+    if to.site != here {
         context.accounts.count_wide_area(user, bytes);
     }
-    within(INTER_SITE_STALL, wire::read(&mut replica)).await.map_err(TransferError::Sink)
+    let verdict = wire::read(&mut replica).await.map_err(TransferError::Sink)?;
+    if bytes >= LARGE_BYTES || queued.elapsed() > INTRA_SITE_STALL {
+        let waited_s = (started - queued).as_secs_f64();
+        let took_s = started.elapsed().as_secs_f64();
+        let behind = context.upload_queue.waiting();
+        tracing::info!(
+            %job, %partial, %to, bytes, ?priority, waited_s, took_s, behind, "sent a large partial"
+        );
+    }
+    Ok(verdict)
 }

@@ -61,6 +61,7 @@ pub async fn send(
     let (index, outgoing) =
         transfer::get_ready(stream, encoding, until_disk_hangs(context)).await?.unzip();
     if to == Role::Gateway {
+        stream.outlast_pauses()?;
         within(INTER_SITE_STALL, wire::write(stream, &index.flatten().unwrap_or_default())).await?;
     }
     match outgoing {
@@ -82,13 +83,13 @@ async fn until_disk_hangs(context: &Context) {
     }
 }
 
-/// The limit is that between sites, since a gateway reads only as fast as it can send on.
+/// It has no limit, since a gateway reads only as fast as it can send on.
 async fn send_pieces(stream: &mut Stream, pieces: Vec<&[u8]>) -> io::Result<()> {
     let mut stream = BufWriter::with_capacity(GATHERED_BYTES, stream);
     for piece in pieces {
-        within(INTER_SITE_STALL, stream.write_all(piece)).await?;
+        stream.write_all(piece).await?;
     }
-    within(INTER_SITE_STALL, stream.flush()).await
+    stream.flush().await
 }
 
 pub async fn receive(stream: &mut Stream, job: &Arc<NodeJob>) -> Result<Fetched, TransferError> {

@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use gridspan_daemon::{calls, get, health, vitals};
 use gridspan_inputs::reading::{self, OpenRange};
-use gridspan_io::transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, within};
+use gridspan_io::transfer::{self, INTRA_SITE_STALL, within};
 use gridspan_model::{FileId, JobId, Peer};
 use gridspan_protocol::{
     call::Call,
@@ -58,7 +58,7 @@ async fn work(
     match call {
         Call::Partial { job, partial } => {
             parts::send(&context, &mut stream, caller.role, job, partial).await?;
-            within(INTER_SITE_STALL, stream.shutdown()).await
+            stream.shutdown().await
         }
         Call::Holdings { job, file, host: Some(host) } => {
             let download = find_file(&context, job, file).ok_or(io::ErrorKind::NotFound)?;

@@ -5,7 +5,10 @@
 use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use gridspan_io::{tasks::blocking, transfer::within};
+use gridspan_io::{
+    tasks::blocking,
+    transfer::{INTER_SITE_STALL, within},
+};
 use gridspan_model::{ChunkSet, JobId, PartialId, Peer, Priority, Tree};
 use gridspan_protocol::{
     call::UnfinishedJob,
@@ -67,8 +70,15 @@ pub async fn with_borrowed(
         let fetch = |(id, source)| {
             let (context, copies, job) = (context.clone(), copies.clone(), job.job);
             async move {
-                let fetching =
-                    partials::fetch(&context, &copies, job, id, source, Priority::Normal, admit);
+                let fetching = partials::fetch(
+                    &context,
+                    &copies,
+                    (job, id),
+                    source,
+                    Priority::Normal,
+                    INTER_SITE_STALL,
+                    admit,
+                );
                 fetching.await.ok().map(|_| id)
             }
         };

@@ -11,7 +11,10 @@ use std::{
 use futures::{StreamExt, stream};
 use gridspan_catalog::copies::is_saved;
 use gridspan_daemon::{calls, health};
-use gridspan_io::{tasks::blocking, transfer::within};
+use gridspan_io::{
+    tasks::blocking,
+    transfer::{INTER_SITE_STALL, within},
+};
 use gridspan_model::{ChunkSet, JobId, PartialId, Peer, Priority, Tree};
 use gridspan_protocol::{
     call::{Call, UnfinishedJob},
@@ -110,8 +113,10 @@ pub async fn copy(
     source: Peer,
     admit: impl FnOnce(u64) -> io::Result<u64>,
 ) -> Result<u64, partial::Error> {
+    let priority = Priority::Background;
     let extent =
-        partials::fetch(context, &partials, job, id, source, Priority::Background, admit).await?;
+        partials::fetch(context, &partials, (job, id), source, priority, INTER_SITE_STALL, admit)
+            .await?;
     let folder = partials::folder_of(context, job);
     blocking(move || File::open(partials.path(id))?.sync_all().and_then(|()| sync_folder(&folder)))
         .await?;

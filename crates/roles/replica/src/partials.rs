@@ -12,7 +12,9 @@ use std::{
 use gridspan_daemon::calls;
 use gridspan_io::{
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, STEP_BYTES, receive_length, within},
+    transfer::{
+        INTER_SITE_STALL, INTRA_SITE_STALL, STEP_BYTES, UNTIL_LOST, receive_length, within,
+    },
 };
 use gridspan_model::{Extent, JobId, PartialId, Peer, Priority};
 use gridspan_protocol::call::Call;
@@ -64,9 +66,10 @@ pub async fn take(
         offered_bytes = bytes;
         Ok(spare_bytes(context, &partials, bytes))
     };
-    let index: Vec<u8> = within(INTER_SITE_STALL, wire::read(stream)).await?;
+    let index: Vec<u8> = wire::read(stream).await?;
     let is_passed_on = !index.is_empty();
-    let received = receive(context, &partials, (job, partial), index, stream, admit).await;
+    let received =
+        receive(context, &partials, (job, partial), index, (stream, UNTIL_LOST), admit).await;
     if is_passed_on && received.is_err() {
         context.tell_reducer(Event::Arriving { job, partial, extent: None }).await;
     }
@@ -94,7 +97,7 @@ pub async fn give(
     let file = blocking(|| File::open(path).ok()).await;
     let exists = file.is_some();
     partial_files::send(stream, file).await?;
-    let sound = exists && within(INTER_SITE_STALL, wire::read(stream)).await?;
+    let sound = exists && wire::read(stream).await?;
     if !sound
         && let Ok(partials) = partials_of(context, job)
         && check(&partials, partial).await.is_none()
@@ -118,7 +121,8 @@ pub async fn pull(
             offered_bytes = bytes;
             Ok(spare_bytes(&context, &partials, bytes))
         };
-        let fetched = fetch(&context, &partials, job, partial, from, priority, admit).await;
+        let fetched =
+            fetch(&context, &partials, (job, partial), from, priority, UNTIL_LOST, admit).await;
         report_shortage(&context, job, &partials, offered_bytes, &fetched).await;
         announce(&context, &partials, job, partial, fetched?).await;
         Ok::<_, partial::Error>(())
@@ -163,15 +167,16 @@ fn spare_bytes(context: &Context, partials: &Partials, bytes: u64) -> u64 {
 pub async fn fetch(
     context: &Context,
     partials: &Partials,
-    job: JobId,
-    partial: PartialId,
+    (job, partial): (JobId, PartialId),
     from: Peer,
     priority: Priority,
+    stall: Duration,
     admit: impl FnOnce(u64) -> io::Result<u64>,
 ) -> Result<Extent, partial::Error> {
     let call = Call::Partial { job, partial };
     let mut stream = calls::call_replica(&context.fabric, from, priority, &call).await?;
-    let outcome = receive(context, partials, (job, partial), Vec::new(), &mut stream, admit).await;
+    let outcome =
+        receive(context, partials, (job, partial), Vec::new(), (&mut stream, stall), admit).await;
     let sound = !matches!(outcome, Err(partial::Error::Unreadable(_)));
     tokio::spawn(within(INTRA_SITE_STALL, async move {
         wire::write(&mut stream, &sound).await?;
@@ -186,11 +191,11 @@ async fn receive(
     partials: &Partials,
     (job, partial): (JobId, PartialId),
     index: Vec<u8>,
-    stream: &mut Stream,
+    (stream, stall): (&mut Stream, Duration),
     admit: impl FnOnce(u64) -> io::Result<u64>,
 ) -> Result<Extent, partial::Error> {
     let (partials, folder) = (partials.clone(), partials.clone());
-    let bytes = receive_length(stream, INTER_SITE_STALL).await?;
+    let bytes = receive_length(stream, stall).await?;
     let spare_bytes = admit(bytes)?;
     let room = context.blob_store.room().clone();
     let begin = move || {
@@ -206,7 +211,7 @@ async fn receive(
     let incoming = Incoming { file, checksum: crc32fast::Hasher::new(), arrival };
     // Readers find it by its arrival until it has its name.
     let Incoming { file, checksum, arrival: _until_adopted } =
-        receive_into(stream, incoming, bytes, INTER_SITE_STALL).await.map_err(io::Error::from)?;
+        receive_into(stream, incoming, bytes, stall).await.map_err(io::Error::from)?;
     count_written(Purpose::Partials, bytes);
     drop(claim);
     let written = file.as_file().try_clone()?;

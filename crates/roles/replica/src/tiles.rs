@@ -6,7 +6,7 @@ use gridspan_catalog::tuning::TILE_SETTLING;
 use gridspan_daemon::{calls, claims::ClaimedFolder};
 use gridspan_io::{
     tasks::{BackgroundDrop, blocking},
-    transfer::{self, INTER_SITE_STALL, TransferError, within},
+    transfer::{self, TransferError, UNTIL_LOST},
 };
 use gridspan_model::{
     InputDigest, JobId, PartialId, Peer, Priority,
@@ -185,6 +185,7 @@ async fn seal(
     context.finishing.send_modify(|results| *results -= 1);
 }
 
+/// It has no limit. The reducer gives up on a replica that is sick.
 async fn fetch(
     context: &Context,
     job: JobId,
@@ -214,7 +215,7 @@ async fn fetch(
             let writer = result.writer(tile).ok_or(TileFault::Passing)?;
             let place = result.layout().bytes(tile);
             let received =
-                receive_into(&mut stream, writer, place.end - place.start, INTER_SITE_STALL).await;
+                receive_into(&mut stream, writer, place.end - place.start, UNTIL_LOST).await;
             received.map_err(explain)?.finish(name);
             check_once_settled(context, job);
             Ok(())
@@ -227,13 +228,13 @@ async fn receive_slice(
     result: &Arc<TiledResult>,
     slice: Slice,
 ) -> Result<(), TransferError> {
-    transfer::wait_until_ready(stream, INTER_SITE_STALL).await.map_err(TransferError::Source)?;
+    transfer::wait_until_ready(stream, UNTIL_LOST).await.map_err(TransferError::Source)?;
     let bytes =
-        transfer::receive_length(stream, INTER_SITE_STALL).await.map_err(TransferError::Source)?;
+        transfer::receive_length(stream, UNTIL_LOST).await.map_err(TransferError::Source)?;
     let shared = result.clone();
     let (file, _claim) =
         blocking(move || shared.begin_slice(bytes)).await.map_err(TransferError::Sink)?;
-    let file = receive_into(stream, file, bytes, INTER_SITE_STALL).await?;
+    let file = receive_into(stream, file, bytes, UNTIL_LOST).await?;
     count_written(Purpose::Partials, bytes);
     let shared = result.clone();
     let adopted = blocking(move || shared.adopt_slice(slice, file)).await;
@@ -268,7 +269,7 @@ pub async fn give_tile(
     for number in result.blocks(tile) {
         let result = Arc::clone(&result);
         let block = blocking(move || result.read_block(tile, name, number)).await?;
-        within(INTER_SITE_STALL, stream.write_all(&block)).await?;
+        stream.write_all(&block).await?;
     }
     Ok(())
 }

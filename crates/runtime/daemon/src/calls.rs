@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use futures::TryFutureExt;
-use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
+use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, UNTIL_LOST, within};
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_protocol::call::Call;
 use gridspan_transport::{Fabric, Stream, heartbeat, wire};
@@ -12,7 +12,9 @@ use tokio::{io::AsyncWriteExt, sync::mpsc};
 
 /// Reads the call that opens a stream, and refuses one that the caller may not make.
 pub async fn accept(stream: &mut Stream, caller: Peer, callee: Peer) -> io::Result<Call> {
-    accept_within(INTER_SITE_STALL, stream, caller, callee).await
+    // On the overlay, the call may wait with the bytes that follow it, behind older streams.
+    let limit = if stream.priority().is_some() { UNTIL_LOST } else { INTER_SITE_STALL };
+    accept_within(limit, stream, caller, callee).await
 }
 
 /// The same on a connection that may be idle for so long.

@@ -1,4 +1,4 @@
-//! Bulk bytes on a stream. Every wait here is bounded, since a peer may be frozen.
+//! Bulk bytes on a stream. Every wait here takes a limit, since a peer may be frozen.
 //!
 //! A file travels as an `Option<u64>`, which is its length if the sender has it, and then its
 //! bytes.
@@ -25,6 +25,10 @@ pub const INTRA_SITE_STALL: Duration = Duration::from_secs(5);
 
 /// The same between sites, where a stream may wait behind others for a full link.
 pub const INTER_SITE_STALL: Duration = Duration::from_secs(60);
+
+/// No limit, for finished work on a stream of the fabric, which fails when its peer is lost. A full link
+/// serves the oldest stream first, so behind a long queue any limit would end each as its turn came.
+pub const UNTIL_LOST: Duration = Duration::MAX;
 
 /// Moved in one step: few system calls, and still within a core's cache.
 pub const STEP_BYTES: u64 = 256 << 10;

@@ -12,33 +12,33 @@ use std::{
 
 use gridspan_io::{
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, TransferError, within},
+    transfer::{TransferError, within},
 };
 use gridspan_storage::blob_store::BLOCK_BYTES;
 use gridspan_transport::{Stream, wire};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 /// Sends the length of a file that has just been opened, or that there is none, and then its bytes.
+/// It waits for as long as the reader does.
 pub async fn send(stream: &mut Stream, file: Option<File>) -> io::Result<()> {
     let measure = move || file.map(|file| Ok((file.metadata()?.len(), file))).transpose();
     let measured: io::Result<_> = blocking(measure).await;
     let (bytes, file) = measured?.unzip();
-    within(INTER_SITE_STALL, wire::write(stream, &bytes)).await?;
+    wire::write(stream, &bytes).await?;
     let Some((bytes, mut file)) = bytes.zip(file) else { return Ok(()) };
     let mut buffer = Vec::new();
     let mut ready = Vec::new();
     for start in (0..bytes).step_by(BLOCK_BYTES as usize) {
         buffer.resize(BLOCK_BYTES.min(bytes - start) as usize, 0);
         let reading = blocking(move || file.read_exact(&mut buffer).map(|()| (file, buffer)));
-        let (read, sent) =
-            tokio::join!(reading, within(INTER_SITE_STALL, stream.write_all(&ready)));
+        let (read, sent) = tokio::join!(reading, stream.write_all(&ready));
         (file, buffer) = sent.and(read)?;
         mem::swap(&mut buffer, &mut ready);
     }
-    within(INTER_SITE_STALL, stream.write_all(&ready)).await?;
+    stream.write_all(&ready).await?;
     // The file may have been removed meanwhile, and closing it then frees its blocks.
     tokio::task::spawn_blocking(|| drop(file));
-    within(INTER_SITE_STALL, stream.flush()).await
+    stream.flush().await
 }
 
 pub async fn receive_into<W: Write + Send + 'static>(

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    Credentials, Stream,
+    Credentials, Stream, socket,
     stream::Duplex,
     tls::{self, HANDSHAKE_TIMEOUT, Protocol, Tls},
     wire,
@@ -175,6 +175,10 @@ impl Dialled {
 impl Duplex for Dialled {
     fn remote_address(&self) -> Option<std::net::IpAddr> {
         Some(tls::tcp(self.tls.as_ref()?).peer_addr().ok()?.ip().to_canonical())
+    }
+
+    fn outlast_pauses(&self) -> io::Result<()> {
+        self.tls.iter().try_for_each(|tls| socket::outlast_pauses(tls::tcp(tls)))
     }
 }
 

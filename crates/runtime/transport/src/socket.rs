@@ -26,6 +26,11 @@ pub fn prepare(stream: &TcpStream) -> io::Result<()> {
     Ok(())
 }
 
+/// Lets a live peer leave its window shut for any time. Unanswered probes still end the connection.
+pub fn outlast_pauses(stream: &TcpStream) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_user_timeout(None)
+}
+
 /// Takes the first that this user may have, or else keeps the present one.
 fn prefer_congestion_control(socket: &Socket, names: &[&str]) {
     names.iter().any(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok());

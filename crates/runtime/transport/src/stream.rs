@@ -26,6 +26,10 @@ pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Sync {
         None
     }
 
+    fn outlast_pauses(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn poll_room(&self, _: &mut Context) -> Poll<io::Result<usize>> {
         Poll::Ready(Ok(usize::MAX))
     }
@@ -76,6 +80,12 @@ impl Stream {
     /// Where the other end is. A stream across the overlay has no address.
     pub fn remote_address(&self) -> Option<IpAddr> {
         self.inner.remote_address()
+    }
+
+    /// Lets the reader pause for any time, as one does that passes the bytes on to a full link. A
+    /// connection inside a site would otherwise end after a minute.
+    pub fn outlast_pauses(&self) -> io::Result<()> {
+        self.inner.outlast_pauses()
     }
 
     /// Waits until the stream can take a block, and says how large. A writer that makes its bytes

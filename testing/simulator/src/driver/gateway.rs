@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, rc::Rc};
 
 use gridspan_catalog::{homes::Homes, message::Message};
 use gridspan_model::{Chunk, Epoch, HostPart, JobId, NodeId, PartialId, Peer, Priority, Role};
-use gridspan_protocol::{gang::GangId, message::priority_of_partial};
+use gridspan_protocol::gang::GangId;
 use gridspan_site::gateway::{Effect, Event, Gateway, SourceFault, TICK, UploadFault};
 
 use super::{
@@ -51,6 +51,7 @@ struct Upload {
     job: JobId,
     partial: PartialId,
     stream: StreamId,
+    priority: Priority,
 }
 
 impl World {
@@ -175,7 +176,7 @@ impl World {
                 open.broadcasting.as_mut().map(|copy| copy.awaiting.remove(&chunk));
                 open.fetches.remove(&chunk).map(|stream| self.close_stream(stream));
             }
-            Effect::Upload { job, partial, via, from, to } => {
+            Effect::Upload { job, partial, via, from, to, priority, .. } => {
                 let via = self.processes[self.members[&via]].incarnation;
                 let stream = self.open_stream();
                 self.open_job(incarnation, job)
@@ -183,7 +184,7 @@ impl World {
                     .insert(partial, stream)
                     .map(|old| self.close_stream(old));
                 self.begin_upload(
-                    Upload { gateway: incarnation, via, job, partial, stream },
+                    Upload { gateway: incarnation, via, job, partial, stream, priority },
                     incarnation_at(from),
                     to,
                 );
@@ -284,12 +285,8 @@ impl World {
         {
             self.begin_arrival(replica, (job, partial), stream, &value);
         }
-        let transfer = Transfer {
-            priority: priority_of_partial(bytes),
-            from: gateway,
-            to: replica,
-            direct: false,
-        };
+        let transfer =
+            Transfer { priority: upload.priority, from: gateway, to: replica, direct: false };
         self.send_on_stream(stream, transfer, bytes, move |world, whole| {
             let undelivered =
                 move |world: &mut Self| world.uploaded(upload, Err(UploadFault::Undelivered));

@@ -107,6 +107,8 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
                 partial,
                 from: "127.0.0.1:1".parse().unwrap(),
                 to: user,
+                bytes: 0,
+                priority: Priority::Normal,
             },
             "g>g",
         ),

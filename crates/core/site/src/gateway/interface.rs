@@ -147,6 +147,9 @@ pub enum Effect {
         via: Peer,
         from: SocketAddr,
         to: Peer,
+        /// About how large it is.
+        bytes: u64,
+        priority: Priority,
     },
     /// Tell the step's client why it cannot be finished here.
     GiveUpStep(JobId, String),

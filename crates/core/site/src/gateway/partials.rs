@@ -14,14 +14,16 @@ use gridspan_catalog::{
     tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, LONG_WAIT, MAX_FAILURES, RETRY_DELAY},
 };
 use gridspan_model::{
-    Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Time, Tree, job::Growth, planted::Bug,
+    Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Priority, Time, Tree, job::Growth,
+    planted::Bug,
 };
-use gridspan_protocol::message::{Part, ToNode, is_tiled};
+use gridspan_protocol::message::{Part, ToNode, is_tiled, priority_of_partial};
 
 use super::{
     UploadFault,
     context::Context,
     slices::{Budget, Walk},
+    stripes::Upload,
     uploading::{Destination, OutputSize, UploadPolicy, upload_targets},
 };
 
@@ -523,7 +525,12 @@ impl Partials {
         let to = reducers[held.uploads as usize % reducers.len()];
         (held.state, held.uploads) = (State::Uploading { from: held.node, to }, held.uploads + 1);
         self.leaving.insert(self.tree.span(held.id));
-        cx.site.upload(cx.job, held.id, node.hello.address, to);
+        // The job waits for none of an idle site's second copies.
+        let is_spare = self.is_out_of_work && self.delivered.covers(&self.tree.span(held.id));
+        let priority =
+            if is_spare { Priority::Background } else { priority_of_partial(held.bytes) };
+        let upload = Upload { from: node.hello.address, bytes: held.bytes, priority };
+        cx.site.upload(cx.job, held.id, upload, to);
     }
 }
 

@@ -15,7 +15,7 @@ pub struct Stripes {
     fetches: BTreeMap<(JobId, Chunk), Transfer>,
     /// The chunks that wait at another gateway for a node.
     kept: BTreeMap<Peer, BTreeMap<JobId, ChunkSet>>,
-    uploads: BTreeMap<(JobId, PartialId), (Transfer, SocketAddr)>,
+    uploads: BTreeMap<(JobId, PartialId), (Transfer, Upload)>,
     under_way: BTreeMap<(Flow, Ends), u64>,
     /// Breaks ties, so that light traffic is spread too.
     turn: usize,
@@ -31,6 +31,14 @@ type Ends = (Peer, Peer);
 struct Transfer {
     flow: Flow,
     ends: Ends,
+}
+
+/// Where a partial lies, and what its place in a queue depends on.
+#[derive(Clone, Copy)]
+pub struct Upload {
+    pub from: SocketAddr,
+    pub bytes: u64,
+    pub priority: Priority,
 }
 
 impl SiteContext {
@@ -56,14 +64,15 @@ impl SiteContext {
     }
 
     /// Sends a partial from a node to a replica.
-    pub fn upload(&mut self, job: JobId, partial: PartialId, from: SocketAddr, to: Peer) {
+    pub fn upload(&mut self, job: JobId, partial: PartialId, upload: Upload, to: Peer) {
+        let Upload { from, bytes, priority } = upload;
         self.stripes.uploaded(job, partial);
         let ours = self.network.rails.get(&self.me.site);
         let pairs =
             ours.map(|ours| ours.pairs(ours).into_iter().map(|(via, _)| (via, to)).collect());
         let transfer = self.stripes.begin((to.site, Priority::Urgent), pairs, (self.me, to));
-        self.stripes.uploads.insert((job, partial), (transfer, from));
-        self.emit(Effect::Upload { job, partial, via: transfer.ends.0, from, to });
+        self.stripes.uploads.insert((job, partial), (transfer, upload));
+        self.emit(Effect::Upload { job, partial, via: transfer.ends.0, from, to, bytes, priority });
     }
 
     /// Gives the uploads of gateways that are out of reach to others, and returns the chunks that
@@ -72,10 +81,10 @@ impl SiteContext {
         let (me, network) = (self.me, self.network.clone());
         let uploads = self.stripes.uploads.iter();
         let stranded = uploads.filter(|(_, (transfer, _))| is_gone(transfer.ends.0, me, &network));
-        for ((job, partial), (transfer, from)) in
+        for ((job, partial), (transfer, upload)) in
             stranded.map(|(&key, &upload)| (key, upload)).collect::<Vec<_>>()
         {
-            self.upload(job, partial, from, transfer.ends.1);
+            self.upload(job, partial, upload, transfer.ends.1);
         }
         self.stripes.lost_chunks(|gateway| is_gone(gateway, me, &network))
     }
