@@ -22,6 +22,7 @@ use super::{
     messages::MessageSender,
     reducer_io::{self, ReducerCommand},
     samples,
+    save_log::SaveLog,
 };
 
 /// A replica that has no leader for this long says why, and again whenever the reason changes.
@@ -42,6 +43,7 @@ pub(super) struct Driver {
     /// Those that use spare capacity, and that an urgent one may replace.
     repairs: BTreeMap<Blob, JoinHandle<()>>,
     leader_status: LeaderStatus,
+    save_log: SaveLog,
 }
 
 /// What has been logged of this replica's place in the cluster.
@@ -65,6 +67,7 @@ impl Driver {
             listeners: BTreeMap::new(),
             repairs: BTreeMap::new(),
             leader_status: LeaderStatus { leader: None, since: Instant::now(), reason: None },
+            save_log: SaveLog::default(),
             context,
         }
     }
@@ -136,6 +139,7 @@ impl Driver {
         }
         self.settle();
         self.leader_status.log(&self.replica);
+        self.save_log.write();
         self.context.waiting.send_replace(self.replica.why_waiting());
         if let Some(metrics) = &self.context.metrics {
             metrics.observe(self.context.fabric.peer(), &self.replica);
@@ -144,6 +148,9 @@ impl Driver {
 
     pub fn handle(&mut self, event: Event) {
         self.sender.note_event(&event);
+        if let Event::Reducer(event) = &event {
+            self.save_log.note_event(event);
+        }
         self.replica.handle_one_of_many(self.now, event);
         self.hand_out_effects();
     }
@@ -164,6 +171,7 @@ impl Driver {
                 Effect::Respond { ticket, response, last } => self.respond(ticket, response, last),
                 Effect::Collect(jobs) => drop(self.reducer_io.send(ReducerCommand::Collect(jobs))),
                 Effect::Reducer(effect) => {
+                    self.save_log.note_effect(&effect);
                     drop(self.reducer_io.send(ReducerCommand::Reducer(effect)))
                 }
                 Effect::Restock(order) => {

@@ -15,6 +15,7 @@ mod partials;
 mod process;
 mod reducer_io;
 mod samples;
+mod save_log;
 mod serve;
 pub mod stores;
 mod tiles;

@@ -16,6 +16,7 @@ mod rules;
 mod sick;
 mod stores;
 mod tiles;
+mod uploads;
 
 use std::{fs, path::PathBuf};
 

@@ -18,6 +18,11 @@ use gridspan_protocol::message::CombineFault;
 use super::rooms::Rooms;
 use crate::reducer::{Effect, Event, TileFault, TileOrder, Wanted};
 
+/// A job with so many chunks sends partials that add up to several results: 6 in the night, and 80 in
+/// the league. It is taken to be so many, since tiles stay on the host where they begin.
+const MANY_CHUNKS: u64 = 1024;
+const RESULTS_OF_PARTIALS: u64 = 16;
+
 /// Where the partials and tiles of one replica lie.
 pub struct Placement {
     log_host: Peer,
@@ -174,6 +179,15 @@ impl Placement {
         bytes >= self.spread_bytes && bytes <= self.rooms.free_bytes()
     }
 
+    /// Whether the job belongs on the store hosts from its start.
+    fn is_large(&self, work: &Divisible) -> bool {
+        let results = if work.chunks() >= MANY_CHUNKS { RESULTS_OF_PARTIALS } else { 1 };
+        work.output.sections().is_some_and(|result| {
+            result.bytes().saturating_mul(results) >= self.spread_bytes
+                && (LEAST_SPREAD_BYTES..=self.rooms.free_bytes()).contains(&result.bytes())
+        })
+    }
+
     /// A job was accepted on the larger of the two rooms, and its tiles stay where they begin. So they
     /// go to store hosts that are too small for the job only if the log host is smaller still.
     fn has_room_for_tiles(&self, work: &Divisible) -> bool {
@@ -289,8 +303,7 @@ impl Placement {
         for (&id, work) in open.iter().take_while(|_| has_hosts) {
             let heir = inheritances.get(&id).and_then(|from| self.jobs.get(&from.from));
             if heir.is_some_and(|earlier| earlier.is_spread)
-                || work.output.sections().is_some_and(|result| self.spreads(result.bytes()))
-                    && self.has_room_for_tiles(work)
+                || self.is_large(work) && self.has_room_for_tiles(work)
             {
                 self.jobs.entry(id).or_default().is_spread = true;
             }
@@ -357,8 +370,7 @@ impl Placement {
 
     /// The store host that is to copy a partial of a stopped job, unless the log host is.
     pub fn place_kept(&mut self, id: JobId, work: &Divisible) -> Option<Peer> {
-        let is_large = work.output.sections().is_some_and(|result| self.spreads(result.bytes()));
-        if is_large && !self.has_spread(id) {
+        if self.is_large(work) && !self.has_spread(id) {
             self.jobs.entry(id).or_default().is_spread = true;
             self.follow_collection();
         }

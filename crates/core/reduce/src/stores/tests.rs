@@ -95,3 +95,25 @@ fn a_job_that_is_too_large_for_the_store_hosts_goes_to_the_log_host_if_that_is_l
         assert_eq!(placement.locate(JOB, Sought::Tile(0)), host);
     }
 }
+
+#[test]
+fn a_job_of_many_chunks_is_spread_from_its_first_partial_although_its_result_is_not_large() {
+    let hosts = |chunks, result_bytes: u64| {
+        let mut placement = Placement::new(log_host());
+        placement.join(store(0), 50 * GB, &[]);
+        let spec = spec("league", |work| {
+            let (operator, cell) = (Operator::Sum, Cell::F64);
+            work.output =
+                job::Output::Cells { operator, cell, cells: result_bytes / 8, windows: true };
+            work.survey.stretches[0].chunks = chunks;
+        });
+        let open = [(JOB, Arc::clone(spec.work.divisible().unwrap()))].into();
+        placement.collect(&Collection { open, ..Collection::default() });
+        let order = TileOrder::Make { tile: 0, ingredients: Vec::new() };
+        placement.route(Effect::Tiles { job: JOB, order });
+        [placement.place_partial(JOB, 5 << 20), placement.locate(JOB, Sought::Tile(0))]
+    };
+    assert_eq!(hosts(800_000, 400_000_000), [store(0); 2]);
+    assert_eq!(hosts(10, 400_000_000), [log_host(); 2]);
+    assert_eq!(hosts(800_000, 40_000_000), [log_host(); 2]);
+}
