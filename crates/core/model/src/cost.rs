@@ -218,6 +218,15 @@ impl Costs {
 
     /// The mean cost of each aligned run of `width` chunks.
     pub fn averaged(&self, width: u64) -> Self {
+        self.by_block(width, |block| self.total([block.clone()]) / (block.end - block.start) as f64)
+    }
+
+    /// The highest cost in each aligned run of `width` chunks.
+    pub fn peaks(&self, width: u64) -> Self {
+        self.by_block(width, |block| self.within(block).map(|(_, cost)| cost).fold(0.0, f64::max))
+    }
+
+    fn by_block(&self, width: u64, cost_of: impl Fn(Range<Chunk>) -> f64) -> Self {
         let last = self.steps.last().map_or(0, |&(end, _)| end);
         let bounds = self.steps.iter().flat_map(|&(end, _)| {
             [(end - 1) / width * width, last.min(end.next_multiple_of(width))]
@@ -225,7 +234,7 @@ impl Costs {
         let mut start = 0;
         let steps = bounds.filter_map(|end| {
             let range = (end > start).then(|| std::mem::replace(&mut start, end)..end)?;
-            Some((end, self.total([range.clone()]) / (end - range.start) as f64))
+            Some((end, cost_of(range)))
         });
         Self::from_steps(steps)
     }

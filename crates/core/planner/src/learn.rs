@@ -6,13 +6,16 @@
 
 use std::collections::BTreeMap;
 
-use gridspan_model::{Chunk, ChunkSet, cost::Costs, planted::Bug};
+use gridspan_model::{Chunk, ChunkSet, cost::Costs, job::Order, planted::Bug};
 use gridspan_protocol::estimate::{Estimate, Timing};
 
 use crate::tuning::*;
 
 /// The search for changes of cost takes the square of this many steps.
 const MOST_POINTS: usize = 512;
+
+/// The survey's own order is looked at again when the timings have grown by one part in so many.
+const REFITS_A_DOUBLING: usize = 8;
 
 /// Collects one job's timings, and keeps its estimate.
 #[derive(Clone, Debug)]
@@ -26,6 +29,9 @@ pub struct Learner {
     has_news: bool,
     heeds_running: bool,
     least_stride: u64,
+    order: Order,
+    /// What the timings show in the survey's own order, and how many there were then.
+    along_survey: (Costs, usize),
 }
 
 /// The timings of neighbouring chunks.
@@ -51,7 +57,14 @@ impl Learner {
             has_news: false,
             heeds_running: true,
             least_stride: 1,
+            order: Order::default(),
+            along_survey: Default::default(),
         }
+    }
+
+    /// For a job whose leaves may not be in the survey's order.
+    pub fn with_order(self, order: Order) -> Self {
+        Self { order, ..self }
     }
 
     /// Spaces the samples more widely if a chunk's output is this many times as large as its input.
@@ -102,11 +115,19 @@ impl Learner {
         {
             estimate.stride = Some(stride.next_power_of_two().max(self.least_stride));
         }
+        let fitted = self.along_survey.1;
+        if gridspan_model::xp("L") > 0.0 && !self.order.is_plain() && self.timings.len() > fitted + fitted / REFITS_A_DOUBLING {
+            self.along_survey = (self.fit_along_survey(spread), self.timings.len());
+            self.has_news = true;
+        }
         if std::mem::take(&mut self.has_news) && estimate.stride.is_some() {
+            let along_survey = &self.along_survey.0;
             let is_heeded = |it: &&Timing| it.is_sample && (self.heeds_running || !it.is_running);
             let samples = self.timings.values().filter(is_heeded);
-            let (costs, uncertain) = self.fit(samples, spread);
-            (estimate.costs, estimate.uncertain) = (costs.or_higher(&self.prior), uncertain);
+            let (costs, uncertain) =
+                self.fit(samples.filter(|it| along_survey.of(it.chunk) == 1.0), spread);
+            estimate.costs = costs.or_higher(along_survey).or_higher(&self.prior);
+            estimate.uncertain = uncertain;
         }
         std::mem::replace(&mut self.estimate, estimate) != self.estimate
     }
@@ -116,14 +137,36 @@ impl Learner {
         self.fit(self.timings.values().filter(|timing| !timing.is_running), spread).0
     }
 
+    /// The leaves that lie in costly stretches of the survey's own order. An order by place scatters
+    /// such a stretch in slivers, which the samples miss. But each patch of the map crosses many sail
+    /// lines, so the chunks that run anyway sample the whole survey.
+    fn fit_along_survey(&self, spread: f64) -> Costs {
+        let finished = self.timings.values().filter(|timing| !timing.is_running);
+        let placed = finished.map(|&timing| Timing { chunk: self.order.position_of(timing.chunk), ..timing });
+        let mut points = Vec::from_iter(placed.map(|timing| self.point(&timing)));
+        points.sort_by_key(|point| point.first);
+        let points = thinned(&points);
+        let stretches = segment(&points, penalty(points.len(), spread));
+        let costly = stretches.iter().filter(|it| it.cost() > 1.0 && it.finished >= ENOUGH_TIMINGS / 2);
+        // A stretch may begin anywhere among the timings of the point before it, and end likewise.
+        let steps = costly.flat_map(|stretch| {
+            let before = points.iter().rfind(|point| point.first < stretch.first);
+            let after = points.iter().find(|point| point.last > stretch.last);
+            [(before.map_or(0, |point| point.first), 1.0), (after.map_or(self.chunks, |point| point.last), stretch.cost())]
+        });
+        let by_position = Costs::from_steps(steps);
+        if gridspan_model::xp("UP") > 0.0 { eprintln!("FIT {} {:?}", self.timings.len(), by_position); }
+        let mut end = 0;
+        Costs::from_steps(self.order.runs().flat_map(|run| by_position.within(run)).map(|(positions, cost)| {
+            end += positions.end - positions.start;
+            (end, cost)
+        }))
+    }
+
     /// The costs that explain the timings, and the chunks whose costs they leave in doubt.
     fn fit<'a>(&self, timings: impl Iterator<Item = &'a Timing>, spread: f64) -> (Costs, ChunkSet) {
-        let mut points: Vec<Point> = timings.map(|timing| self.point(timing)).collect();
-        points =
-            points.chunks(points.len().div_ceil(MOST_POINTS).max(1)).map(Point::merged).collect();
-        // Schwarz's criterion.
-        let stretches =
-            segment(&points, 2.0 * (2.0 + points.len() as f64).ln() * spread.max(0.1).powi(2));
+        let points = thinned(&Vec::from_iter(timings.map(|timing| self.point(timing))));
+        let stretches = segment(&points, penalty(points.len(), spread));
         let (mut steps, mut uncertain) = (Vec::new(), ChunkSet::default());
         for (index, stretch) in stretches.iter().enumerate() {
             let next = stretches.get(index + 1);
@@ -185,6 +228,16 @@ impl Point {
         let mean = self.sum / self.count;
         if mean < SLOW { 1.0 } else { mean }
     }
+}
+
+/// Merges neighbours, so that there are at most [`MOST_POINTS`].
+fn thinned(points: &[Point]) -> Vec<Point> {
+    points.chunks(points.len().div_ceil(MOST_POINTS).max(1)).map(Point::merged).collect()
+}
+
+/// What a further stretch must explain, by Schwarz's criterion.
+fn penalty(points: usize, spread: f64) -> f64 {
+    2.0 * (2.0 + points as f64).ln() * spread.max(0.1).powi(2)
 }
 
 /// Optimal partitioning: the stretches of one cost that leave the least squared error in the

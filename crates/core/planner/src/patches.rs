@@ -11,6 +11,8 @@ use gridspan_model::{
     job::{Source, Survey},
 };
 
+use crate::blocks::count_blocks;
+
 /// A job is looked at in so many blocks, or up to twice as many.
 const BLOCKS: u64 = 64;
 
@@ -40,10 +42,10 @@ impl Patches {
         {
             let own = |source: &Source| ChunkSet::from_iter(source.chunks.within(block.clone()));
             let parts = Vec::from_iter(real.iter().map(own));
-            let slivers: usize = parts.iter().map(|part| part.ranges().count()).sum();
+            let partials: u64 = if gridspan_model::xp("P") > 0.0 { parts.iter().map(count_blocks).sum() } else { parts.iter().map(|part| part.ranges().count() as u64).sum() };
             let count = block.end - block.start;
             let strays = count - parts.iter().map(ChunkSet::count).max().unwrap_or(0);
-            if strays == 0 || slivers as f64 * chunks_a_partial < strays as f64 {
+            if strays == 0 || partials as f64 * chunks_a_partial < strays as f64 {
                 continue;
             }
             for ((source, part), owed) in sources.iter_mut().zip(&parts).zip(&mut owed) {

@@ -158,9 +158,9 @@ impl Residual<'_> {
     }
 
     fn of_gateway(&self, site: SiteIndex, rail: usize) -> Option<usize> {
-        let (count, rails) =
-            (self.net.gateways.1.and(Some(self.net.gateways.0))?, &self.net.rails[site]);
-        let place = rails.rail_of(rails.gateway(rail)?)?;
+        let count = self.net.gateways.1.and(Some(self.net.gateways.0))?;
+        let places = &self.net.gateway_places[site];
+        let place = places[rail.checked_rem(places.len())?];
         Some(self.of_site(self.net.uplinks.len()) + 2 * (site * count + place))
     }
 

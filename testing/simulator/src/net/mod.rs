@@ -39,6 +39,8 @@ pub struct Net {
     gateways: (usize, Option<Rate>),
     /// By site, as the fabric believes them to be.
     rails: Vec<Rails>,
+    /// By site and rail: the last rail of the same gateway. Sharing the links asks for it very often.
+    gateway_places: Vec<Vec<usize>>,
     members: BTreeMap<Pid, Liveness>,
     /// By sender and receiver: the delay, if the route that the fabric believes in works.
     routes: Vec<Vec<Option<Duration>>>,
@@ -121,6 +123,7 @@ impl Net {
             uplinks: topology.sites.iter().map(|site| site.uplink_mbit.map(uplink)).collect(),
             gateways: (topology.gateways.count as usize, topology.gateways.mbit.map(uplink)),
             rails: vec![Rails::default(); sites],
+            gateway_places: vec![Vec::new(); sites],
             members: BTreeMap::new(),
             routes: vec![vec![None; sites]; sites],
             views: vec![Arc::default(); sites],
@@ -237,6 +240,10 @@ impl World {
             Rails::new(&self.members.keys().copied().filter(is_its).collect::<Vec<_>>(), is_up)
         });
         self.net.rails = rails.collect();
+        let places = |rails: &Rails| {
+            (0..rails.count()).filter_map(|rail| rails.rail_of(rails.gateway(rail)?)).collect()
+        };
+        self.net.gateway_places = self.net.rails.iter().map(places).collect();
     }
 
     pub fn route(&self, from: Pid, to: Pid) -> Option<Duration> {

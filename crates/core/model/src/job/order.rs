@@ -91,7 +91,7 @@ impl Order {
         self.runs().flatten().map(|position| by_position[position as usize].clone()).collect()
     }
 
-    pub(super) fn position_of(&self, chunk: Chunk) -> u64 {
+    pub fn position_of(&self, chunk: Chunk) -> u64 {
         self.positions.get(chunk).unwrap_or(chunk)
     }
 

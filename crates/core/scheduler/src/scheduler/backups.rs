@@ -18,7 +18,6 @@ use gridspan_model::{
     cost::{Pace, scaled},
     planted::Bug,
 };
-use gridspan_protocol::message::LARGE_BYTES;
 
 use super::{forecast::Routes, job::ScheduledJob, share::Share};
 
@@ -97,7 +96,7 @@ impl ScheduledJob {
             .ledger
             .kept()
             .with(&lagging.iter().map(|&(_, chunk, _)| chunk..chunk + 1).collect());
-        let count = |share: &Share| match self.output_bytes() < LARGE_BYTES {
+        let count = |share: &Share| match !self.has_costly_partials() {
             true => 0,
             false => self.tree.subtrees(&share.report.started.clone().without(&gone)).len() as u32,
         };
@@ -123,7 +122,7 @@ impl ScheduledJob {
     /// of each site's chunks are computed elsewhere. The closer together those lie, the fewer pieces
     /// each leaves.
     fn time_for_pieces(&self, copied: &BTreeMap<Site, u64>, site: Site) -> Duration {
-        if self.output_bytes() < LARGE_BYTES {
+        if !self.has_costly_partials() {
             return Duration::ZERO;
         }
         let pieces = |site: &Site| {
@@ -197,7 +196,7 @@ impl ScheduledJob {
         // A copy that wins travels alone, and cuts the block that it came from into a partial for
         // each halving of a round.
         let pieces =
-            if self.output_bytes() < LARGE_BYTES { 0 } else { report.slots.max(1).ilog2() };
+            if !self.has_costly_partials() { 0 } else { report.slots.max(1).ilog2() };
         Openings {
             free,
             pace,

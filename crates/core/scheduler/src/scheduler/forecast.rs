@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use gridspan_catalog::{
     View,
     tuning::{
-        INPUT_PER_PARTIAL, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
+        INPUT_PER_PARTIAL, JITTER, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
     },
 };
 use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
@@ -78,7 +78,7 @@ impl ScheduledJob {
         }
         let is_listed =
             is_informed && self.learner.estimate().has_each_cost && self.has_few_rounds();
-        if is_informed && self.output_bytes() >= LARGE_BYTES {
+        if is_informed && self.has_costly_partials() {
             self.choose_finales(&unstarted, fraction, is_listed);
         }
         let network = open_links(view.network, &self.sources, self.work.needs.may_relay);
@@ -151,6 +151,7 @@ impl ScheduledJob {
         self.back_off_moves(now, self.least_guess, &mut moves);
         let any_move = !moves.is_empty();
         for Move { from, to, chunks } in moves {
+            if gridspan_model::xp("UP") > 0.0 { eprintln!("MV {:.1} {from:?} {to} {} {} grain {} finish {:.0} steps {}", self.elapsed_s(view), chunks.start, chunks.end - chunks.start, self.plan.grain, self.plan.finish_s, self.learner.estimate().costs.step_count()); }
             if let Some(from) = from {
                 self.job_history.note_move(
                     self.elapsed_s(view),
@@ -254,6 +255,13 @@ impl ScheduledJob {
         self.shares.values().map(|share| share.report.output_bytes).fold(earlier, u64::max)
     }
 
+    /// Whether a further partial is worth avoiding: it is large, or the links are so slow that it takes
+    /// long to send from most sites.
+    pub(super) fn has_costly_partials(&self) -> bool {
+        let slow = self.present().filter(|(_, share)| share.sending_time > JITTER);
+        self.output_bytes() >= LARGE_BYTES || gridspan_model::xp("C") > 0.0 && 2 * slow.count() > self.present().count()
+    }
+
     /// Whether each site's last output was nearly all of a large result. Where only some are, the
     /// partials differ too much in size to be counted.
     pub(super) fn is_dense(&self) -> bool {
@@ -287,6 +295,7 @@ impl ScheduledJob {
             let delay = links.map(|link| link.round_trip / 2).min().unwrap_or_default();
             let sending = selection.saving_time(site, bytes);
             share.saving_time = delay.saturating_add(sending);
+            share.sending_time = sending;
             let interval_s = sending.as_secs_f64() / OVERHEAD;
             share.least_early_chunks = (chunks_per_save as u64 / 4).min(self.tree.chunks() / 64);
             let round_s = share.report.pace.map_or(0.0, |pace| pace.mean.as_secs_f64());

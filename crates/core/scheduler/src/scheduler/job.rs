@@ -141,7 +141,7 @@ impl ScheduledJob {
         let is_sampling =
             !has_each_cost && !earlier.as_ref().is_some_and(is_costly) && !has_large_boxes(work);
         let prior = Estimate { costs: costs.clone(), has_each_cost, ..Estimate::default() };
-        let learner = Learner::new(work.chunks(), prior, is_sampling);
+        let learner = Learner::new(work.chunks(), prior, is_sampling).with_order(work.survey.order.clone());
         Self {
             work: work.clone(),
             earlier,

@@ -8,7 +8,6 @@
 use gridspan_catalog::tuning::{INPUT_PER_PARTIAL, MOVES_PER_SITE, ROUND, TOLERANCE};
 use gridspan_model::{ChunkSet, Site, Time};
 use gridspan_planner::Move;
-use gridspan_protocol::message::LARGE_BYTES;
 
 use super::job::ScheduledJob;
 
@@ -16,7 +15,7 @@ impl ScheduledJob {
     /// The sites' reports are of different moments, so a site may look late for just one plan. If
     /// partials are large, chunks are taken from it only once every site has reported twice more.
     pub(super) fn confirm_moves(&mut self, now: Time, moves: &mut Vec<Move>) {
-        if self.output_bytes() < LARGE_BYTES {
+        if !self.has_costly_partials() {
             return;
         }
         for (&site, share) in &mut self.shares {

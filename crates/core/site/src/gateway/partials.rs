@@ -402,7 +402,7 @@ impl Partials {
         let is_crowded = cx.site.now < self.lacks_room_until
             || self.bytes > u128::from(cx.node_table.count()) * KEPT_BYTES_A_NODE;
         self.homes.takes(held.bytes)
-            && (held.is_only_here || is_crowded || self.is_out_of_work || will_leave())
+            && (held.is_only_here || is_crowded || self.is_out_of_work && gridspan_model::xp("O") == 0.0 || will_leave())
     }
 
     /// Uploads what is due or can grow no further, and combines the rest as far as siblings allow.
@@ -450,6 +450,7 @@ impl Partials {
             let waits = can_grow && !is_due;
             let gets_mirror = waits && needs_mirror && self.mirror(cx, at).is_some();
             if !waits || is_leaving && !gets_mirror {
+                if gridspan_model::xp("UP") > 0.0 { let h = &self.held[&at]; eprintln!("UP {:.1} {} {} {} {} {}", (cx.site.now - Time::default()).as_secs_f64(), cx.site.me.site, at, id.level, h.bytes, if h.uploads > 0 {"again"} else if is_due {"due"} else if self.tree.sibling_and_parent(id).is_some_and(|(s,_)| coming.covers(&self.tree.span(s))) {"sibling-left"} else {"not-coming"}); }
                 self.upload(cx, at);
             }
         }

@@ -46,6 +46,8 @@ pub struct Prefetcher {
     needs_sources: bool,
     has_fronts: bool,
     knows_cache: bool,
+    /// Aligned blocks of so many chunks run together, as early as their costliest.
+    patch: u64,
     assigned: ChunkQueue,
     /// The chunks that run last, unless they are too long for that.
     pub finale: ChunkSet,
@@ -158,6 +160,7 @@ impl Prefetcher {
             needs_sources: survey.is_exported(),
             has_fronts: false,
             knows_cache: false,
+            patch: if survey.order.is_plain() || gridspan_model::xp("B") == 0.0 { 1 } else { survey.chunks().div_ceil(1024).next_power_of_two() },
             assigned,
             finale,
             kept,
@@ -324,6 +327,16 @@ impl Prefetcher {
         // Shorter chunks run in their own order, so that blocks are finished and can leave, and the
         // others stay whole in case they are to move.
         let least_hurried = if is_strict && !self.finale.is_empty() { rounds / SLOW } else { 0.0 };
+        let xp = gridspan_model::xp;
+        let width = if xp("W") > 0.0 { 1 << (waiting.count() / xp("W") as u64).max(1).ilog2() } else { self.patch };
+        let peaks = (self.patch > 1 && !is_strict).then(|| estimate.costs.peaks(width));
+        let mut begun = ChunkSet::default();
+        if self.patch > 1 && xp("G") > 0.0 && self.queues.len() > 1 {
+            let patch = self.patch * xp("G") as u64;
+            let started = coming.clone().without(waiting);
+            begun.extend(started.ranges().map(|it| it.start / patch * patch..it.end.next_multiple_of(patch)));
+        }
+        let costs = peaks.as_ref().unwrap_or(&estimate.costs);
         for queue in &mut self.queues {
             let mut chunks = waiting.shared_with(&queue.chunks);
             queue.weight = chunks.count() + queue.chunks.shared_with(booked).count();
@@ -334,14 +347,18 @@ impl Prefetcher {
             let finale = chunks.shared_with(&self.finale);
             chunks = chunks.without(&finale);
             let stretches =
-                self.assigned.among(&chunks).flat_map(|range| estimate.costs.within(range));
+                self.assigned.among(&chunks).flat_map(|range| costs.within(range));
             queue.order = self.assigned.among(&samples).map(|range| (SAMPLE, range)).collect();
             let rank = |cost: f64| if cost > least_hurried { (cost / step) as u64 } else { 0 };
-            queue.order.extend(stretches.map(|(range, cost)| (BEFORE_FINALE + rank(cost), range)));
+            for (range, cost) in stretches {
+                let rank = BEFORE_FINALE + 2 * rank(cost);
+                queue.order.extend(begun.within(range.clone()).map(|range| (rank + 1, range)));
+                queue.order.extend(begun.gaps(range).into_iter().map(|range| (rank, range)));
+            }
             let finale = finale.ranges().flat_map(|range| estimate.costs.within(range));
             queue.order.extend(finale.map(|(range, cost)| {
                 let is_too_long = cost > SLOW * rounds.max(1.0);
-                (if is_too_long { BEFORE_FINALE } else { 0 } + (cost / step) as u64, range)
+                (if is_too_long { BEFORE_FINALE } else { 0 } + 2 * (cost / step) as u64, range)
             }));
             queue.order.sort_by_key(|&(rank, _)| Reverse(rank));
         }
