@@ -3,6 +3,7 @@
 //! One timing cannot reveal both a slot's speed and a chunk's cost. So a chunk of known cost
 //! measures its slot, and a chunk of unknown cost is measured by its slot. The second kind are the
 //! samples: evenly spaced chunks that run first, and then the neighbours of any that stood out.
+//! Where the leaves are ordered by place, costs may follow the survey's order instead, so that is fitted too.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,10 @@ use crate::tuning::*;
 const MOST_POINTS: usize = 512;
 
 /// The survey's own order is looked at again when the timings have grown by one part in so many.
-const REFITS_A_DOUBLING: usize = 8;
+const REFIT_PARTS: usize = 8;
+
+/// A costly stretch of that order counts once so many timings show it. Fewer may be one slow node's.
+const LEAST_ALONG_SURVEY: usize = 8;
 
 /// Collects one job's timings, and keeps its estimate.
 #[derive(Clone, Debug)]
@@ -116,7 +120,7 @@ impl Learner {
             estimate.stride = Some(stride.next_power_of_two().max(self.least_stride));
         }
         let fitted = self.along_survey.1;
-        if gridspan_model::xp("L") > 0.0 && !self.order.is_plain() && self.timings.len() > fitted + fitted / REFITS_A_DOUBLING {
+        if !self.order.is_plain() && self.timings.len() > fitted + fitted / REFIT_PARTS {
             self.along_survey = (self.fit_along_survey(spread), self.timings.len());
             self.has_news = true;
         }
@@ -142,22 +146,27 @@ impl Learner {
     /// lines, so the chunks that run anyway sample the whole survey.
     fn fit_along_survey(&self, spread: f64) -> Costs {
         let finished = self.timings.values().filter(|timing| !timing.is_running);
-        let placed = finished.map(|&timing| Timing { chunk: self.order.position_of(timing.chunk), ..timing });
+        let placed = finished
+            .map(|&timing| Timing { chunk: self.order.position_of(timing.chunk), ..timing });
         let mut points = Vec::from_iter(placed.map(|timing| self.point(&timing)));
         points.sort_by_key(|point| point.first);
         let points = thinned(&points);
         let stretches = segment(&points, penalty(points.len(), spread));
-        let costly = stretches.iter().filter(|it| it.cost() > 1.0 && it.finished >= ENOUGH_TIMINGS / 2);
+        let costly =
+            stretches.iter().filter(|it| it.cost() > 1.0 && it.finished >= LEAST_ALONG_SURVEY);
         // A stretch may begin anywhere among the timings of the point before it, and end likewise.
         let steps = costly.flat_map(|stretch| {
             let before = points.iter().rfind(|point| point.first < stretch.first);
             let after = points.iter().find(|point| point.last > stretch.last);
-            [(before.map_or(0, |point| point.first), 1.0), (after.map_or(self.chunks, |point| point.last), stretch.cost())]
+            [
+                (before.map_or(0, |point| point.first), 1.0),
+                (after.map_or(self.chunks, |point| point.last), stretch.cost()),
+            ]
         });
         let by_position = Costs::from_steps(steps);
-        if gridspan_model::xp("UP") > 0.0 { eprintln!("FIT {} {:?}", self.timings.len(), by_position); }
         let mut end = 0;
-        Costs::from_steps(self.order.runs().flat_map(|run| by_position.within(run)).map(|(positions, cost)| {
+        let by_leaf = self.order.runs().flat_map(|run| by_position.within(run));
+        Costs::from_steps(by_leaf.map(|(positions, cost)| {
             end += positions.end - positions.start;
             (end, cost)
         }))

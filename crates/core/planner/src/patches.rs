@@ -26,7 +26,8 @@ pub struct Patches {
 
 impl Patches {
     /// A block stays in slivers if their partials, each of which is as costly on the links as
-    /// `chunks_a_partial` inputs, cost less than bringing its chunks together.
+    /// `chunks_a_partial` inputs, cost less than bringing its chunks together. A sliver begins and ends
+    /// anywhere, so it has a partial for about each halving of its length.
     pub fn new(survey: &Survey, chunks_a_partial: f64) -> Self {
         let real = survey.sources();
         let mut sources = real.clone();
@@ -42,7 +43,7 @@ impl Patches {
         {
             let own = |source: &Source| ChunkSet::from_iter(source.chunks.within(block.clone()));
             let parts = Vec::from_iter(real.iter().map(own));
-            let partials: u64 = if gridspan_model::xp("P") > 0.0 { parts.iter().map(count_blocks).sum() } else { parts.iter().map(|part| part.ranges().count() as u64).sum() };
+            let partials: u64 = parts.iter().map(count_blocks).sum();
             let count = block.end - block.start;
             let strays = count - parts.iter().map(ChunkSet::count).max().unwrap_or(0);
             if strays == 0 || partials as f64 * chunks_a_partial < strays as f64 {
@@ -86,12 +87,16 @@ mod tests {
 
     /// Two holders of 512 chunks each, which take turns along a line.
     fn interleaved(sites: [Site; 2]) -> Survey {
+        placed(sites, |number| number % 512)
+    }
+
+    fn placed(sites: [Site; 2], place: impl Fn(u64) -> u64) -> Survey {
         let listing = Listing::from_iter(sites.map(|site| Input {
             file: SiteFile { site, path: "/shots".into(), bytes: 512, stamp: 0 },
             header_bytes: 0,
             runs: vec![Run { bytes: 1, repeat: 512 }],
         }));
-        let text = String::from_iter((0..1024).map(|number| format!("{}\n", number % 512)));
+        let text = String::from_iter((0..1024).map(|number| format!("{}\n", place(number))));
         let places = Places::parse(text.as_bytes()).unwrap();
         let order = Order::along(&places, None, OrderedBy::GivenPlaces);
         Survey::choosing(&listing, &Selection::of_held(Split::File), None, order).unwrap().0
@@ -111,5 +116,17 @@ mod tests {
         let strays = patches.strays_at(sites[0], &(0..16).into());
         assert_eq!((strays.count(), survey.site_of(1)), (8, Some(sites[1])));
         assert!(patches.held_at(sites[0], strays).covers(&(0..16)));
+    }
+
+    /// Each block of 16 has one sliver of either holder, of 9 and 7 chunks, which make five partials.
+    #[test]
+    fn a_sliver_counts_for_all_the_partials_that_it_ends_in() {
+        let sites = ["a", "b"].map(|name| name.parse().unwrap());
+        let place = |number: u64| match number {
+            ..512 => number / 9 * 16 + number % 9,
+            _ => (number - 512) / 7 * 16 + 9 + (number - 512) % 7,
+        };
+        let patches = Patches::new(&placed(sites, place), 2.0);
+        assert!(patches.sources.iter().any(|source| source.chunks.covers(&(0..16))));
     }
 }

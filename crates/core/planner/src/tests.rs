@@ -332,6 +332,27 @@ fn large_outputs_make_the_samples_fewer_and_keep_some() {
     assert_eq!(strides, [64, 128, 256].map(Some));
 }
 
+/// Sixty-four sail lines of 256 shots, of which five are costly. No sample lies on those.
+#[test]
+fn a_costly_stretch_that_the_order_by_place_has_scattered_is_found_from_a_strip_of_the_map() {
+    use gridspan_model::job::{Order, OrderedBy, Places};
+    const CHUNKS: u64 = 16_384;
+    let lines = (0..CHUNKS).map(|shot| format!("{} {}\n", shot / 256 * 4, shot % 256));
+    let places = Places::parse(String::from_iter(lines).as_bytes()).unwrap();
+    let order = Order::along(&places, None, OrderedBy::GivenPlaces);
+    let is_costly = |chunk| (33..38).contains(&(order.position_of(chunk) / 256));
+    let mut learner = Learner::new(CHUNKS, Estimate::default(), true).with_order(order.clone());
+    let strip = (0..CHUNKS).filter(|&chunk| order.position_of(chunk) % 256 < 16);
+    for (chunk, noise) in strip.zip([0.7, 1.3, 1.0].into_iter().cycle()) {
+        let cost = if is_costly(chunk) { 2.5 * noise } else { noise };
+        learner.hear(Timing { is_sample: false, ..sample(chunk, cost, false) });
+    }
+    learner.revise(10, 0.3);
+    let hurried = |&chunk: &u64| learner.estimate().costs.of(chunk) > 2.0;
+    assert!((0..CHUNKS).filter(|&chunk| is_costly(chunk)).all(|chunk| hurried(&chunk)));
+    assert!((0..CHUNKS).filter(hurried).count() < 7 * 256);
+}
+
 #[test]
 fn noise_is_not_taken_for_a_costly_stretch() {
     assert_eq!(sampled(1).estimate().costs.total(Some(0..4_096)), 4_096.0);

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Places, runs::Runs};
+use super::{Places, places::patch_chunks, runs::Runs};
 use crate::{Chunk, ChunkSet};
 
 /// What a job's order follows.
@@ -91,6 +91,12 @@ impl Order {
         self.runs().flatten().map(|position| by_position[position as usize].clone()).collect()
     }
 
+    /// The leaves lie in aligned patches of the map with so many chunks, each in the survey's order.
+    pub fn patch_chunks(&self) -> u64 {
+        patch_chunks(self.positions.count() as usize) as u64
+    }
+
+    /// A leaf's position.
     pub fn position_of(&self, chunk: Chunk) -> u64 {
         self.positions.get(chunk).unwrap_or(chunk)
     }

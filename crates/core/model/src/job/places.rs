@@ -73,7 +73,7 @@ impl Places {
     /// Sorts the chunks of these numbers along the curve, and returns their indices in `numbers`.
     pub(super) fn along_curve(&self, numbers: &[u64]) -> Vec<u64> {
         let mut indices = Vec::from_iter(0..numbers.len() as u64);
-        let block = numbers.len().div_ceil(MOST_BLOCKS).next_power_of_two();
+        let block = patch_chunks(numbers.len());
         let point = |index: u64| {
             &self.coordinates[numbers[index as usize] as usize * self.axes..][..self.axes]
         };
@@ -95,6 +95,11 @@ impl Places {
         }
         indices
     }
+}
+
+/// The size of the blocks at which the curve through so many chunks stops halving.
+pub(super) fn patch_chunks(chunks: usize) -> usize {
+    chunks.div_ceil(MOST_BLOCKS).next_power_of_two()
 }
 
 /// Cells are parted by commas, semicolons or white space, and only by one kind of them in a line. That

@@ -195,8 +195,7 @@ impl ScheduledJob {
         });
         // A copy that wins travels alone, and cuts the block that it came from into a partial for
         // each halving of a round.
-        let pieces =
-            if !self.has_costly_partials() { 0 } else { report.slots.max(1).ilog2() };
+        let pieces = if !self.has_costly_partials() { 0 } else { report.slots.max(1).ilog2() };
         Openings {
             free,
             pace,

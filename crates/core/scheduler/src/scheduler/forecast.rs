@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use gridspan_catalog::{
     View,
     tuning::{
-        INPUT_PER_PARTIAL, JITTER, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD, SLOW_ROUND,
+        INPUT_PER_PARTIAL, JITTER, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD,
+        SLOW_ROUND,
     },
 };
 use gridspan_model::{ChunkSet, Network, Rate, Site, Time};
@@ -151,7 +152,6 @@ impl ScheduledJob {
         self.back_off_moves(now, self.least_guess, &mut moves);
         let any_move = !moves.is_empty();
         for Move { from, to, chunks } in moves {
-            if gridspan_model::xp("UP") > 0.0 { eprintln!("MV {:.1} {from:?} {to} {} {} grain {} finish {:.0} steps {}", self.elapsed_s(view), chunks.start, chunks.end - chunks.start, self.plan.grain, self.plan.finish_s, self.learner.estimate().costs.step_count()); }
             if let Some(from) = from {
                 self.job_history.note_move(
                     self.elapsed_s(view),
@@ -255,11 +255,9 @@ impl ScheduledJob {
         self.shares.values().map(|share| share.report.output_bytes).fold(earlier, u64::max)
     }
 
-    /// Whether a further partial is worth avoiding: it is large, or the links are so slow that it takes
-    /// long to send from most sites.
+    /// Whether a further partial is worth avoiding: it is large, or it is slow to send.
     pub(super) fn has_costly_partials(&self) -> bool {
-        let slow = self.present().filter(|(_, share)| share.sending_time > JITTER);
-        self.output_bytes() >= LARGE_BYTES || gridspan_model::xp("C") > 0.0 && 2 * slow.count() > self.present().count()
+        self.output_bytes() >= LARGE_BYTES || self.has_slow_partials
     }
 
     /// Whether each site's last output was nearly all of a large result. Where only some are, the
@@ -290,12 +288,13 @@ impl ScheduledJob {
         let has_output = bytes > 0 || self.shares.values().any(|share| !share.computed.is_empty());
         let costly_bytes = self.costly_output_bytes();
         let chunks_per_save = INPUT_PER_PARTIAL * costly_bytes as f64 / self.chunk_bytes as f64;
+        let is_slow = |&&site: &&Site| selection.saving_time(site, costly_bytes) > JITTER;
+        self.has_slow_partials = 2 * self.shares.keys().filter(is_slow).count() > self.shares.len();
         for (&site, share) in &mut self.shares {
             let links = view.network.links.iter().filter(|link| link.from == site);
             let delay = links.map(|link| link.round_trip / 2).min().unwrap_or_default();
             let sending = selection.saving_time(site, bytes);
             share.saving_time = delay.saturating_add(sending);
-            share.sending_time = sending;
             let interval_s = sending.as_secs_f64() / OVERHEAD;
             share.least_early_chunks = (chunks_per_save as u64 / 4).min(self.tree.chunks() / 64);
             let round_s = share.report.pace.map_or(0.0, |pace| pace.mean.as_secs_f64());

@@ -78,6 +78,8 @@ pub struct ScheduledJob {
     asked_at: Option<Time>,
     /// How many subtrees of chunks have moved from one site to another.
     pub(super) moved_blocks: u64,
+    /// Most sites take long to send one chunk's output, even if it is not large.
+    pub(super) has_slow_partials: bool,
     /// A site has been absent and has come back, so its work lies in pieces among the others'.
     pub(super) has_regained_site: bool,
     pub(super) fruitless_moves: Option<FruitlessMoves>,
@@ -141,7 +143,8 @@ impl ScheduledJob {
         let is_sampling =
             !has_each_cost && !earlier.as_ref().is_some_and(is_costly) && !has_large_boxes(work);
         let prior = Estimate { costs: costs.clone(), has_each_cost, ..Estimate::default() };
-        let learner = Learner::new(work.chunks(), prior, is_sampling).with_order(work.survey.order.clone());
+        let learner =
+            Learner::new(work.chunks(), prior, is_sampling).with_order(work.survey.order.clone());
         Self {
             work: work.clone(),
             earlier,
@@ -165,6 +168,7 @@ impl ScheduledJob {
             plan_pause: Duration::ZERO,
             asked_at: None,
             moved_blocks: 0,
+            has_slow_partials: false,
             has_regained_site: false,
             waited_for_timing: Duration::ZERO,
             fruitless_moves: None,

@@ -27,7 +27,6 @@ pub struct Share {
     /// How long one chunk's partial takes from the site to the reducers.
     pub saving_time: Duration,
     pub saving_interval: Duration,
-    pub sending_time: Duration,
     pub least_early_chunks: u64,
     /// When its links will have sent the pieces that copies of its chunks have split its blocks into.
     pub pieces_sent_at: Time,

@@ -11,7 +11,10 @@ use std::{
 
 use gridspan_catalog::{
     homes::Homes,
-    tuning::{DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, LONG_WAIT, MAX_FAILURES, RETRY_DELAY},
+    tuning::{
+        DEFAULT_WAIT, HANDOVER_MARGIN, LEAST_HANDOVER, LONG_WAIT, LONGEST_UNSAVED_S, MAX_FAILURES,
+        RETRY_DELAY,
+    },
 };
 use gridspan_model::{
     Chunk, ChunkSet, Extent, NodeId, PartialId, Peer, Priority, Time, Tree, job::Growth,
@@ -34,7 +37,8 @@ const MIRROR_CANDIDATES: usize = 32;
 const KEPT_BYTES_A_NODE: u128 = 1 << 30;
 
 /// A site that is out of work for less than this is only early, and second copies would delay the
-/// job's last partials.
+/// job's last partials. The end of a longer job takes longer, so there it is a quarter of the time for
+/// which the site has worked, up to [`LONGEST_UNSAVED_S`].
 const LONG_IDLE: Duration = Duration::from_secs(60);
 
 /// The partials of one job that a site's nodes hold.
@@ -61,6 +65,8 @@ pub struct Partials {
     pub removed: Vec<Range<Chunk>>,
     /// Entries to look at again, by first chunk.
     changed: Vec<Chunk>,
+    /// When it got its first partial.
+    began: Option<Time>,
     /// Since when the site has expected no more chunks.
     has_all_since: Option<Time>,
     /// That lasts long, as when it is being drained.
@@ -138,6 +144,7 @@ impl Partials {
             leaving,
             removed: Vec::new(),
             changed,
+            began: None,
             has_all_since: None,
             is_out_of_work: false,
             lacks_room_until: Time::default(),
@@ -207,6 +214,7 @@ impl Partials {
                 mirror: None,
             },
         );
+        self.began.get_or_insert(since);
         self.bytes += u128::from(bytes);
         self.output_size.note(id.level, bytes);
         self.changed.push(span.start);
@@ -402,7 +410,7 @@ impl Partials {
         let is_crowded = cx.site.now < self.lacks_room_until
             || self.bytes > u128::from(cx.node_table.count()) * KEPT_BYTES_A_NODE;
         self.homes.takes(held.bytes)
-            && (held.is_only_here || is_crowded || self.is_out_of_work && gridspan_model::xp("O") == 0.0 || will_leave())
+            && (held.is_only_here || is_crowded || self.is_out_of_work || will_leave())
     }
 
     /// Uploads what is due or can grow no further, and combines the rest as far as siblings allow.
@@ -410,8 +418,11 @@ impl Partials {
         let has_all =
             self.homes.are_used() && coming.ranges().all(|range| self.covered.covers(&range));
         self.has_all_since = self.has_all_since.or(Some(cx.site.now)).filter(|_| has_all);
-        let idle_time = |since| policy.finish_in.saturating_add(cx.site.now - since);
-        self.is_out_of_work = self.has_all_since.is_some_and(|since| idle_time(since) > LONG_IDLE);
+        self.is_out_of_work = self.has_all_since.is_some_and(|since| {
+            let worked = self.began.map_or(Duration::ZERO, |began| since.max(began) - began);
+            let limit = (worked / 4).clamp(LONG_IDLE, Duration::from_secs_f64(LONGEST_UNSAVED_S));
+            policy.finish_in.saturating_add(cx.site.now - since) > limit
+        });
         for at in std::mem::take(&mut self.changed) {
             let Some(held) = self.held.get(&at).filter(|h| h.state == State::Idle) else {
                 continue;
@@ -450,7 +461,6 @@ impl Partials {
             let waits = can_grow && !is_due;
             let gets_mirror = waits && needs_mirror && self.mirror(cx, at).is_some();
             if !waits || is_leaving && !gets_mirror {
-                if gridspan_model::xp("UP") > 0.0 { let h = &self.held[&at]; eprintln!("UP {:.1} {} {} {} {} {}", (cx.site.now - Time::default()).as_secs_f64(), cx.site.me.site, at, id.level, h.bytes, if h.uploads > 0 {"again"} else if is_due {"due"} else if self.tree.sibling_and_parent(id).is_some_and(|(s,_)| coming.covers(&self.tree.span(s))) {"sibling-left"} else {"not-coming"}); }
                 self.upload(cx, at);
             }
         }

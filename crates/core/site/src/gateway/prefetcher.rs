@@ -31,6 +31,8 @@ const MOST_BUFFERED: u64 = 32_768;
 const LEAST_BUFFERED: u64 = 2;
 /// Added to the rank of a chunk that is not kept for the end. It is above any cost's rank.
 const BEFORE_FINALE: u64 = 1 << 32;
+/// On a map, what waits is ranked in about so many aligned blocks, each by its costliest chunk.
+const HURRIED_BLOCKS: u64 = 8;
 /// The rank of the chunks that run first.
 const SAMPLE: u64 = u64::MAX;
 
@@ -46,8 +48,8 @@ pub struct Prefetcher {
     needs_sources: bool,
     has_fronts: bool,
     knows_cache: bool,
-    /// Aligned blocks of so many chunks run together, as early as their costliest.
-    patch: u64,
+    /// How many chunks a patch of the map has, if the leaves are ordered by place.
+    patch_chunks: Option<u64>,
     assigned: ChunkQueue,
     /// The chunks that run last, unless they are too long for that.
     pub finale: ChunkSet,
@@ -160,7 +162,7 @@ impl Prefetcher {
             needs_sources: survey.is_exported(),
             has_fronts: false,
             knows_cache: false,
-            patch: if survey.order.is_plain() || gridspan_model::xp("B") == 0.0 { 1 } else { survey.chunks().div_ceil(1024).next_power_of_two() },
+            patch_chunks: (!survey.order.is_plain()).then(|| survey.order.patch_chunks()),
             assigned,
             finale,
             kept,
@@ -327,15 +329,10 @@ impl Prefetcher {
         // Shorter chunks run in their own order, so that blocks are finished and can leave, and the
         // others stay whole in case they are to move.
         let least_hurried = if is_strict && !self.finale.is_empty() { rounds / SLOW } else { 0.0 };
-        let xp = gridspan_model::xp;
-        let width = if xp("W") > 0.0 { 1 << (waiting.count() / xp("W") as u64).max(1).ilog2() } else { self.patch };
-        let peaks = (self.patch > 1 && !is_strict).then(|| estimate.costs.peaks(width));
-        let mut begun = ChunkSet::default();
-        if self.patch > 1 && xp("G") > 0.0 && self.queues.len() > 1 {
-            let patch = self.patch * xp("G") as u64;
-            let started = coming.clone().without(waiting);
-            begun.extend(started.ranges().map(|it| it.start / patch * patch..it.end.next_multiple_of(patch)));
-        }
+        // On a map the costly chunks may lie in slivers, whose partials would each wait for their siblings.
+        let peaks = (self.patch_chunks.is_some() && !is_strict)
+            .then(|| estimate.costs.peaks(1 << (waiting.count() / HURRIED_BLOCKS).max(1).ilog2()));
+        let begun = self.begun_patches(coming, waiting);
         let costs = peaks.as_ref().unwrap_or(&estimate.costs);
         for queue in &mut self.queues {
             let mut chunks = waiting.shared_with(&queue.chunks);
@@ -346,11 +343,11 @@ impl Prefetcher {
             chunks = chunks.without(&samples);
             let finale = chunks.shared_with(&self.finale);
             chunks = chunks.without(&finale);
-            let stretches =
-                self.assigned.among(&chunks).flat_map(|range| costs.within(range));
+            let stretches = self.assigned.among(&chunks).flat_map(|range| costs.within(range));
             queue.order = self.assigned.among(&samples).map(|range| (SAMPLE, range)).collect();
             let rank = |cost: f64| if cost > least_hurried { (cost / step) as u64 } else { 0 };
             for (range, cost) in stretches {
+                // Ranks go up by two, and a patch that has been begun comes between.
                 let rank = BEFORE_FINALE + 2 * rank(cost);
                 queue.order.extend(begun.within(range.clone()).map(|range| (rank + 1, range)));
                 queue.order.extend(begun.gaps(range).into_iter().map(|range| (rank, range)));
@@ -362,6 +359,18 @@ impl Prefetcher {
             }));
             queue.order.sort_by_key(|&(rank, _)| Reverse(rank));
         }
+    }
+
+    /// The patches of the map in which some chunk has been started, if there are several sources.
+    /// Each source would otherwise come to its part of a patch at another time, and the rest would wait
+    /// on nodes, or leave in slivers.
+    fn begun_patches(&self, coming: &ChunkSet, waiting: &ChunkSet) -> ChunkSet {
+        let Some(width) = self.patch_chunks.filter(|_| self.queues.len() > 1) else {
+            return ChunkSet::default();
+        };
+        let widened =
+            |run: Range<Chunk>| run.start / width * width..run.end.next_multiple_of(width);
+        coming.clone().without(waiting).ranges().map(widened).collect()
     }
 
     /// Lets go of what is no longer `expected`, and of fetches through a gateway that has gone.

@@ -72,7 +72,7 @@ impl UploadPolicy<'_> {
             chunks.end - chunks.start < self.least_chunks && age.as_secs_f64() < LONGEST_UNSAVED_S;
         let work_s = self.work_s([chunks]);
         // A small partial costs so little that it need not count on a sibling that is nearly done.
-        let wait_s = if bytes < LARGE_BYTES && gridspan_model::xp("C") == 0.0 { work_s } else { work_s.min(2.0 * wait_s) };
+        let wait_s = if bytes < LARGE_BYTES { work_s } else { work_s.min(2.0 * wait_s) };
         let half_s = self.saving_interval.max(SLOW_ROUND).as_secs_f64() / 2.0;
         !is_sample && !is_small && work_s * (wait_s + age.as_secs_f64() / 4.0) >= half_s * half_s
     }
