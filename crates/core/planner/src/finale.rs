@@ -6,7 +6,8 @@
 
 use std::{cmp::Reverse, ops::Range};
 
-use gridspan_model::{Chunk, ChunkSet, Tree, cost::Costs};
+use gridspan_model::{Chunk, ChunkSet, Tree};
+use gridspan_protocol::estimate::Estimate;
 
 use crate::tuning::SLOW;
 
@@ -16,7 +17,7 @@ const LEAST_ROUNDS: u64 = 2;
 /// What one site's finale is chosen from.
 pub struct FinaleChoice<'a> {
     pub tree: Tree,
-    pub costs: &'a Costs,
+    pub estimate: &'a Estimate,
     /// The unstarted chunks of its share.
     pub waiting: &'a ChunkSet,
     /// Those that need not cross a link. Other sites would rather take the rest.
@@ -27,8 +28,9 @@ pub struct FinaleChoice<'a> {
 }
 
 impl FinaleChoice<'_> {
-    /// The `present` one stays unless a larger one is to be had.
+    /// The `present` one stays unless a larger one is to be had, or it has turned out to be costly.
     pub fn revise(&self, present: Range<Chunk>) -> Range<Chunk> {
+        let present = if self.is_costly(present.clone()) { 0..0 } else { present };
         let round = 1 << (self.slots.max(1) as f64).log2().round() as u32;
         let left: u64 =
             self.waiting.within(present.clone()).map(|part| part.end - part.start).sum();
@@ -41,26 +43,39 @@ impl FinaleChoice<'_> {
             let size = round.min(subtree.end - subtree.start);
             let block = subtree.end - size..subtree.end;
             let rank = (size, self.cached.covers(&block), Reverse(subtree.end - subtree.start));
-            (self.costs.total([block.clone()]) < SLOW * size as f64).then_some((rank, block))
+            (!self.is_costly(block.clone())).then_some((rank, block))
         });
         let best = ranked.max_by_key(|(rank, _)| *rank).filter(|((size, ..), _)| *size > left);
         best.map_or(present, |(_, block)| block)
+    }
+
+    /// A single costly stretch in it would end the job late. But where each chunk has a cost of its
+    /// own, every block has some costly ones.
+    fn is_costly(&self, block: Range<Chunk>) -> bool {
+        let Estimate { costs, has_each_cost, .. } = self.estimate;
+        match has_each_cost {
+            true => costs.total([block.clone()]) >= SLOW * (block.end - block.start).max(1) as f64,
+            false => costs.within(block).any(|(_, cost)| cost >= SLOW),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use gridspan_model::cost::Costs;
+
     use super::*;
 
     #[test]
     fn a_finale_is_a_round_of_ordinary_chunks_from_the_smallest_block_that_has_one() {
-        let costs = &Costs::from_steps([(128, 1.0), (136, 4.0)]);
+        let costs = Costs::from_steps([(128, 1.0), (136, 4.0), (143, 1.0), (144, 2.0)]);
+        let estimate = &Estimate { costs, ..Estimate::default() };
         let revise = |waiting: &[Range<Chunk>], present| {
             let waiting = &ChunkSet::from(waiting.to_vec());
             let cached = &ChunkSet::default();
             FinaleChoice {
                 tree: Tree::new(256),
-                costs,
+                estimate,
                 waiting,
                 cached,
                 slots: 7,
@@ -71,5 +86,8 @@ mod tests {
         assert_eq!(revise(&[0..64, 96..112, 128..136, 200..204], 0..0), 104..112);
         assert_eq!(revise(&[0..64, 96..112], 56..64), 56..64);
         assert_eq!(revise(&[0..8, 16..18], 0..0), 0..0);
+        for costly in [128..136, 136..144] {
+            assert_eq!(revise(&[0..64, 128..144], costly), 56..64);
+        }
     }
 }

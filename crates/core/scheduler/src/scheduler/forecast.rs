@@ -104,7 +104,7 @@ impl ScheduledJob {
     }
 
     fn choose_finales(&mut self, unstarted: &ChunkSet, fraction: f64, is_listed: bool) {
-        let costs = &self.learner.estimate().costs;
+        let estimate = self.learner.estimate();
         let is_dense = self.is_dense();
         for (&site, share) in &mut self.shares {
             // Partials that outlast a round must be far apart, so all of the largest block runs last.
@@ -120,7 +120,7 @@ impl ScheduledJob {
             let slots = (share.report.slots as f64 * fraction) as u64;
             let choice = FinaleChoice {
                 tree: self.tree,
-                costs,
+                estimate,
                 waiting,
                 cached: &share.report.cached,
                 slots,
