@@ -105,6 +105,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [One home for a partial](one-home-for-a-partial.md)
 - [A guard on the way back](a-guard-on-the-way-back.md)
 - [Tiles from a partial that is still arriving](tiles-from-a-partial-that-is-arriving.md)
+- [Uploads wait their turn](uploads-wait-their-turn.md)
 - [Copies of stragglers leave pieces](copies-of-stragglers-leave-pieces.md)
 - [Store hosts](store-hosts.md)
 - [Fetching in stripes](fetching-in-stripes.md)
