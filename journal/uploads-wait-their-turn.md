@@ -75,3 +75,9 @@ Neither suspect of the fourth table is at work here: the result is not heavy, an
 I guessed that too many tiles wait for chunks that will not touch them. But they are only 20 of 250 when the last chunk ends. Until 20 s before then, 25 to 45 finished tiles wait that only bergen has, or up to 53 without oslo.
 They are bergen's own work, and its links are full of chunks, so any byte that left sooner would delay a chunk. With 19 s to go, delft still lacks 64 tiles. Those are 4 GB, which would take its links 19 s.
 Real saves took twice as long as these, and the difference is not traced. A log host now logs the counts of each second of a save, which should show it.
+
+## One way fewer, tried again
+
+The deletion of making tiles alone, which is 230c55c2 [in the history](tiles-from-a-partial-that-is-arriving.md#one-way-fewer-built-and-not-merged), still applies, with two lines changed. **It was again not merged.**
+This time all simulated ratios were measured. `remigration` and `many-cores` moved by 0.003 at most, and 13 workloads not at all. `racetrack`'s later steps took 1.45 and 1.43 floors for 1.41 and 1.39, but that record was from before a job of many chunks was spread, and the two changes were not told apart.
+It removes 45 lines. The simulator's other tests and the lab's were not run with it. It has two prices: a series' partials get fewer copies, and a save that has stood for 30 s drops its finished tiles, which overload alone can cause.
