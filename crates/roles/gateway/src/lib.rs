@@ -129,6 +129,7 @@ async fn run(home: Home, folder: PathBuf) -> anyhow::Result<()> {
     let data = scratch::wipe(&folder)?;
     // Each node keeps two connections here.
     scratch::allow_many_files()?;
+    gridspan_identity::doubt_root(&home.credentials);
     let (fabric, inbox) = Fabric::start(&home).await?;
     let messages = witness::answer_notes(fabric.clone(), inbox.messages);
     tracing::info!(peer = %fabric.peer(), address = fabric.local_address(), "started");

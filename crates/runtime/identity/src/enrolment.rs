@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use futures::future::join_all;
 use gridspan_model::{Peer, Priority, Role, Route, Site};
 use gridspan_protocol::call::Call;
-use gridspan_transport::{Chain, Fabric, SignedMembership, Stream, charter_in, wire};
+use gridspan_transport::{Chain, Credentials, Fabric, SignedMembership, Stream, charter_in, wire};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     sync::{Mutex, OwnedMutexGuard, Semaphore, mpsc, watch},
@@ -43,9 +43,15 @@ pub struct EnrolmentService {
     fabric: Fabric,
     issuer: Arc<Mutex<Issuer>>,
     networks: Networks,
-    heard: watch::Receiver<BTreeSet<Peer>>,
-    /// The other gateways that had joined when this one started.
-    others: Vec<Peer>,
+}
+
+/// For a gateway, before it listens. Its disk may be from before a change of root, which only another
+/// gateway can tell it. So it takes nothing new on the root's word until it has heard one that it
+/// knows, or its operator has handed it that root's charter.
+pub fn doubt_root(gateway: &Credentials) {
+    let Some(known) = gateway.membership() else { return };
+    let is_known = |other| known.member(other).is_some_and(|member| known.key_of(member).is_some());
+    gateway.set_doubts_root(other_gateways(gateway).into_iter().any(is_known));
 }
 
 impl EnrolmentService {
@@ -73,10 +79,10 @@ impl EnrolmentService {
         // It is taken before any other task can hold it.
         let held = issuer.clone().lock_owned().await;
         let heard = follow::start(&fabric, Some(issuer.clone()));
-        let others = other_gateways(&held);
-        tokio::spawn(catch_up(held, others.clone(), heard.clone()));
+        let others = other_gateways(&held.credentials);
+        tokio::spawn(catch_up(held, others, heard));
         tokio::spawn(keep_witnessing(issuer.clone()));
-        let enrolment = Arc::new(Self { fabric, issuer, networks, heard, others });
+        let enrolment = Arc::new(Self { fabric, issuer, networks });
         tokio::spawn(enrolment.clone().receive_applicants(applicants));
         Ok(enrolment)
     }
@@ -124,6 +130,9 @@ impl EnrolmentService {
                     issuer.credentials.adopt_membership(&text)?;
                     issuer.recover(&text)?;
                     let known = issuer.credentials.membership().expect("it has just adopted one");
+                    if is_operator && SignedMembership::open(&text, known.root_pem()).is_ok() {
+                        issuer.credentials.set_doubts_root(false);
+                    }
                     Ok(EnrolmentResponse::Amended { membership: known.text().into() })
                 })
                 .await
@@ -184,22 +193,19 @@ impl EnrolmentService {
         let request = match application {
             Application::Join(request) => request,
             Application::Announce { charter, certificate } => {
+                self.require_sure_root().await?;
                 return self.hear(charter, certificate).await;
             }
         };
         let peer = request.terms.peer(request.host);
-        let is_on_roots_word = peer.role == Role::User && request.terms.maker.is_none();
-        let answer = match self.networks.check_joining(peer, from) {
-            Ok(()) if is_on_roots_word && self.may_have_old_root().await => {
-                Err(EnrolmentError::Unavailable(format!(
-                    "{} has heard no other gateway since it started, so it cannot tell whether the \
-                     root key has been replaced: try again later, or get an invitation from it",
-                    self.fabric.peer()
-                )))
+        let admit = async {
+            self.networks.check_joining(peer, from).map_err(EnrolmentError::Refused)?;
+            if request.terms.maker.is_none() {
+                self.require_sure_root().await?;
             }
-            Ok(()) => self.decide(move |issuer| issuer.join(&request)).await,
-            Err(why) => Err(EnrolmentError::Refused(why)),
+            self.decide(move |issuer| issuer.join(&request)).await
         };
+        let answer = admit.await;
         let from = from.map(tracing::field::display);
         match &answer {
             Ok(_) => tracing::info!(%peer, from, "admitted"),
@@ -210,12 +216,15 @@ impl EnrolmentService {
         answer
     }
 
-    /// Its disk may be from before a change of root, and only another gateway can tell it so.
-    async fn may_have_old_root(&self) -> bool {
-        let _has_caught_up = self.issuer.lock().await;
-        let (heard, config) = (self.heard.borrow(), self.fabric.config());
-        let is_listed = |other: &Peer| config.gateways().any(|(listed, _)| listed == *other);
-        self.others.iter().any(is_listed) && heard.is_empty()
+    async fn require_sure_root(&self) -> Result<(), EnrolmentError> {
+        let credentials = self.fabric.credentials();
+        if credentials.doubts_root() {
+            let _has_caught_up = self.issuer.lock().await;
+        }
+        match credentials.doubts_root() {
+            true => Err(EnrolmentError::Unavailable(describe_doubt(self.fabric.peer()))),
+            false => Ok(()),
+        }
     }
 
     /// A stranger may bring the charter, and the record of a gateway whose certificate is welcome.
@@ -310,10 +319,22 @@ async fn catch_up(
             .all(|peer| heard.contains(peer) || (peer.site != me.site && !heard.is_empty()))
     };
     let _ = timeout(CATCH_UP_TIMEOUT, heard.wait_for(is_enough)).await;
+    if issuer.credentials.doubts_root() {
+        tracing::warn!("{}", describe_doubt(me));
+    }
 }
 
-fn other_gateways(issuer: &Issuer) -> Vec<Peer> {
-    let (me, known) = (issuer.credentials.peer(), issuer.credentials.membership());
+fn describe_doubt(gateway: Peer) -> String {
+    format!(
+        "{gateway} has heard no other gateway since it started, so it cannot tell whether the root key \
+         has been replaced, and admits nobody new on that key's word. Wait for another gateway, or get \
+         an invitation from this one. If the others are lost, run `gridspan up` with the latest secret \
+         on its host while it runs"
+    )
+}
+
+fn other_gateways(gateway: &Credentials) -> Vec<Peer> {
+    let (me, known) = (gateway.peer(), gateway.membership());
     let joined =
         known.iter().flat_map(|known| known.gateways().filter_map(|(peer, _)| known.member(peer)));
     joined.map(|gateway| gateway.peer).filter(|&peer| peer != me).collect()

@@ -169,14 +169,20 @@ impl Follower {
         let theirs = text.to_owned();
         let adopt = move || {
             follower.fabric.credentials().adopt_membership(&theirs)?;
-            follower.heard.send_modify(|heard| heard.extend([gateway]));
+            follower.note_heard(gateway);
             follower.issuer.map_or(Ok(()), |issuer| issuer.blocking_lock().recover(&theirs))
         };
         if self.known().is_none_or(|known| changes::has_news(text, known.text())) {
             return spawn_blocking(adopt).await?;
         }
-        self.heard.send_modify(|heard| heard.extend([gateway]));
+        self.note_heard(gateway);
         Ok(())
+    }
+
+    /// Its membership has been adopted, with any later root that this gateway's operator has chosen.
+    fn note_heard(&self, gateway: Peer) {
+        self.fabric.credentials().set_doubts_root(false);
+        self.heard.send_modify(|heard| heard.extend([gateway]));
     }
 
     /// A gateway that has not heard of this one does not follow it.

@@ -30,7 +30,7 @@ mod networks;
 mod root;
 
 pub use consortium::{Consortium, ListedMember, SiteSecret, parse_addresses};
-pub use enrolment::EnrolmentService;
+pub use enrolment::{EnrolmentService, doubt_root};
 pub use enrolment_request::{Amendment, Invitee};
 #[cfg(feature = "fuzzing")]
 pub use enrolment_request::{EnrolmentRequest, EnrolmentResult};

@@ -129,9 +129,38 @@ fn a_gateway_that_has_started_alone_takes_no_user_on_the_roots_word_until_it_hea
     let log = world.path(hosts.host("b")).join("gateway.log");
     wait_until("she is put off", || {
         assert!(joining.try_wait().unwrap().is_none_or(|status| !status.success()));
-        std::fs::read_to_string(&log).unwrap().contains("has heard no other gateway")
+        std::fs::read_to_string(&log)
+            .unwrap()
+            .contains("refused to admit: b/gateway/g0 has heard no")
     });
     joining.kill().and_then(|()| joining.wait()).unwrap();
     up("a");
     world.run(eve, "gridspan join - <invitation");
+}
+
+#[test]
+fn a_gateway_that_has_started_alone_believes_no_new_gateway_or_certificate_until_its_operator_does()
+{
+    let hosts = Hosts::whole("");
+    let (world, host) = (&hosts.0, hosts.host("a"));
+    let root = gridspan_transport::Authority::load(&world.path("offline/root")).unwrap();
+    let direct = root.issue(peer(USER), Duration::from_secs(3600)).unwrap();
+    let is_believed =
+        || block_on(gridspan_transport::dial(&direct, &format!("{host}:7400"))).is_ok();
+    assert!(is_believed());
+    hosts.on_all(|_, host| format!("gridspan down --folder {host}"));
+    world.run("", &format!("gridspan up --folder {host}"));
+
+    let join = |name: &str, address: &str| {
+        let invite = format!("invite a/gateway/{name}={address}:7400 --root offline/root");
+        world.run("", &format!("{} | gridspan join --home {name} -", hosts.order("a", &invite)));
+        std::fs::read_to_string(world.path(host).join("gateway/membership.toml"))
+            .unwrap()
+            .contains(address)
+    };
+    assert!(!join("early", "127.0.1.98"));
+    assert!(!is_believed());
+    world.run("", &hosts.command("a", host));
+    assert!(join("late", "127.0.1.99"));
+    assert!(is_believed());
 }

@@ -249,6 +249,10 @@ impl Up {
             let has_moved = new.version > known.version && entry(&new).as_ref() != Some(&present);
             // It has heard of its new address from another host, and is still at the old one.
             let is_astray = is_closed(&present.inside).await;
+            if !is_astray {
+                // A gateway that has started alone takes a charter only from its operator.
+                let _ = membership::publish(&Home::load(&daemon.home)?, &new, Duration::ZERO).await;
+            }
             if !is_astray && (has_moved || daemon.process()?.is_some()) {
                 membership::announce(known.trust(), &[present.inside], charter, None).await?;
             }

@@ -3,7 +3,7 @@
 use std::{
     fmt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, SystemTime},
 };
 
@@ -61,7 +61,7 @@ struct Certified {
 impl Credentials {
     pub fn new(root_pem: String, certificate_pem: String, key: Key) -> Result<Self, IdentityError> {
         let peer = Chain::from_pem(&certificate_pem)?.holder.peer;
-        let verifier = Arc::new(Verifier(Trust::new(PublicKey::of(&root_pem)?).into()));
+        let verifier = Arc::new(Verifier::new(Trust::new(PublicKey::of(&root_pem)?)));
         let shared = Shared {
             certified: Certified::new(&verifier, certificate_pem, &key)?.into(),
             first_root_pem: root_pem,
@@ -268,6 +268,15 @@ impl Credentials {
         self.shared.connections.has_trusted(key)
     }
 
+    /// While it does, it refuses a certificate that no gateway which it knows has had a hand in.
+    pub fn doubts_root(&self) -> bool {
+        self.shared.verifier.doubts_root.load(SeqCst)
+    }
+
+    pub fn set_doubts_root(&self, doubts: bool) {
+        self.shared.verifier.doubts_root.store(doubts, SeqCst);
+    }
+
     /// Trusts the root of `successor` from now on, in place of the present one.
     pub fn replace_root(&self, successor: &SignedMembership) -> Result<(), IdentityError> {
         let _alone = self.shared.adopting.lock();
@@ -280,7 +289,7 @@ impl Credentials {
         let is_up_to_date =
             self.peer.role != Role::User && membership.has_heard_beyond(self.peer.site);
         let trust = Trust { accepts_old_tickets: !is_up_to_date, ..membership.trust().clone() };
-        let earlier = std::mem::replace(&mut *self.shared.verifier.0.write(), trust);
+        let earlier = std::mem::replace(&mut *self.shared.verifier.trust.write(), trust);
         self.shared.membership.send_replace(Some(membership.clone()));
         let has_new_root = earlier.root != membership.trust().root;
         let is_revoked = |holder: &Holder| {

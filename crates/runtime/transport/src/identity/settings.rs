@@ -1,6 +1,13 @@
 //! The TLS settings that are made from a key and its certificate.
 
-use std::{error::Error, sync::Arc, time::SystemTime};
+use std::{
+    error::Error,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::SystemTime,
+};
 
 use parking_lot::RwLock;
 use rustls::{
@@ -33,7 +40,11 @@ pub struct Settings {
 
 /// Checks the other side's certificates in a handshake.
 #[derive(Debug)]
-pub struct Verifier(pub RwLock<Trust>);
+pub struct Verifier {
+    pub trust: RwLock<Trust>,
+    /// Only the gateways that are known already, and those whom they have certified, are believed.
+    pub doubts_root: AtomicBool,
+}
 
 /// Takes any certificate, for a connection on which nothing is believed.
 #[derive(Debug)]
@@ -65,8 +76,20 @@ impl Settings {
 }
 
 impl Verifier {
+    pub fn new(trust: Trust) -> Self {
+        Self { trust: trust.into(), doubts_root: false.into() }
+    }
+
     pub fn verify(&self, chain: &Chain) -> Result<(), String> {
-        self.0.read().verify(chain)
+        let trust = self.trust.read();
+        trust.verify(chain)?;
+        match self.doubts_root.load(SeqCst) && !trust.pins(&chain.holder) {
+            true => Err(format!(
+                "only the root vouches for {}, and may have been replaced",
+                chain.holder.peer
+            )),
+            false => Ok(()),
+        }
     }
 
     fn check(&self, first: &CertificateDer, rest: &[CertificateDer]) -> Result<(), rustls::Error> {
@@ -159,7 +182,7 @@ impl ClientCertVerifier for Verifier {
 }
 
 pub fn applicant_settings(trust: &Trust) -> Result<Arc<ClientConfig>, rustls::Error> {
-    let verifier = Verifier(trust.clone().into());
+    let verifier = Verifier::new(trust.clone());
     Ok(speaking(client(Arc::new(verifier))?.with_no_client_auth(), Protocol::Joining))
 }
 
