@@ -24,7 +24,7 @@ from ._kernel import MODULES, TASK, Task
 from ._lab import Lab, connect, is_lab
 from ._results import Layout, PathName, Result, Shape
 from ._survey import Survey
-from ._words import LONE_INDEX, of_the_user
+from ._words import may_have_lone_index
 
 # This very interpreter on the nodes that have it, and else the one on their PATH. With one seed for their
 # hashes, all kernels order a set alike.
@@ -234,7 +234,7 @@ def submit(
         else:
             called = Named(function) if isinstance(function, str) else function
             task = Task(called, arrays_out, windows, whole, cropped, _takes_bytes(reduce), leaves_files=leaves_files)
-            has_lone_index = windows and LONE_INDEX in of_the_user()
+            has_lone_index = windows and may_have_lone_index()
             task = replace(task, args=tuple(args), kwargs=dict(kwargs or {}), has_lone_index=has_lone_index)
             code = Code(task, initializer, _words("modules", modules), env, bool(id or incremental), local, has_own_packages)
             cleanup.callback(code.remove)

@@ -200,7 +200,7 @@ class Task:
     is_concatenated: bool = False
     initializer: Callable[[], object] | None = None
     has_lone_index: bool = False
-    """Whether the user's code has a box such as `numpy.s_[2]`, which is the same value as a first cell."""
+    """Whether the user's code may have a box such as `numpy.s_[2]`, which is the same value as a first cell."""
     leaves_files: bool = False
     """Whether the job is an array or collects files, so that the function need return nothing."""
     argv: tuple[str, ...] | None = None
@@ -348,8 +348,8 @@ def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...], ha
         )
     if has_lone_index and _axes(shape) > 1 and given == shape[1:] and 0 < first < shape[0]:
         raise ValueError(
-            f"{first} may be a first cell or a row of {shape}, since your code has `numpy.s_[N]`, which is the number "
-            "N: write `numpy.s_[N, :]` for a row, and N alone for a first cell"
+            f"{first} may be a first cell or a row of {shape}, since `numpy.s_[N]` is the number N, and your code has "
+            "it or lies in no file: give the row as `numpy.s_[N, :]`"
         )
     is_cut = _is_part_with_gaps(given, shape)
     if _axes(given) > 1 and _axes(shape) > 1:

@@ -25,6 +25,12 @@ def of_the_user() -> frozenset[str]:
     return frozenset().union(*map(_in_text, texts))
 
 
+def may_have_lone_index() -> bool:
+    """Code that leaves no words may have anything."""
+    words = of_the_user()
+    return LONE_INDEX in words or not words
+
+
 @functools.lru_cache(4096)
 def _in_text(text: str) -> frozenset[str]:
     lone = [LONE_INDEX] if re.search(r"\bs_\[", text) and _has_lone_index(text) else []

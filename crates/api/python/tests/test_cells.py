@@ -145,6 +145,13 @@ def test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that(p
     assert done.stdout == f"{rows}\n" if rows else "may be a first cell or a row" in done.stderr, done.stderr
 
 
+def test_a_row_s_number_is_not_taken_for_a_first_cell_in_code_that_has_no_source():
+    job = "gridspan.submit(lambda _: [(s_[2], [1, 1])], tasks=1, dtype='i8', shape=(3, 2), windows=True, local=True)"
+    typed = f"import gridspan; from numpy import s_; print({job}.result())"
+    done = subprocess.run([sys.executable], input=typed, capture_output=True, text=True, check=False)
+    assert "may be a first cell or a row" in done.stderr, done.stdout + done.stderr
+
+
 def test_a_script_that_prints_its_progress_may_write_nothing_for_its_first_chunks(tmp_path):
     script = "import gridspan\nfor chunk in gridspan.chunks():\n    print('shot')\n    chunk.write([7] * chunk.number, 'u1')"
     job = ["gridspan", "run", "--local", "-j", "1", "--tasks", "2", "--long-lived", "--software", "none", "--reduce", "concat"]
