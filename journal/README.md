@@ -38,6 +38,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [Landlock over the namespaces](landlock-over-the-namespaces.md)
 - [Tracing ranks](tracing-ranks.md)
 - [Which number is the step](which-number-is-the-step.md)
+- [Six wrong answers that stay](six-wrong-answers-that-stay.md)
 
 ## The night
 

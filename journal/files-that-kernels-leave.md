@@ -59,3 +59,14 @@ The first guess was that unpacking on one thread was to blame. A small C program
 | 32 threads that `fsync` each file, at that time | 5.6 to 5.7 |
 
 So one thread unpacks, and above 64 files one `syncfs` syncs. Threads may pay on NFS or Lustre, which were not tried.
+
+## Later: every kernel is looked at, and modes
+
+Only `--tasks` with `concat` was warned of, and only by the command line, which asked for the job's notes once more. A kernel with an input, a sum, a long-lived kernel and a rank lost files in silence, and Python and C never heard.
+
+Now each attempt's folder is listed, which is three system calls if it has only dot names. The scheduler copies the first such note into the job's progress, whose warning all clients print. The further request and its timeout are gone.
+A long-lived kernel that has outputs is looked at after chunks 1, 2, 4 and so on, since thousands of scratch files may stay in its folder. A rank's file only warns, since its node does not know whether the other ranks have an output.
+It is still no refusal: the guide has always let a kernel keep scratch files there, and they look the same as results.
+
+An archive now says who may read a file. A node's `umask` would then have changed the result's bytes, so kernels that collect start with 022. The right to write still comes from the user's `umask`.
+A file at the top that only its dot keeps from a glob is named as uncollected. Such a folder is not, since that is where libraries keep their caches. To collect dot files under `*` would differ from the shell, and make every chunk's `.python_history` clash.
