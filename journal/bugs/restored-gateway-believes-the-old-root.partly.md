@@ -37,3 +37,6 @@ If its peers are lost for good, its operator ends the doubt: by `gridspan up` wi
 **Test.** `a_gateway_that_has_started_alone_believes_no_new_gateway_or_certificate_until_its_operator_does`. It restores nothing, since the gateway cannot tell.
 
 **Cost.** While a gateway is alone after a start, no node joins it by the site's secret, and it does not talk to a gateway that joined while it was down. Its log and the refusal give the step.
+
+Two older tests met that cost. `a_new_sites_gateways_that_meet_each_other_first_still_believe_the_old_sites` had one old gateway start alone and believe a site that was added while it was down, which is just what a thief would show it. It now starts two.
+`a_secret_makes_nobody_through_a_place_that_an_invitation_has_filled` got its refusal for the new reason, so it too starts a second gateway, and still demands the old one.

@@ -75,10 +75,13 @@ fn a_secret_makes_nobody_through_a_place_that_an_invitation_has_filled() {
     world.run("", &up);
     let forged = forge(&world, &Credentials::load(&world.path("stolen/gateway")).unwrap(), USER);
     world.start(AUTHORITY);
-    // An order waits until the gateway listens.
-    world.invite("a/node");
-    let refusal = block_on(dial(&forged, &world.address(AUTHORITY))).map(drop).unwrap_err();
-    assert!(refusal.to_string().contains("never served"), "{refusal}");
+    // Until it hears another gateway, it refuses all that only the root vouches for.
+    world.start(second);
+    let address = world.address(AUTHORITY);
+    wait_until("the refusal names the spare invitation", || {
+        let refusal = block_on(dial(&forged, &address)).map(drop).unwrap_err();
+        refusal.to_string().contains("never served")
+    });
 }
 
 #[test]
@@ -430,7 +433,10 @@ fn a_new_sites_gateways_that_meet_each_other_first_still_believe_the_old_sites()
     }
     let knows = |who| hosts.gateway("d").membership().unwrap().member(peer(who)).is_some();
     wait_until("they have met", || knows("d/gateway/g1"));
-    world.run("", &format!("{later} gridspan up --folder {}", hosts.host("a")));
+    // A gateway that has started alone would believe no new one.
+    for site in ["a", "b"] {
+        world.run("", &format!("{later} gridspan up --folder {}", hosts.host(site)));
+    }
     wait_until("d has met a", || knows(AUTHORITY));
 }
 
