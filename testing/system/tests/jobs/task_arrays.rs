@@ -183,6 +183,17 @@ fn a_filter_finishes_its_file_and_a_broadcast_folder_is_never_replaced_by_an_emp
 }
 
 #[test]
+fn a_file_is_warned_of_beside_a_sum_and_from_any_rank() {
+    let workstation = Workstation::new();
+    let run = "gridspan run --local --tasks 1 -o out";
+    let sum = "--reduce sum:u32 --cells 1 -- sh -c 'touch image; printf 1234'";
+    let ranks = "--reduce concat --nodes 2 -- sh -c '[ $GRIDSPAN_RANK = 0 ] || touch image; echo'";
+    for job in [sum, ranks] {
+        workstation.fails(&format!("{run} {job}"), 0, &["warning", "\"image\"", "--collect"]);
+    }
+}
+
+#[test]
 fn a_dead_shot_may_leave_a_log() {
     let workstation = Workstation::new();
     let job = "--tasks 2 --reduce sum:i32 --cells 2 --windows -o sum -- touch log";

@@ -86,7 +86,7 @@ pub enum Command {
     /// Show what each site's cache holds, or clear it
     #[command(after_help = cache::EXAMPLES)]
     Cache(cache::Cache),
-    /// Move the consortium to a new release while it runs
+    /// Show each host's release, or wait until the replicas are ready after a restart
     #[command(subcommand, after_help = upgrade::EXAMPLES)]
     Upgrade(upgrade::Upgrade),
     /// Examine this host and the whole consortium, and name each trouble and its remedy
