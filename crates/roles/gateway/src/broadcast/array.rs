@@ -35,6 +35,14 @@ use super::{Context, providers::source_of, source, source::Source};
 const ARRAY_BLOCKS: u64 = 16_384;
 const LEAST_BLOCK_BYTES: u64 = 64 << 10;
 
+/// Each block costs three round trips in its site. Long rows, of which a block holds few, can afford
+/// larger ones, as long as there are enough to deal to the gateways.
+const ROWS_A_BLOCK: u64 = 4;
+const ENOUGH_BLOCKS: u64 = 1024;
+
+/// So many blocks may be on their way from the file, if they are no larger than this together.
+const WINDOW: (u64, u64) = (64, 16 << 20);
+
 /// A block that lies in two bands is read by two gateways.
 const LEAST_BLOCKS_A_BAND: u64 = 16;
 
@@ -97,7 +105,10 @@ impl Bands {
 impl Array {
     /// The size of a block is a power of two, so that the blocks' hashes make the file's digest.
     pub fn blocks(tiling: &Tiling) -> Blocks {
-        let block_bytes = tiling.bytes().div_ceil(ARRAY_BLOCKS).max(LEAST_BLOCK_BYTES);
+        let row_bytes = tiling.rows_of(0).next().map_or(0, |row| row.bytes.min(LEAST_BLOCK_BYTES));
+        let least_bytes =
+            (ROWS_A_BLOCK * row_bytes).min(tiling.bytes() / ENOUGH_BLOCKS).max(LEAST_BLOCK_BYTES);
+        let block_bytes = tiling.bytes().div_ceil(ARRAY_BLOCKS).max(least_bytes);
         Blocks::new(tiling.bytes(), block_bytes.next_power_of_two())
     }
 
@@ -163,6 +174,12 @@ impl Array {
         bytes.into()
     }
 
+    fn expectation(&self) -> Expectation {
+        let blocks = self.download.blob.blocks();
+        let (usual, window) = (source_of(blocks), WINDOW.0.min(WINDOW.1 / blocks.block_bytes()));
+        Expectation { most_requests: usual.most_requests.max(window as usize), ..usual }
+    }
+
     /// Has this gateway read its bands, as [`Self::read_own_bands`] does.
     pub fn begin_reading(&self) {
         self.is_to_be_read.cancel();
@@ -182,7 +199,7 @@ impl Array {
 
     /// A few at a time, so that a block which a tile needs finds little under way before it.
     async fn read_ahead(&self, blocks: &[Block]) {
-        let window = source_of(self.download.blob.blocks()).most_requests;
+        let window = self.expectation().most_requests;
         for some in blocks.chunks(window / 2) {
             self.download.want(some.iter().copied());
             for &block in some {
@@ -221,11 +238,25 @@ impl Array {
 
 impl Providers for Array {
     fn list(&self, _: Time, _: &Fetcher) -> BTreeMap<Provider, Expectation> {
-        BTreeMap::from([(Holder::Source.into(), source_of(self.download.blob.blocks()))])
+        BTreeMap::from([(Holder::Source.into(), self.expectation())])
     }
 
     async fn get(&self, _: Provider, block: Block) -> Result<Bytes, SourceFault> {
         let ArraySource { origin, access, .. } = &self.source;
         source::get_for(&self.context, self.leader, &self.download, (origin, access), block).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_array_with_long_rows_is_read_in_larger_blocks() {
+        let block_bytes =
+            |shape: &[u64]| Array::blocks(&Tiling::new(4, shape.into())).block_bytes();
+        assert_eq!(block_bytes(&[100_000_000]), 256 << 10);
+        assert_eq!(block_bytes(&[1_000_000]), 64 << 10);
+        assert_eq!(block_bytes(&[500, 500, 400]), 64 << 10);
     }
 }
