@@ -384,6 +384,11 @@ KINDS = {
 }
 
 
+def checkpoint_way(name):
+    """How a job of mix.c takes checkpoints: by a call, or by restart files."""
+    return random.Random(name).choice(["call", "each", "on"])
+
+
 def mpi_values():
     """What every rank of mix.c holds after each step."""
     values = [1]
