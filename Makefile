@@ -84,7 +84,7 @@ chaos-ranks: build
 	    outcome=$$?; cargo build $(CARGO_FLAGS) && exit $$outcome
 
 # The black-box audit. PARTS names some of the files in testing/audit/parts; by default all run.
-audit: build
+audit: build release
 	@scripts/install-packages demo test audit
 	rm -rf target/audit
 	testing/audit/lab target/audit $(PARTS)
