@@ -47,6 +47,11 @@ pub fn append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
     append_for(ProtocolVersion::FIRST, value, buffer)
 }
 
+/// As [`append`], for a value that may hold a path from outside: one that is not UTF-8 has no encoding.
+pub fn try_append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> io::Result<Vec<u8>> {
+    try_append_for(ProtocolVersion::FIRST, value, buffer)
+}
+
 /// For a daemon's disk. An earlier release refuses the value, and so never drops a part of it.
 pub fn append_stamped<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
     append_for(ProtocolVersion::NEWEST, value, buffer)
@@ -55,11 +60,20 @@ pub fn append_stamped<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<
 fn append_for<T: Serialize + ?Sized>(
     oldest: ProtocolVersion,
     value: &T,
-    mut buffer: Vec<u8>,
+    buffer: Vec<u8>,
 ) -> Vec<u8> {
+    try_append_for(oldest, value, buffer).expect("Gridspan's own types can be encoded")
+}
+
+fn try_append_for<T: Serialize + ?Sized>(
+    oldest: ProtocolVersion,
+    value: &T,
+    mut buffer: Vec<u8>,
+) -> io::Result<Vec<u8>> {
     buffer.push(oldest.0);
-    postbag::serialize(FORMAT, &mut buffer, value).expect("Gridspan's own types can be encoded");
-    buffer
+    postbag::serialize(FORMAT, &mut buffer, value)
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.to_string()))?;
+    Ok(buffer)
 }
 
 pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Error> {

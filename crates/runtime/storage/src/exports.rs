@@ -107,6 +107,8 @@ pub fn rules_at(exports: &[PathBuf], real: &Path) -> io::Result<Option<Rules>> {
     for folder in folders_within(&exports, real).skip(usize::from(!is_folder)) {
         rules = limits_in(folder)?.into_iter().fold(rules, limited_by);
     }
+    // A cache could not name that folder, and so could not learn of its later rules.
+    rules.keep &= real.parent().is_none_or(|folder| folder.to_str().is_some());
     Ok(Some(rules))
 }
 
@@ -128,11 +130,11 @@ pub fn listed_folder(path: PathBuf) -> export::ListedFolder {
 }
 
 /// The folder in which this open file really lies. Any folder on its way may get rules later, so a cached
-/// copy remembers this one, and not its export.
+/// copy remembers this one, and not its export. Messages hold it as text, so it is inexact unless it is UTF-8.
 pub fn folder_of(file: &File) -> io::Result<PathBuf> {
     let mut real = fs::read_link(by_handle(file))?;
     real.pop();
-    Ok(real)
+    Ok(real.to_string_lossy().into_owned().into())
 }
 
 /// An export's own rules, and the limits of the folders above it on its file system, which only other

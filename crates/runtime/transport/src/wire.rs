@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use gridspan_model::codec::{self, append};
+use gridspan_model::codec;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -28,7 +28,7 @@ pub async fn write<T: Serialize + ?Sized>(
     stream: &mut (impl AsyncWrite + Unpin + ?Sized),
     value: &T,
 ) -> io::Result<()> {
-    let mut frame = append(value, vec![0; LENGTH_BYTES]);
+    let mut frame = codec::try_append(value, vec![0; LENGTH_BYTES])?;
     let length = checked(frame.len() - LENGTH_BYTES)? as u32;
     frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     stream.write_all(&frame).await?;
@@ -53,4 +53,17 @@ pub(crate) fn checked(length: usize) -> io::Result<usize> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
     }
     Ok(length)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
+
+    #[tokio::test]
+    async fn a_path_that_is_not_utf8_fails_the_write_and_not_the_process() {
+        let mut stream = Vec::new();
+        let written = super::write(&mut stream, Path::new(OsStr::from_bytes(b"\xff"))).await;
+        assert!(written.unwrap_err().to_string().contains("UTF-8"));
+        assert!(stream.is_empty());
+    }
 }

@@ -3,6 +3,10 @@ use std::os::unix::fs::symlink;
 use super::*;
 
 fn read(server: &Server, user: &str, path: &Path) -> Reply {
+    ask(server, user, path, |stamp| Question::Block { stamp, block: 0 })
+}
+
+fn ask(server: &Server, user: &str, path: &Path, what: impl Fn(u64) -> Question) -> Reply {
     let access = Access {
         held: None,
         is_kept: false,
@@ -15,7 +19,7 @@ fn read(server: &Server, user: &str, path: &Path) -> Reply {
     server.answer(
         &access,
         &Working::of(&server.roots[0], None),
-        &Query { path: RawPath::new(path), what: Question::Block { stamp, block: 0 } },
+        &Query { path: RawPath::new(path), what: what(stamp) },
     )
 }
 
@@ -47,4 +51,22 @@ fn no_link_dot_or_other_name_gives_a_key_or_a_file_outside() {
         assert!(read(&server, "bob", &at("work").join(name)).is_err(), "{name}");
     }
     assert!(read(&server, "bob", &at("outside")).is_err());
+}
+
+#[test]
+fn a_file_in_a_folder_whose_name_is_not_utf8_is_served_and_not_cached() {
+    use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+    let folder = tempfile::tempdir().unwrap();
+    let top = folder.path().canonicalize().unwrap();
+    let (roots, exports) = (vec![top.clone()], vec![top.clone()]);
+    let server = Server { site: "a".parse().unwrap(), roots, exports, secrets: Secrets::with([]) };
+    for (name, is_cached) in [(&b"plain"[..], true), (b"bl\xe5", false)] {
+        let path = top.join(OsStr::from_bytes(name)).join(OsStr::from_bytes(b"\xff"));
+        fs::create_dir(path.parent().unwrap()).unwrap();
+        fs::write(&path, "shot").unwrap();
+        let what = |stamp| Question::Extent { stamp, extent: 0, wants_bytes: true };
+        let reply = codec::decode(&codec::encode(&ask(&server, "ada", &path, what))).unwrap();
+        let Reply::Ok(Answer::Extent(extent, Some(bytes))) = reply else { panic!("{reply:?}") };
+        assert_eq!((&bytes[..], extent.may_keep), (&b"shot"[..], is_cached));
+    }
 }
