@@ -16,6 +16,11 @@ at() { GRIDSPAN_SITE=${GRIDSPAN_SITE:-${1%%/*}} GRIDSPAN_HOME=$(home "$1") "${@:
 as() { at "$1" gridspan "${@:2}"; }
 # briefly SECONDS MEMBER COMMAND...
 briefly() { at "$2" timeout "$1" gridspan "${@:3}"; }
+# afar SECONDS MEMBER COMMAND...    on a machine that lacks the nodes' files, so that none is compared with its own
+afar() {
+    at "$2" unshare --mount bash -c 'for folder in "$records"/{data,homes/*/node}; do mount -t tmpfs none "$folder"; done; exec "$@"' \
+        afar timeout "$1" gridspan "${@:3}"
+}
 authority() { as a/gateway/g0 "$@"; }
 redeem() { gridspan join --home "$(home "$1")" --export "$records/exports" "${@:3}" - <<<"$2" >/dev/null; }
 enrol() { redeem "${1%=*}" "$(authority invite "$@")"; }

@@ -150,3 +150,10 @@ fn a_glob_too_deep_for_the_stack_is_refused() {
     let refusal = find(&export, &("**/".repeat(30_000) + "shot")).unwrap_err();
     assert!(refusal.ends_with("more than 200 wildcards or nested folders"), "{refusal}");
 }
+
+#[test]
+fn a_link_into_a_folder_whose_name_is_not_utf8_is_refused() {
+    let export = export_with(&[b"bl\xe5/shot"]);
+    symlink(OsStr::from_bytes(b"bl\xe5"), export.path().join("link")).unwrap();
+    assert!(find(&export, "link/shot").unwrap_err().contains("not UTF-8"));
+}

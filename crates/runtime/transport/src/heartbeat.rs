@@ -69,7 +69,7 @@ pub async fn answer_in_bulk<T: Serialize>(
     stream: &mut (impl AsyncWrite + Unpin + ?Sized),
     work: impl Future<Output = T>,
 ) -> io::Result<()> {
-    let bytes = wire::encode(&during(stream, work).await?);
+    let bytes = gridspan_model::codec::try_append(&during(stream, work).await?, Vec::new())?;
     wire::write(stream, &Some(bytes.len() as u64)).await?;
     stream.write_all(&bytes).await?;
     stream.flush().await

@@ -115,6 +115,9 @@ impl Client {
         mark: &mut DirectoryMarker,
     ) -> Result<Work, Error> {
         let directory = env::current_dir().map_err(|error| Error::in_file(".".as_ref(), error))?;
+        if directory.to_str().is_none() {
+            return Err(Error::in_file(&directory, "the working folder's name is not UTF-8"));
+        }
         let (mut segments, mut needs) = (options.segments(&directory)?, options.needs.check()?);
         let trigger = options.trigger()?;
         let map_by = options.ranks.map_by(options.map_by, segments.len())?;

@@ -152,6 +152,12 @@ impl FileGroup {
 }
 
 impl Contents {
+    /// Messages hold these names as text, and they are only ever shown.
+    pub fn lose(&mut self, lost: impl IntoIterator<Item = (Loss, PathBuf)>) {
+        let as_text = |name: PathBuf| name.to_string_lossy().into_owned().into();
+        self.lost.extend(lost.into_iter().map(|(loss, name)| (loss, as_text(name))));
+    }
+
     pub fn extend(&mut self, other: Self) {
         self.folders.extend(other.folders);
         self.printed.extend(other.printed);
@@ -278,6 +284,15 @@ mod tests {
     use gridspan_model::{Digest, mpi::File};
 
     use super::*;
+
+    #[test]
+    fn a_lost_file_whose_name_is_not_utf8_can_be_reported() {
+        use std::{ffi::OsStr, os::unix::ffi::OsStrExt};
+        let mut contents = Contents::default();
+        contents.lose([(Loss::Uncollected, OsStr::from_bytes(b"bl\xe5").into())]);
+        assert_eq!(contents.excess(), None);
+        assert!(describe(&contents.lost).unwrap().contains("bl\u{fffd}"));
+    }
 
     /// Each file lies in a folder of its own. There are also an empty folder and a link.
     fn checkpoint(files: usize, name_bytes: usize) -> Contents {

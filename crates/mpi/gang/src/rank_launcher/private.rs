@@ -247,7 +247,7 @@ pub fn unsaved(launcher: &RankLauncher) -> Result<Contents> {
     let rewritten = rewritten.map(|it| (Loss::Uncollected, it.place.clone()));
     // Those that fail the job sort first, and so are never crowded out.
     for lost in made.map(|(loss, name, _)| (loss, name)).chain(rewritten) {
-        contents.lost.insert(lost);
+        contents.lose([lost]);
         if contents.lost.len() > MAX_LOST {
             contents.lost.pop_last();
         }

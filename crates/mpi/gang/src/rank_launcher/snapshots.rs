@@ -247,7 +247,7 @@ async fn contents(launcher: &Arc<RankLauncher>) -> Result<Contents> {
     let unsaved = spawn_blocking(move || private::unsaved(&inspected)).await?;
     let mut contents = unsaved.context("the ranks' files cannot be read")?;
     if let Some(folder) = launcher.folder.get() {
-        contents.lost.extend(folder.conflicts());
+        contents.lose(folder.conflicts());
     }
     Ok(contents)
 }

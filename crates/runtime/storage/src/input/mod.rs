@@ -190,6 +190,11 @@ impl FileSource {
         let describe = |path: &PathBuf| {
             let described = exports::open_under(&real, path).and_then(|(file, at)| {
                 hidden.iter().try_for_each(|hidden| hidden.check(&at))?;
+                if at.parent().is_some_and(|folder| folder.to_str().is_none()) {
+                    return Err(std::io::Error::other(
+                        "it lies in a folder whose name is not UTF-8",
+                    ));
+                }
                 let (is_quiet, metadata) = (exports::watch_mappings(&file), file.metadata()?);
                 exports::outlast_stamp(&metadata);
                 // Asking a network file system what it is takes a round trip.

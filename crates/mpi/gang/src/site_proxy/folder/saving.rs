@@ -198,7 +198,7 @@ pub async fn list(
         return Ok(SavedChanges { packs, ..SavedChanges::default() });
     }
     if file_set == FileSet::Outputs {
-        contents.lost.extend(tree.repeated().take(MAX_NAMED).map(|path| (Loss::Repeated, path)));
+        contents.lose(tree.repeated().take(MAX_NAMED).map(|path| (Loss::Repeated, path)));
     }
     // A copy is of every file, and nobody knows which of them ranks have read.
     if file_set != FileSet::Printed && !is_copied {
@@ -211,7 +211,7 @@ pub async fn list(
         };
         // A checkpoint's inputs are checked again at the end.
         let unchecked = unchecked.iter().filter(|_| last.is_some()).take(MAX_NAMED);
-        contents.lost.extend(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
+        contents.lose(unchecked.map(|path| (Loss::Unchecked, path.to_path_buf())));
     }
     let sites = proxy.launch.parts.len() - proxy.left_out().count();
     let Collected { mut packed, has_strays, .. } =
