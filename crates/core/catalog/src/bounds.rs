@@ -99,6 +99,7 @@ impl Bounded for Directive {
                 &mut directive.delivered,
                 &mut directive.backups,
                 &mut directive.finale,
+                &mut directive.deferred,
                 &mut directive.left_out,
                 &mut directive.comparisons.open,
                 &mut directive.comparisons.on_another_host,

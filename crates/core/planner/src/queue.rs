@@ -27,6 +27,14 @@ impl ChunkQueue {
         assert_eq!(self.ranges().map(|it| it.end - it.start).sum::<u64>(), chunks.count());
     }
 
+    /// Moves these chunks behind all the others.
+    pub fn defer(&mut self, chunks: &ChunkSet) {
+        if !chunks.is_empty() {
+            let others = ChunkSet::from_iter(self.ranges()).without(chunks);
+            self.0 = self.among(&others).chain(self.among(chunks)).collect();
+        }
+    }
+
     fn push(&mut self, range: Range<Chunk>) {
         match self.0.last_mut() {
             Some(last) if last.end == range.start => last.end = range.end,

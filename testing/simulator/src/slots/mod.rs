@@ -1,5 +1,6 @@
 //! Who gets the slots, and who is blamed: scripted consortia, judged by the kernels that they ran.
 
+mod absences;
 mod allocations;
 mod blame;
 mod costs;

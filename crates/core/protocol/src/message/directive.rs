@@ -72,6 +72,8 @@ pub struct JobDirective {
     pub least_early_chunks: u64,
     /// The block of its share that the site is to run last.
     pub finale: ChunkSet,
+    /// The chunks that an absent site may be computing. Any in its share wait behind its own.
+    pub deferred: ChunkSet,
     /// How long the plan gives the whole job.
     pub finish_in: Duration,
     pub saved: ChunkSet,

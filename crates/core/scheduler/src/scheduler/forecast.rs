@@ -70,8 +70,10 @@ impl ScheduledJob {
         if self.learner.revise(self.slots(), self.spread()) {
             self.publish_estimate();
         }
+        let deferred = self.deferred();
         for (&site, share) in &mut self.shares {
             share.queue.update(&self.ledger.share(site));
+            share.queue.defer(&deferred);
             share.paces.extend(share.report.pace);
             if share.paces.len() > MOST_PACES {
                 share.paces = share.paces.iter().copied().step_by(2).collect();

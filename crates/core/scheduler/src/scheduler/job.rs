@@ -485,11 +485,19 @@ impl ScheduledJob {
         for (&site, share) in &mut self.shares {
             let present = site_cores.contains_key(&site) && now - share.reported_at < ABSENCE;
             if share.present && !present {
+                share.left_with = self.ledger.share(site);
                 self.ledger.lose(site);
             }
             self.plan_is_stale |= std::mem::replace(&mut share.present, present) != present;
             self.job_history.note_presence(elapsed_s, site, share.present);
         }
+    }
+
+    /// The chunks that absent sites may be computing. The others run them last, so that this work
+    /// still counts if those sites return.
+    pub(super) fn deferred(&self) -> ChunkSet {
+        let absent = self.shares.values().filter(|share| !share.present);
+        absent.flat_map(|share| share.left_with.ranges()).collect()
     }
 
     pub fn directive_for(&self, site: Site, with_spec: bool) -> JobDirective {
@@ -515,6 +523,7 @@ impl ScheduledJob {
             saving_interval: share.map(|share| share.saving_interval).unwrap_or_default(),
             least_early_chunks: share.map_or(0, |share| share.least_early_chunks),
             finale: share.map(|share| share.finale.clone().into()).unwrap_or_default(),
+            deferred: self.deferred(),
             finish_in: Duration::from_secs_f64(self.plan.finish_s),
             saved: self.ledger.saved(),
             delivered: share

@@ -22,6 +22,8 @@ pub struct Share {
     pub reported_at: Time,
     pub has_reported: bool,
     pub present: bool,
+    /// Its chunks when it was last lost. A site that is only cut off goes on with them.
+    pub left_with: ChunkSet,
     /// The chunks credited to the site.
     pub computed: ChunkSet,
     /// How long one chunk's partial takes from the site to the reducers.

@@ -48,6 +48,9 @@ pub struct PaceMeter {
     is_known: bool,
     /// Each node's own recent mean, half of it its last chunk.
     of_node: BTreeMap<NodeId, Duration>,
+    /// The oldest attempt of each node that another has beaten, since the node last ended a chunk.
+    /// It is kept apart from the means, since its attempts would otherwise be repeated too late.
+    defeats: BTreeMap<NodeId, Duration>,
     median: Option<Duration>,
     /// Of the finished chunks alone.
     pace: Option<Pace>,
@@ -135,6 +138,7 @@ impl PaceMeter {
         };
         let unit = self.per_unit(chunk, finished.took);
         self.finished += 1;
+        self.defeats.remove(&node);
         self.times.iter_mut().for_each(|times| times.push((chunk, finished.took)));
         // A chunk is backed up because it is long, so it would make the site seem slow.
         if is_backup
@@ -170,8 +174,18 @@ impl PaceMeter {
         }
     }
 
+    /// Another attempt has ended the chunk, while this node's was so old. A very slow node ends no
+    /// chunk by itself, so only this shows that it is slow.
+    pub fn record_defeat(&mut self, node: NodeId, chunk: Chunk, age: Duration) {
+        let unit = self.per_unit(chunk, age);
+        if self.median.is_some_and(|median| is_outlier(unit, median)) && !self.is_sample(chunk) {
+            self.defeats.entry(node).and_modify(|most| *most = unit.max(*most)).or_insert(unit);
+        }
+    }
+
     pub fn lose(&mut self, node: NodeId) {
         self.of_node.remove(&node);
+        self.defeats.remove(&node);
     }
 
     /// Adds a running chunk to `ages`.
@@ -386,6 +400,13 @@ impl PaceMeter {
     pub fn slow_node(&self, node: NodeId) -> Option<Duration> {
         let limit = self.median? * OUTLIER;
         self.of_node.get(&node).copied().filter(|&unit| unit > limit)
+    }
+
+    /// How long the chunk would take on the node, if that has shown itself to be slow. An attempt
+    /// that was beaten is taken to have been half done.
+    pub fn time_if_slow(&self, node: NodeId, chunk: Chunk) -> Option<Duration> {
+        let beaten = self.defeats.get(&node).map(|&age| 2 * age);
+        Some(scaled(self.slow_node(node).max(beaten)?, self.cost(chunk)))
     }
 
     /// How long the chunk takes on an ordinary slot here.

@@ -53,6 +53,8 @@ pub struct Prefetcher {
     assigned: ChunkQueue,
     /// The chunks that run last, unless they are too long for that.
     pub finale: ChunkSet,
+    /// An absent site may come back with these, so they run after the others of their rank.
+    pub deferred: ChunkSet,
     /// Here, whether or not a node has been sent for them.
     kept: ChunkSet,
     /// Here, and waiting for a slot.
@@ -165,6 +167,7 @@ impl Prefetcher {
             patch_chunks: (!survey.order.is_plain()).then(|| survey.order.patch_chunks()),
             assigned,
             finale,
+            deferred: ChunkSet::default(),
             kept,
             ready,
             room: 0,
@@ -320,6 +323,7 @@ impl Prefetcher {
         slots: u64,
     ) {
         self.assigned.update(coming);
+        self.assigned.defer(&self.deferred);
         let rounds =
             estimate.costs.total(waiting.ranges().chain(booked.ranges())) / slots.max(1) as f64;
         // With few rounds and known costs, the order is strictly the longest first.

@@ -231,6 +231,7 @@ impl SiteJob {
             (self.knows_share, self.unverified.comparisons) = (true, directive.comparisons);
             self.partials.delivered = directive.delivered;
             self.prefetcher.finale = directive.finale;
+            self.prefetcher.deferred = directive.deferred;
             self.attempts.set_backups(directive.backups);
             self.saving_interval = directive.saving_interval;
             self.least_early_chunks = directive.least_early_chunks;
@@ -254,7 +255,7 @@ impl SiteJob {
         }
         self.recall_broken_node_sets(cx);
         for range in self.partials.at_home().with(&self.saved).ranges() {
-            self.recall_within(cx, range.clone());
+            self.recall_beaten(cx, range.clone());
             if self.attempts.settle(range.clone()) {
                 self.health.note_success_elsewhere();
             }
@@ -572,7 +573,7 @@ impl SiteJob {
         self.status.computed.insert(span.clone());
         self.coming.insert(span.clone());
         self.stop_waiting(span.clone());
-        self.recall_within(cx, span.clone());
+        self.recall_beaten(cx, span.clone());
         self.attempts.settle(span);
     }
 

@@ -49,6 +49,16 @@ impl SiteJob {
         }
     }
 
+    /// Stops the attempts at chunks that another attempt has ended.
+    pub(super) fn recall_beaten(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
+        for (chunk, attempt) in self.attempts.live_within(chunks.clone()) {
+            if attempt.state == State::Running {
+                self.pace.record_defeat(attempt.node, chunk, cx.site.now - attempt.since);
+            }
+        }
+        self.recall_within(cx, chunks);
+    }
+
     pub(super) fn recall_within(&mut self, cx: &mut Context, chunks: Range<Chunk>) {
         let needless = self.attempts.live_within(chunks).map(|(chunk, it)| (it.node, chunk));
         for (node, chunk) in needless.collect::<Vec<_>>() {

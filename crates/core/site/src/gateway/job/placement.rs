@@ -310,8 +310,7 @@ impl SiteJob {
     /// A slow node gets no chunk that it would finish after the job's end, while others finish
     /// theirs.
     fn is_too_slow(&self, now: Time, node: NodeId, chunk: Chunk) -> bool {
-        let here = self.pace.slow_node(node).and_then(|_| self.pace.expected(node, chunk));
-        here.is_some_and(|here| {
+        self.pace.time_if_slow(node, chunk).is_some_and(|here| {
             here > self.finish_in
                 && self.attempts.live_count() > 0
                 && now - self.last_success < here
