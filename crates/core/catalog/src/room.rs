@@ -26,9 +26,6 @@ const ALWAYS_FAIR_BYTES: u64 = 256 << 20;
 /// waits for large jobs nor keeps them waiting.
 const NEGLIGIBLE_PARTS: u64 = 1000;
 
-/// Each straggler whose neighbours leave early costs about ten partials. So many leave room for a few.
-const ROOMY_PARTIALS: u64 = 32;
-
 /// The room that a majority of the replicas has. One that has not said is taken to have any.
 pub fn of_majority(voters: &[Peer], rooms: &Rooms) -> u64 {
     let room = |voter| rooms.get(voter).copied().unwrap_or(u64::MAX);
@@ -87,14 +84,6 @@ fn result_bytes(work: &Work) -> u64 {
 pub fn needed_bytes(work: &Divisible) -> u64 {
     let result_bytes = work.output.sections().map_or(0, |sections| sections.bytes());
     result_bytes.saturating_mul(1 + least_partials(work).max(1))
-}
-
-/// Whether each partial is as large as the result, and the replicas have room for few of them.
-pub fn is_cramped(work: &Divisible, room_bytes: u64) -> bool {
-    let result_bytes = work.output.sections().map_or(0, |sections| sections.bytes());
-    !work.output.has_windows()
-        && result_bytes >= LARGE_BYTES
-        && room_bytes / result_bytes < ROOMY_PARTIALS
 }
 
 fn reserved_bytes(spec: &JobSpec, room_bytes: u64) -> u64 {

@@ -105,32 +105,3 @@ fn a_job_that_ranks_starve_gives_its_room_to_their_own() {
     assert_eq!(world.kernels("bob").count(), 0);
     world.saves_within("bob.other", 200.0);
 }
-
-/// Each of 384 chunks adds to all of a result of 8 MB, and one node of each site is slow.
-fn dense_uploads(room_bytes: u64) -> u64 {
-    let mut world = consortium(&[8; 3], 1);
-    announce_room(&mut world, room_bytes);
-    let image = Image { gb: 0.008, dtype: Dtype::F32, aperture: 1.0 };
-    drop(Submission { image: Some(image), ..job("dense", 384, 4.0) }.enter(&mut world));
-    let entered = world.jobs.last_mut().unwrap();
-    Arc::make_mut(&mut Rc::get_mut(entered).unwrap().work).output = Output::Cells {
-        operator: Operator::Sum,
-        cell: Cell::F32,
-        cells: image.geometry(None, 1).cells(),
-        windows: false,
-    };
-    let entered = entered.clone();
-    for site in 0..3 {
-        let slow = world.at(site, Role::Node)[0];
-        world.processes[slow].machine.slowness = Some(6.0);
-    }
-    world.submit_and_wait(0, entered);
-    await_results(&mut world, 1);
-    world.totals.uploads.count
-}
-
-#[test]
-fn dense_partials_wait_on_their_nodes_where_the_replicas_have_room_for_few() {
-    let [cramped, roomy] = [80_000_000, 8_000_000_000].map(dense_uploads);
-    assert!(cramped < roomy * 2 / 3, "{cramped} partials with little room, {roomy} with much");
-}

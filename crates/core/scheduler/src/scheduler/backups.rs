@@ -12,12 +12,9 @@ use std::{
     time::Duration,
 };
 
-use gridspan_catalog::{
-    View,
-    tuning::{JITTER, LONG_WAIT, PARTIALS_AT_ONCE, SLICE, SPEED_RANGE},
-};
+use gridspan_catalog::tuning::{JITTER, LONG_WAIT, PARTIALS_AT_ONCE, SLICE, SPEED_RANGE};
 use gridspan_model::{
-    Chunk, Site, Time,
+    Chunk, Network, Site, Time,
     cost::{Pace, scaled},
     planted::Bug,
 };
@@ -41,12 +38,12 @@ struct Openings {
 }
 
 impl ScheduledJob {
-    pub(super) fn back_up_lagging(&mut self, now: Time, view: View) {
-        let lagging = self.lagging(self.is_cramped(view));
+    pub(super) fn back_up_lagging(&mut self, now: Time, network: &Network) {
+        let lagging = self.lagging();
         if lagging.is_empty() || self.present().all(|(_, share)| share.report.idle_slots == 0) {
             return;
         }
-        let routes = self.routes(view.network);
+        let routes = self.routes(network);
         let sites = self.present().map(|(site, share)| (site, self.openings(&routes, site, share)));
         let mut sites: BTreeMap<Site, Openings> = sites.collect();
         let is_blind = !self.shares.keys().any(|&site| self.is_timed(site));
@@ -140,9 +137,8 @@ impl ScheduledJob {
     }
 
     /// The chunks that may hold up the job's end, each with the time until its soonest attempt
-    /// ends and with that attempt's site, the longest first. Where room for pieces `is_cramped`, only
-    /// those that may hang.
-    fn lagging(&self, is_cramped: bool) -> Vec<(Duration, Chunk, Site)> {
+    /// ends and with that attempt's site, the longest first.
+    fn lagging(&self) -> Vec<(Duration, Chunk, Site)> {
         let mut attempts: BTreeMap<Chunk, Vec<(Duration, Duration, Site)>> = BTreeMap::new();
         for (site, share) in self.present() {
             let is_hidden = Bug::UntimedAwaitsEnd.is_planted() && self.has_work_left();
@@ -164,8 +160,7 @@ impl ScheduledJob {
             let may_hang = age > LONG_WAIT.max(longest);
             // A site that has it and does not list it is about to start it, is on time, or is done.
             let is_open = || self.sites_with(chunk) == times.len();
-            let is_late = left >= plan_time && !is_cramped;
-            ((is_late || may_hang) && is_open()).then_some((left, chunk, site))
+            ((left >= plan_time || may_hang) && is_open()).then_some((left, chunk, site))
         });
         let mut lagging: Vec<_> = lagging.collect();
         lagging.sort_by(|a, b| b.cmp(a));

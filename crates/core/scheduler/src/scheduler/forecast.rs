@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use gridspan_catalog::{
-    View, room,
+    View,
     tuning::{
         INPUT_PER_PARTIAL, JITTER, LONG_WAIT, LONGEST_UNSAVED_S, NEGLIGIBLE_BYTES, OVERHEAD,
         SLOW_ROUND,
@@ -285,18 +285,11 @@ impl ScheduledJob {
         self.output_bytes().saturating_sub(NEGLIGIBLE_BYTES)
     }
 
-    /// If so, finished work waits on its nodes until it can grow no further, since pieces that cannot
-    /// be combined would fill the replicas and fail the job.
-    pub(super) fn is_cramped(&self, view: View) -> bool {
-        room::is_cramped(&self.work, room::of_majority(view.voters, view.rooms))
-    }
-
     pub(super) fn note_saving_times(&mut self, view: View, selection: &ReducerSelection) {
         let bytes = self.output_bytes();
         let has_output = bytes > 0 || self.shares.values().any(|share| !share.computed.is_empty());
         let costly_bytes = self.costly_output_bytes();
         let chunks_per_save = INPUT_PER_PARTIAL * costly_bytes as f64 / self.chunk_bytes as f64;
-        let is_cramped = self.is_cramped(view);
         let is_slow = |&&site: &&Site| selection.saving_time(site, costly_bytes) > JITTER;
         self.has_slow_partials = 2 * self.shares.keys().filter(is_slow).count() > self.shares.len();
         for (&site, share) in &mut self.shares {
@@ -311,7 +304,6 @@ impl ScheduledJob {
             let interval_s = interval_s.max(for_bytes_s.min(LONGEST_UNSAVED_S));
             // A site's first outputs must not leave one by one before their size is known here.
             let interval_s = if has_output { interval_s } else { LONGEST_UNSAVED_S };
-            let interval_s = if is_cramped { LONGEST_INTERVAL_S } else { interval_s };
             share.saving_interval = Duration::from_secs_f64(interval_s.min(LONGEST_INTERVAL_S));
         }
     }

@@ -456,7 +456,7 @@ impl ScheduledJob {
     /// Places the single chunks that no plan does: copies, trials and second outputs. It follows each plan,
     /// which may have moved them.
     fn follow_up(&mut self, now: Time, view: View) {
-        self.back_up_lagging(now, view);
+        self.back_up_lagging(now, view.network);
         self.note_first_chunks(now);
         self.resample();
         self.compare_outputs();
