@@ -54,6 +54,12 @@ In that unthinned run 22 sites ended by 668 s, and athens at 711. Unthinned and 
 
 **A wrong guess:** a save of 78 s, in a run with `--gateways 1`, looked like a fault of the tiles. That option also leaves each replica one store host, whose scaled cable of 200 Mb/s was the limit.
 
+## Dense partials in little room: not kept
+
+One slow node can fail an accepted dense job, whose partials fill the replicas. I guessed that early saves and copies of stragglers made those pieces, and turned both off where a majority has room for under 32 results.
+A job of 384 chunks on three sites, each with one slow node, uploaded 25 partials with that rule and 25 without. So its pieces have another cause, probably the plan's moves. The rule and its failing test are in the commit "Keep dense partials on their nodes where the replicas have room for few", and the next removes them.
+A real fix must bound the blocks that the plan deals by the room. With room for two partials, that means one site or the root's two halves.
+
 ## What is left
 
 - **The simulator is kinder than the cluster:** 15 GB where 69 left, and a save that ends. It has neither the real uploads' deadlines of that build, nor machines that stop answering, nor the real kernels' noise, which causes moves and copies.
