@@ -66,6 +66,7 @@ fn opening() -> Vec<Step> {
         to_cache: <_>::default(),
         delivered: <_>::default(),
         backups: <_>::default(),
+        deferred: <_>::default(),
         share: Some((0..CHUNKS).into()),
         estimate: None,
         saving_interval: <_>::default(),
