@@ -54,6 +54,10 @@ In that unthinned run 22 sites ended by 668 s, and athens at 711. Unthinned and 
 
 **A wrong guess:** a save of 78 s, in a run with `--gateways 1`, looked like a fault of the tiles. That option also leaves each replica one store host, whose scaled cable of 200 Mb/s was the limit.
 
+## On 12,000 real nodes
+
+One run of c56cb0b7, which also has loading ahead and the uploads' queue, **was saved after 713 s, or 1.139 floors,** and was right in every cell. Its last chunks ended at 680 s, where they had at 903. 5.1 GB of partials left the sites, where 69 had. The save took 32 s, where the simulator gives 11.
+
 ## Dense partials in little room: not kept
 
 One slow node can fail an accepted dense job, whose partials fill the replicas. I guessed that early saves and copies of stragglers made those pieces, and turned both off where a majority has room for under 32 results.
