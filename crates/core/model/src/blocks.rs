@@ -52,6 +52,11 @@ impl Blocks {
         0..self.count()
     }
 
+    pub fn length(self, block: Block) -> u64 {
+        let Range { start, end } = self.range(block);
+        end - start
+    }
+
     /// Panics if there is no such block.
     pub fn range(self, block: Block) -> Range<u64> {
         assert!(block < self.count(), "block {block} of {self:?}");

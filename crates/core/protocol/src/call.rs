@@ -18,6 +18,7 @@ use crate::{
     gang::{BaseReader, GangCall, GangId},
     get::{BlobName, Get},
     message::SessionRequest,
+    put::Put,
     stage_copies::Scrutiny,
     thumbnail::{Grid, Subject},
     tiles::TileList,
@@ -36,6 +37,8 @@ pub enum Call {
     HostQuery(HostQuery),
     /// Asks for a range of a blob, in the framing of the daemon's module `get`.
     Get(Get),
+    /// Hands bytes over, in the same framing.
+    Put(Put),
     /// Hands a gateway an attempt's log, in place of what it had. Answered with `()`.
     KeepLog { job: JobId, chunk: Chunk, log: ChunkLog },
     /// Asks a gateway for the [`ChunkLogs`] that it has. Answered in bulk.
@@ -187,11 +190,6 @@ pub enum Call {
     /// That gateway asks the leader what to do with it. Answered with an
     /// `Option<Result<KeepingOrder, SourceFault>>`.
     KeepingOrder { job: JobId, chunk: Chunk },
-    /// Hands a gateway of the site a chunk's output to keep. Its bytes follow, and are answered with a
-    /// `Result<Receipt, SourceFault>`.
-    Keep { job: JobId, chunk: Chunk, output: Blob },
-    /// The same for another site that holds a stage. Answered with a `Result<(), SourceFault>`.
-    KeepCopy { user: gridspan_model::User, keeping: Box<Keeping>, output: Blob },
     /// Asks a gateway what its site has of a stage. Answered in bulk with a `Result<Holding, ApiError>`.
     Holding(Box<crate::chain::NamedStage>, Scrutiny),
     /// Asks a gateway whether its site is sure not to have a kept output. Answered with a `bool`.
@@ -357,15 +355,15 @@ impl Call {
                 }
                 BlobName::File { .. } | BlobName::Tiles(_) => Purpose::Files,
                 BlobName::Saved(_) => Purpose::Results,
+                BlobName::Checkpoint(..) => Purpose::Partials,
             },
-            Self::Cache(_) => Purpose::Input,
-            Self::Checkpoint(_) => Purpose::Partials,
+            Self::Cache(_) | Self::Put(Put::Entry(_)) => Purpose::Input,
+            Self::Checkpoint(_) | Self::Put(Put::Checkpoint { .. }) => Purpose::Partials,
             Self::Holdings { .. } | Self::Carry { .. } | Self::HoldTiles(_) => Purpose::Files,
             Self::Partial { .. } | Self::Slice { .. } | Self::Store { .. } => Purpose::Partials,
             Self::Tile { .. }
             | Self::Save { .. }
-            | Self::Keep { .. }
-            | Self::KeepCopy { .. }
+            | Self::Put(Put::Output { .. } | Put::StageCopy { .. })
             | Self::Preview(_)
             | Self::StoreRequests => Purpose::Results,
             Self::ClientApi | Self::Step(_) => Purpose::Users,
@@ -389,9 +387,8 @@ impl Call {
             }
             (Self::ReadBlock { .. }, Gateway, Gateway) => is_same_site,
             (Self::KeepLog { .. }, Node, Gateway) => is_same_site,
-            (Self::Keep { .. } | Self::PlaceOutput(_), Node, Gateway) => is_same_site,
+            (Self::PlaceOutput(_), Node, Gateway) => is_same_site,
             (Self::KeepingOrder { .. }, Gateway, Gateway) => is_same_site,
-            (Self::KeepCopy { .. }, Gateway, Gateway) => true,
             (Self::DivideHeld { .. }, Gateway | Replica, Gateway) => true,
             (Self::ChunkLogs { .. }, Gateway, Gateway) => true,
             (Self::Checkpoint(request), _, Gateway) => request.is_allowed(caller, callee.site),
@@ -403,6 +400,7 @@ impl Call {
             }
             (Self::CountStages { holder: None, scrutiny: Scrutiny::Listed }, User, Gateway) => true,
             (Self::Get(get), ..) => get.name.may_get(caller, callee),
+            (Self::Put(put), ..) => put.is_allowed(caller, callee),
             (Self::Echo, Gateway, Gateway | Node) => is_same_site,
             (Self::Hold(_) | Self::Carry { .. } | Self::Upload { .. }, Gateway, Gateway) => {
                 is_same_site

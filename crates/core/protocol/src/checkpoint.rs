@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridspan_model::{Chunk, Digest, JobId, Peer, Role, Route, Site, job::Blob};
+use gridspan_model::{Chunk, Digest, JobId, Peer, Role, Site, job::Blob};
 use serde::{Deserialize, Serialize};
 
 /// Says which attempts may go on from a checkpoint: those for which their node derives the same name.
@@ -36,15 +36,10 @@ pub struct Held {
 /// What a node asks a gateway of its site, or one gateway another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Keep this, for the `sites` that may run the job, or for all if there are none. Answered with a
-    /// `Result<(), String>`. After an `Ok` the archive follows, and is answered in the same way.
-    Keep { checkpoint: Checkpoint, sites: BTreeSet<Site> },
     /// Answered in bulk with a `Vec<Held>`: what the gateways of those sites have under this name.
     Find { name: Name, sites: BTreeSet<Site> },
     /// The same for what the gateway itself has.
     List(Vec<Name>),
-    /// Answered with the archive's length if it is still there, and then its bytes.
-    Fetch { held: Held, route: Route },
     /// Has these gateways drop what they have under the name. Answered with `()`.
     Remove { name: Name, holders: BTreeSet<Peer> },
 }
@@ -53,7 +48,7 @@ impl Request {
     /// Whether the `caller` may ask this of a gateway of the `site`.
     pub fn is_allowed(&self, caller: Peer, site: Site) -> bool {
         match (self, caller.role) {
-            (Self::List(_) | Self::Fetch { .. } | Self::Remove { .. }, Role::Gateway) => true,
+            (Self::List(_) | Self::Remove { .. }, Role::Gateway) => true,
             (Self::List(_), _) => false,
             (_, role) => role == Role::Node && caller.site == site,
         }

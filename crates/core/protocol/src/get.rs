@@ -3,7 +3,7 @@
 use std::{fmt, ops::Range, sync::Arc};
 
 use gridspan_model::{
-    Digest, FileId, JobId, Peer, Role,
+    Digest, FileId, JobId, Peer, Role, Route,
     export::Access,
     job::{Blob, ChunkLocation, SiteFile},
 };
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     call::{HoldId, Read},
+    checkpoint::Held,
     tiles::TileList,
 };
 
@@ -41,6 +42,8 @@ pub enum BlobName {
     /// These tiles, one after another. The range must be all of them. The holder fetches those that
     /// it lacks, and passes each on as it comes.
     Tiles(TileList),
+    /// A checkpoint's archive. A gateway that is not its holder brings it for a node, by this route.
+    Checkpoint(Box<Held>, Route),
 }
 
 impl Get {
@@ -72,7 +75,7 @@ impl BlobName {
         use Role::*;
         let is_same_site = caller.site == callee.site;
         match (self, caller.role, callee.role) {
-            (Self::Export { .. }, Gateway, Gateway) => true,
+            (Self::Export { .. } | Self::Checkpoint(..), Gateway, Gateway) => true,
             (Self::Export { .. } | Self::Cached(_), Gateway | Node, Gateway | Node) => is_same_site,
             (Self::File { from: None, .. }, Gateway, Gateway) => true,
             (Self::File { from: None, .. }, Gateway | Node, Gateway | Node) => is_same_site,
@@ -80,7 +83,7 @@ impl BlobName {
             (Self::Tiles(_), Node, Gateway | Node) | (Self::Tiles(_), Gateway, Gateway) => {
                 is_same_site
             }
-            (Self::Chunk(_), Node, Gateway) => is_same_site,
+            (Self::Chunk(_) | Self::Checkpoint(..), Node, Gateway) => is_same_site,
             (Self::Saved(_), Gateway | Replica | Store, Replica | Store) => true,
             _ => false,
         }
@@ -95,6 +98,7 @@ impl fmt::Display for BlobName {
             Self::File { job, file, .. } => write!(f, "file {} of job {job}", file.0),
             Self::Tiles(list) => write!(f, "tiles of file {} of job {}", list.file.0, list.job),
             Self::Cached(digest) => write!(f, "the cached copy of {digest}"),
+            Self::Checkpoint(held, _) => write!(f, "a checkpoint at {}", held.holder),
             Self::Saved(blob) => write!(f, "the saved copy of {}", blob.digest),
         }
     }

@@ -20,6 +20,7 @@ pub mod lease;
 pub mod lineage;
 pub mod message;
 pub mod pins;
+pub mod put;
 pub mod reads;
 pub mod recovery;
 pub mod removed_sources;

@@ -68,11 +68,8 @@ pub async fn fill(
 ) -> Result<Arc<Blob>, SourceFault> {
     let me = context.fabric.peer();
     let no_room = |error| out_of_reach(file, format!("{me} has no room for it: {error}"));
-    let blocks = Blocks::new(bytes, STEP_BYTES);
-    let chunk = context.store.create(blocks, Medium::Any).await.map_err(no_room)?;
-    for block in blocks.all() {
-        let range = blocks.range(block);
-        chunk.write(block, answer.take(range.end - range.start).await?).await.map_err(no_room)?;
-    }
+    let chunk =
+        context.store.create(Blocks::new(bytes, STEP_BYTES), Medium::Any).await.map_err(no_room)?;
+    answer.fill(&chunk, |_| {}).await?.map_err(no_room)?;
     Ok(chunk)
 }

@@ -12,10 +12,10 @@ use std::{
 };
 
 use gridspan_blob::Blob;
-use gridspan_daemon::get::Answer;
+use gridspan_daemon::get::{Answer, put::Source};
 use gridspan_model::{Peer, Priority, Route, counters::Counter};
 use gridspan_protocol::{
-    cache::Put,
+    cache::NewEntry,
     call::{Arrival, Hold, HoldId},
 };
 use gridspan_site::gateway::SourceFault;
@@ -155,7 +155,8 @@ async fn receive_chunk(
 ) -> Result<(Arc<Blob>, Arrival, impl Future<Output = bool> + use<>), SourceFault> {
     let mut answer = Answer::ask(stream, read.clone().into()).await?;
     let terms = answer.terms().cloned();
-    let put = placement.zip(terms).and_then(|(placement, terms)| Put::of(&read, terms, placement));
+    let put =
+        placement.zip(terms).and_then(|(placement, terms)| NewEntry::of(&read, terms, placement));
     let buffered = buffer::receive(context, &read, &mut answer).await?;
     // Where it was counted as imported, since the leader may have stopped waiting for it.
     if is_again {
@@ -164,10 +165,8 @@ async fn receive_chunk(
     }
     let compression_ratio = 1.0 - answer.saved_bytes() as f64 / read.bytes().max(1) as f64;
     let arrival = Arrival { is_cached: put.is_some(), compression_ratio };
-    let caching = put.and_then(|put| {
-        let copy = buffered.clone();
-        cache::keep_later(context, put, |sink| async move { sink.write_blob(&copy).await })
-    });
+    let source = Source::Stored(buffered.clone());
+    let caching = put.and_then(|put| cache::keep_later(context, put, source));
     let is_cached = async {
         match caching {
             Some(task) => task.await.unwrap_or(false),

@@ -10,6 +10,7 @@ use gridspan_protocol::{
     get::{BlobName, Get},
     health::Examination,
     lease::is_step,
+    put::Put,
     reads::Present,
     request::Request,
 };
@@ -17,9 +18,9 @@ use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
-    Context, accounts::queries, activity, base, broadcast, cache, chunk_logs, client_api,
-    export_rules, exports, held, holds, hosts, overview, programs, relay, session, site, steps,
-    upload, view,
+    Context, accounts::queries, activity, base, broadcast, cache, checkpoints, chunk_logs,
+    client_api, export_rules, exports, held, holds, hosts, overview, programs, relay, session,
+    site, steps, upload, view,
 };
 
 /// A node's connection stays open from one chunk to the next, unless chunks are so long that a
@@ -52,6 +53,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &())).await?
             }
             Call::Get(get) => give(&context, caller, get, &mut stream).await?,
+            Call::Put(put) => stream = take(&context, put, stream).await?,
             _ => break,
         }
         if stream.priority().is_some() {
@@ -114,9 +116,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::Hash(request, cached) => {
             calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
         }
-        Call::Checkpoint(request) => {
-            super::checkpoints::serve(&context, caller, request, stream).await
-        }
+        Call::Checkpoint(request) => checkpoints::serve(&context, caller, request, stream).await,
         Call::Step(part) => steps::serve(&context, part, stream).await,
         Call::Read(job, report) if is_step(job) => {
             calls::reply_after(stream, async { context.steps.admit(job, me.site, report) }).await
@@ -141,14 +141,8 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             calls::reply_after(stream, cache::usage_everywhere(&context, caller, clear)).await
         }
         Call::Stage { access, survey } => cache::stage_here(&context, access, survey, stream).await,
-        Call::Keep { job, chunk, output } => {
-            held::keep(&context, (job, chunk), output, stream).await
-        }
         Call::KeepingOrder { job, chunk } => {
             calls::reply_after(stream, held::keeping_order(&context, job, chunk)).await
-        }
-        Call::KeepCopy { user, keeping, output } => {
-            held::keep_copy(&context, (user, &keeping), output, stream).await
         }
         Call::DivideHeld { whole, split, hashes_chunks } => {
             let dividing = held::divide(&context, whole, split, hashes_chunks);
@@ -228,6 +222,21 @@ async fn give(
         }
         BlobName::Tiles(list) => broadcast::give_tiles(context, caller, list, stream).await,
         BlobName::Cached(digest) => context.cache.here.send(digest, stream).await,
+        BlobName::Checkpoint(ref held, route) => {
+            checkpoints::give(context, caller, (held, route), &get, stream).await
+        }
         _ => Err(io::ErrorKind::Unsupported.into()),
+    }
+}
+
+async fn take(context: &Context, put: Put, stream: Stream) -> io::Result<Stream> {
+    match put {
+        Put::Entry(entry) => context.cache.here.take(entry, stream).await,
+        Put::Output { output, .. } | Put::StageCopy { output, .. } => {
+            held::take(context, put, output, stream).await
+        }
+        Put::Checkpoint { checkpoint, sites } => {
+            checkpoints::take(context, checkpoint, sites, stream).await
+        }
     }
 }

@@ -6,21 +6,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gridspan_daemon::{backoff::Backoff, calls};
+use gridspan_daemon::{backoff::Backoff, get::put::Source};
 use gridspan_io::{
     tasks::blocking,
-    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, send_range},
+    transfer::{INTER_SITE_STALL, INTRA_SITE_STALL},
 };
 use gridspan_model::{
-    Chunk, Digest, Peer, Priority,
+    Chunk, Digest, Peer,
     job::{Blob, Keeping, MAX_CHUNK_BYTES, Receipt, TraceFormat},
 };
 use gridspan_protocol::{
     call::{Call, Machine},
     message::ChunkFault,
+    put::Put,
 };
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::heartbeat;
 
 use super::{Context, compute::own_fault, job::NodeJob};
 
@@ -37,14 +37,15 @@ pub async fn hand_over(
     let copy = file.try_clone().map_err(own_fault)?;
     let traces = keeping.traces;
     let output = blocking(move || examine(&copy, traces)).await?;
-    let call = Call::Keep { job: job.id, chunk, output };
-    if let Some(receipt) = offer_beside_leader(context, &call, file, output).await {
+    let put = Put::Output { job: job.id, chunk, output };
+    let source = Source::File(file.try_clone().map_err(own_fault)?, output.bytes);
+    if let Some(receipt) = offer_beside_leader(context, &put, &source, output).await {
         return Ok(receipt);
     }
     let mut backoff = Backoff::default();
     let began = Instant::now();
     loop {
-        let why = match send_to_leader(context, &call, file, output.bytes).await {
+        let why = match send_to_leader(context, &put, &source).await {
             Ok(Ok(receipt)) => return Ok(receipt),
             // Another site may have room.
             Ok(Err(SourceFault::Fatal(why) | SourceFault::TooLarge(why))) => {
@@ -92,36 +93,27 @@ fn examine(mut file: &File, traces: Option<TraceFormat>) -> Result<Blob, ChunkFa
 /// anything fails.
 async fn offer_beside_leader(
     context: &Context,
-    call: &Call,
-    file: &File,
+    put: &Put,
+    source: &Source,
     output: Blob,
 ) -> Option<Receipt> {
     let leader = (*context.leader.lock().unwrap())?;
     let question = Call::PlaceOutput(output);
     let placing = context.connections.ask::<Peer>(Machine::Gateway(leader), &question);
     let gateway = placing.await.ok().filter(|&gateway| gateway != leader)?;
-    send(context, (gateway, INTRA_SITE_STALL), call, file, output.bytes).await.ok()?.ok()
+    context
+        .connections
+        .put(Machine::Gateway(gateway), put, source, INTRA_SITE_STALL)
+        .await
+        .ok()?
+        .ok()
 }
 
 async fn send_to_leader(
     context: &Context,
-    call: &Call,
-    file: &File,
-    bytes: u64,
+    put: &Put,
+    source: &Source,
 ) -> io::Result<Result<Receipt, SourceFault>> {
     let leader = (*context.leader.lock().unwrap()).ok_or(io::ErrorKind::NotConnected)?;
-    send(context, (leader, INTER_SITE_STALL), call, file, bytes).await
-}
-
-async fn send(
-    context: &Context,
-    (gateway, stall): (Peer, Duration),
-    call: &Call,
-    file: &File,
-    bytes: u64,
-) -> io::Result<Result<Receipt, SourceFault>> {
-    let stream = context.connections.dial(Machine::Gateway(gateway), Priority::Normal).await?;
-    let mut stream = calls::make(stream, call).await?;
-    send_range(&mut stream, file, 0..bytes, stall).await?;
-    heartbeat::listen(&mut stream).await
+    context.connections.put(Machine::Gateway(leader), put, source, INTER_SITE_STALL).await
 }

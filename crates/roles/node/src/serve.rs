@@ -10,6 +10,7 @@ use gridspan_protocol::{
     call::Call,
     get::{BlobName, Get},
     health::Examination,
+    put::Put,
 };
 use gridspan_store::download::Download;
 use gridspan_transport::{Stream, heartbeat, wire};
@@ -42,6 +43,7 @@ async fn work(
         match call {
             Call::Cache(request) => context.cache.serve(request, &mut stream).await?,
             Call::Get(get) => give(&context, get, &mut stream).await?,
+            Call::Put(Put::Entry(entry)) => stream = context.cache.take(entry, stream).await?,
             Call::Hash(request, cached) => {
                 let hashing = OpenRange::hash(&context.home, &request, cached);
                 heartbeat::answer(&mut stream, hashing).await?

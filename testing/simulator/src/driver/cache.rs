@@ -11,7 +11,7 @@ use gridspan_model::{
     workload,
 };
 use gridspan_protocol::cache::{
-    self, Change, Dataset, DatasetId, Export, Host, Key, Kind, Placement, Put, Terms, Version,
+    self, Change, Dataset, DatasetId, Export, Host, Key, Kind, NewEntry, Placement, Terms, Version,
 };
 use gridspan_site::{
     cache::{Directory, Index, Lookup},
@@ -129,7 +129,7 @@ impl CacheDisk {
         Some(version).filter(|version| self.has_sound(version.digest))
     }
 
-    fn put(&mut self, put: Put, digest: Digest) {
+    fn put(&mut self, put: NewEntry, digest: Digest) {
         if self.index.reserve(put.key, put.bytes, &put.placement.in_use) {
             self.index.release(put.bytes);
             self.index.apply(put.entry(digest));
@@ -300,7 +300,7 @@ impl World {
         }
     }
 
-    pub(super) fn put(&mut self, put: Put, digest: Digest) {
+    pub(super) fn put(&mut self, put: NewEntry, digest: Digest) {
         let Host::Gateway(peer) = put.placement.host else { return };
         let process = &self.processes[self.members[&peer]];
         if process.is_running() && !process.machine.disk_is_full {
@@ -324,13 +324,16 @@ pub(super) fn place(
     chunk: Chunk,
     local_gateway: Peer,
     in_use: Vec<DatasetId>,
-) -> Option<Put> {
+) -> Option<NewEntry> {
     let read = Some(view.locate(chunk)).filter(|read| read.file.site != local_gateway.site)?;
     let host = view.directory.place(Host::Gateway(local_gateway), read.bytes())?;
     let export = Export { site: read.file.site, folder: "/export".into() };
     let terms = Terms { export, may_keep: true, is_immutable: false };
-    let put =
-        Put::of(&read, terms, Placement { host, dataset: Arc::new(dataset(job)), chunk, in_use })?;
+    let put = NewEntry::of(
+        &read,
+        terms,
+        Placement { host, dataset: Arc::new(dataset(job)), chunk, in_use },
+    )?;
     view.directory.insert(chunk, host);
     Some(put)
 }

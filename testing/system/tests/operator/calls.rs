@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridspan_identity::Invitation;
 use gridspan_model::{
-    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority,
+    Digest, FileId, HostId, JobId, NodeId, PartialId, Peer, Priority, Route,
     job::{Blob, SiteFile, Split},
     mpi::Incarnation,
     tiles::{PartialVersion, Slice},
@@ -13,10 +13,12 @@ use gridspan_protocol::{
     allowance::AllowanceChange,
     cache::{self, Filter, Version},
     call::{Call, Hold, HoldId, HostPlace, Read, ReaderKey, UnfinishedJob},
+    checkpoint,
     client_api::{HostQuery, Inspection},
     gang::{Console, GangCall, GangId},
     get::{BlobName, Get},
     message::{Hello, SessionRequest},
+    put::Put,
     request::{Operation, Request, Response},
     site::SiteRequest,
     thumbnail::{Grid, Subject},
@@ -57,7 +59,29 @@ fn calls(user: Peer) -> Vec<(Call, &'static str)> {
     let host = HostPlace { address: hello.address, place: 0 };
     let tiles = gridspan_protocol::tiles::TileList { job, file: FileId(0), tiles: vec![0] };
     let file = |from| BlobName::File { job, file: FileId(0), from };
+    let name = checkpoint::Name { job, chunk: 0, work: blob.digest };
+    let checkpoint = checkpoint::Checkpoint { name, archive: blob, worked: Duration::ZERO };
+    let held = Box::new(checkpoint::Held { holder: user, checkpoint });
+    let dataset = cache::Dataset {
+        id: cache::DatasetId(0),
+        kind: cache::Kind::File,
+        size: (1, 1),
+        name: "file".into(),
+        user: user.user(),
+    };
+    let placement = cache::Placement {
+        host: cache::Host::Gateway(user),
+        dataset: dataset.into(),
+        chunk: 0,
+        in_use: Vec::new(),
+    };
+    let key = cache::Key::of_blob(blob);
+    let entry = cache::NewEntry { key, bytes: 1, stamp: None, export: None, placement };
     vec![
+        (Call::Put(Put::Entry(entry)), "g>g g>n"),
+        (Call::Put(Put::Output { job, chunk: 0, output: blob }), "n>g"),
+        (Call::Put(Put::Checkpoint { checkpoint, sites: [].into() }), "n>g"),
+        (Call::Get(Get::new(BlobName::Checkpoint(held, Route::Any), 0..1)), "*g>g n>g"),
         (
             Call::Session(SessionRequest {
                 hello,

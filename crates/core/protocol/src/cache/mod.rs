@@ -192,14 +192,12 @@ pub enum Request {
     /// Answered with `Vec<CachedChunk>` until one is empty: all the entries of these surveys.
     Members(Vec<DatasetId>),
     /// The bytes to be put have been found to equal this entry's, which they replace. Answered with `()`.
-    Rename(CachedChunk, Put),
+    Rename(CachedChunk, NewEntry),
     /// Another host of the site has these entries too. Answered with `()`.
     Remove(Vec<Key>),
     /// Answered, after heartbeats, with the entry's version if its bytes have just been found sound,
     /// or with why the host cannot tell.
     Check(Key),
-    /// Answered with whether there is room; then the bytes follow, and whether they were kept.
-    Put(Put),
     /// Answered with a `Vec<DiskUsage>`, after clearing if there is a filter.
     Usage { clear: Option<Filter> },
     /// Answered with `Vec<Blob>` until one is empty: what is kept of one job, even if it is in doubt.
@@ -208,7 +206,7 @@ pub enum Request {
 
 /// Describes bytes that are to be cached. The host that takes them works out their digest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Put {
+pub struct NewEntry {
     pub key: Key,
     pub bytes: u64,
     pub stamp: Option<u64>,
@@ -278,7 +276,7 @@ impl DatasetId {
     }
 }
 
-impl Put {
+impl NewEntry {
     /// The entry for its bytes, which have this digest.
     pub fn entry(&self, digest: Digest) -> Change {
         let Self { key, bytes, stamp, ref export, ref placement } = *self;

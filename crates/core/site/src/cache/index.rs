@@ -14,7 +14,7 @@ use gridspan_model::Digest;
 use gridspan_model::job::Blob;
 use gridspan_protocol::cache::{
     CachedChunk, Change, Dataset, DatasetId, DatasetUsage, Entry, Export, FileKey, Filter, Key,
-    Kind, Put, Room, Version, charge,
+    Kind, NewEntry, Room, Version, charge,
 };
 
 /// A new survey may be a copy of a cached one. This many of the latest surveys of its size are
@@ -136,7 +136,7 @@ impl Index {
     }
 
     /// Gives the bytes of `old` to `put`'s entry, unless they have been replaced meanwhile.
-    pub fn rename(&mut self, old: CachedChunk, put: &Put) {
+    pub fn rename(&mut self, old: CachedChunk, put: &NewEntry) {
         let is_same = |it: &Entry| (it.version.digest, it.bytes) == (old.digest, put.bytes);
         if self.get(old.key).is_some_and(is_same) {
             self.apply(Change::Remove(old.key));

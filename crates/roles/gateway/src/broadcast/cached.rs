@@ -65,7 +65,7 @@ pub async fn run(context: Arc<Context>, job: Arc<GatewayJob>, file_id: FileId) -
         let (terms, file) = (identity.clone().await.1, whole(job, file_id).await);
         let (context, cache) = (context.clone(), cache.clone());
         // It may outlast the job.
-        tokio::spawn(async move { cache.keep(&context, &file, terms).await });
+        tokio::spawn(async move { cache.keep(&context, file, terms).await });
         std::future::pending().await
     };
     tokio::select! {

@@ -11,13 +11,14 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
+use gridspan_daemon::get::put::Source;
 use gridspan_gang::site_proxy::{Cache, CachedBlock};
 use gridspan_model::{
     Digest, Site, User,
     base::{BLOCK_BYTES, block_range},
 };
 use gridspan_protocol::cache::{
-    Dataset, DatasetId, Export, FileKey, Host, Key, Kind, Put, Request,
+    Dataset, DatasetId, Export, FileKey, Host, Key, Kind, NewEntry, Request,
 };
 use gridspan_site::{cache::Directory, gateway::SourceFault};
 use tokio::{sync::OnceCell, time::timeout};
@@ -151,10 +152,7 @@ impl Cache for BlockCache {
         let placement = self.use_file(in_use, block).0.placement(host, block.block);
         let export =
             block.export.clone().map(|folder| Arc::new(Export { site: self.origin, folder }));
-        let put = Put { key, bytes: length, stamp: None, export, placement };
-        keep_later(&self.context, put, async move |mut sink| {
-            sink.append(&bytes).await?;
-            sink.finish().await
-        });
+        let put = NewEntry { key, bytes: length, stamp: None, export, placement };
+        keep_later(&self.context, put, Source::Memory(bytes));
     }
 }

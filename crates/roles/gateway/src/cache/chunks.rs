@@ -13,8 +13,8 @@ use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_model::{Chunk, ChunkSet, Digest, Peer, Site, User, job::Survey};
 use gridspan_protocol::{
     cache::{
-        CachedChunk, Dataset, DatasetId, FileKey, Host, Key, Kind, LEAST_BYTES, Placement, Put,
-        Request, Room, Terms, Version,
+        CachedChunk, Dataset, DatasetId, FileKey, Host, Key, Kind, LEAST_BYTES, NewEntry,
+        Placement, Request, Room, Terms, Version,
     },
     call::Read,
 };
@@ -269,7 +269,8 @@ impl SurveyCache {
     ) {
         let old = self.originals.lock().unwrap().members.remove(&chunk);
         let Some(old) = old.filter(|old| old.digest == digest) else { return };
-        let put = self.in_use.get().and_then(|it| Put::of(read, terms, it.placement(host, chunk)));
+        let put =
+            self.in_use.get().and_then(|it| NewEntry::of(read, terms, it.placement(host, chunk)));
         if let Some(put) = put {
             // If this fails, the next job recognises the chunk again.
             let _ = ask::<()>(context, host, Request::Rename(old, put)).await;

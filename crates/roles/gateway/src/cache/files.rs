@@ -6,18 +6,19 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use gridspan_blob::{Blob as StoredBlob, Medium};
-use gridspan_io::transfer::{INTRA_SITE_STALL, within};
+use gridspan_daemon::get::put::Source;
+use gridspan_io::transfer::INTRA_SITE_STALL;
 use gridspan_model::{
     Digest, User,
     blocks::Blocks,
     job::{Blob, NamedFile, Origin},
 };
 use gridspan_protocol::cache::{
-    Dataset, DatasetId, Host, Key, Kind, LEAST_BYTES, Put, Request, Terms, Version,
+    Dataset, DatasetId, Host, Key, Kind, LEAST_BYTES, NewEntry, Request, Terms, Version,
 };
 use gridspan_site::cache::Directory;
 
-use super::{Context, InUse, PATIENCE, Sink, ask, ask_each, check, chunks, get, hosts};
+use super::{Context, InUse, PATIENCE, ask, ask_each, check, chunks, get, hosts, sink};
 
 /// One file of one job, and the cached files that it may turn out to equal.
 pub struct FileCache {
@@ -70,12 +71,8 @@ impl FileCache {
         let found = self.candidates.iter().find(|(_, _, version)| version.digest == digest);
         let &(host, key, _) = found.ok_or(io::ErrorKind::NotFound)?;
         let loading = async {
-            let mut answer = get(context, host, digest, self.bytes).await?;
-            for block in copy.blocks().all() {
-                let range = copy.blocks().range(block);
-                let taking = async { Ok(answer.take(range.end - range.start).await?) };
-                copy.write(block, within(INTRA_SITE_STALL, taking).await?).await?;
-            }
+            let answer = get(context, host, digest, self.bytes).await?;
+            answer.within(INTRA_SITE_STALL).fill(copy, |_| {}).await??;
             context.metrics.cached_bytes.inc_by(self.bytes);
             Ok(())
         };
@@ -94,7 +91,7 @@ impl FileCache {
     pub async fn keep(
         &self,
         context: &Context,
-        copy: &StoredBlob,
+        copy: Arc<StoredBlob>,
         terms: Option<Terms>,
     ) -> io::Result<()> {
         if terms.as_ref().is_some_and(|terms| !terms.may_keep) {
@@ -108,8 +105,8 @@ impl FileCache {
         let host = directory.place(Host::Gateway(context.fabric.peer()), self.bytes);
         let placement = self.in_use.placement(host.ok_or(io::ErrorKind::StorageFull)?, 0);
         let export = terms.map(|terms| Arc::new(terms.export));
-        let put = Put { key: self.key, bytes: self.bytes, stamp: None, export, placement };
-        Sink::open(context, put).await?.write_blob(copy).await
+        let put = NewEntry { key: self.key, bytes: self.bytes, stamp: None, export, placement };
+        sink::write(context, put, &Source::Stored(copy)).await
     }
 }
 
@@ -127,6 +124,6 @@ pub async fn load_upload(
     }
     let copy = load.await?;
     let (context, kept) = (context.clone(), copy.clone());
-    tokio::spawn(async move { cache.keep(&context, &kept, None).await });
+    tokio::spawn(async move { cache.keep(&context, kept, None).await });
     Ok(copy)
 }

@@ -5,18 +5,18 @@
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use gridspan_daemon::get::Answer;
+use gridspan_daemon::get::{Answer, put::Source};
 use gridspan_model::{
     Peer, Site, User,
     job::{Blob, Keeping},
 };
 use gridspan_protocol::cache::{
-    Dataset, DatasetId, FileKey, Filter, Host, Key, Kind, Placement, Put,
+    Dataset, DatasetId, FileKey, Filter, Host, Key, Kind, NewEntry, Placement,
 };
 use gridspan_site::gateway::SourceFault;
 use tokio::time::sleep;
 
-use super::{Context, Sink, census, check, get, hosts, usage};
+use super::{Context, census, check, get, hosts, sink, usage};
 use crate::held::keeping_of;
 
 /// The outputs of a removed job go within twice this time.
@@ -106,7 +106,7 @@ pub async fn put(
     user: User,
     keeping: &Keeping,
     output: Blob,
-    bytes: &gridspan_blob::Blob,
+    source: &Source,
 ) -> Result<(), SourceFault> {
     let site = context.fabric.peer().site;
     let key = key(user, keeping.dataset, output);
@@ -153,8 +153,8 @@ pub async fn put(
         }
         let in_use = context.cache.in_use();
         let placement = Placement { host, dataset: dataset.clone(), chunk: 0, in_use };
-        let put = Put { key, bytes: output.bytes, stamp: None, export: None, placement };
-        match async { Sink::open(context, put).await?.write_blob(bytes).await }.await {
+        let put = NewEntry { key, bytes: output.bytes, stamp: None, export: None, placement };
+        match sink::write(context, put, source).await {
             Ok(()) if stays(host) => return Ok(()),
             Ok(()) => fault = SourceFault::OutOfReach(format!("a gateway at {site} is leaving")),
             Err(error) if error.kind() == io::ErrorKind::StorageFull => {}

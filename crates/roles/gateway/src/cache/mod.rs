@@ -44,7 +44,7 @@ pub use self::{
     census::{Census, lacks},
     chunks::{Found, SurveyCache},
     files::{FileCache, load_upload},
-    sink::{Sink, keep_later},
+    sink::keep_later,
     staging::{stage, stage_here, warm},
     usage::{everywhere as usage_everywhere, here as usage_here},
     withdrawal::follow_withdrawals,
@@ -151,11 +151,8 @@ fn hosts(context: &Context) -> Vec<Host> {
 }
 
 async fn call(context: &Context, host: Host, request: Request) -> io::Result<Stream> {
-    let priority = match request {
-        Request::Put(_) => Priority::Normal,
-        _ => Priority::Interactive,
-    };
-    within(INTRA_SITE_STALL, context.call(host, priority, &Call::Cache(request))).await
+    let call = Call::Cache(request);
+    within(INTRA_SITE_STALL, context.call(host, Priority::Interactive, &call)).await
 }
 
 /// Begins to read an object of this length from a cache host.

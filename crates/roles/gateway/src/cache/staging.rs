@@ -19,14 +19,17 @@ use futures::{
     stream::{self, BoxStream},
 };
 use gridspan_catalog::validate_survey;
-use gridspan_daemon::{calls, get::Answer};
+use gridspan_daemon::{
+    calls,
+    get::{Answer, put::Source},
+};
 use gridspan_inputs::reading;
 use gridspan_io::transfer::{INTER_SITE_STALL, within};
 use gridspan_model::{
     Chunk, ChunkSet, Needs, Peer, Priority, Route, Site, export::Access, job::Survey,
 };
 use gridspan_protocol::{
-    cache::{self, Assignment, LEAST_BYTES, Offer, Put, Staged, Staging, Warming},
+    cache::{self, Assignment, LEAST_BYTES, NewEntry, Offer, Staged, Staging, Warming},
     call::Call,
     client_api::ApiError,
     request::{Request, Response, SiteStatus},
@@ -35,7 +38,7 @@ use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::{io::AsyncWrite, time::sleep};
 
-use super::{Context, Sink, SurveyCache};
+use super::{Context, SurveyCache, sink};
 use crate::{buffer, manifest::ManifestReader, notification::Notification, relay};
 
 /// The bytes in flight to one site: a gigabit link for half a second.
@@ -290,11 +293,12 @@ async fn fetch(
     )
     .await?;
     let terms = answer.terms().cloned();
-    let Some(put) = terms.and_then(|terms| Put::of(&read, terms, room.placement.clone())) else {
+    let Some(put) = terms.and_then(|terms| NewEntry::of(&read, terms, room.placement.clone()))
+    else {
         return Err(reading::fatal(&read.file, "its export does not let other sites keep it"));
     };
     let place = buffer::receive(context, &read, &mut answer).await?;
-    match async { Sink::open(context, put).await?.write_blob(&place).await }.await {
+    match sink::write(context, put, &Source::Stored(place)).await {
         Ok(()) => room.fulfil(context),
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {
             return Ok(cache::Outcome::NoRoom);

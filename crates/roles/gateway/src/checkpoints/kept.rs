@@ -1,19 +1,17 @@
-//! The checkpoints that one gateway has, each in a file of its scratch folder.
+//! The checkpoints that one gateway has, each a blob in its store.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
-    sync::Mutex,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
-use gridspan_blob::{Budget, Reservation};
+use gridspan_blob::{Blob, Budget, Reservation};
 use gridspan_model::{JobId, Site};
 use gridspan_protocol::{
     checkpoint::{Checkpoint, Name},
     lease::is_step,
 };
-use tempfile::TempPath;
 
 /// Checkpoints take at most one part in so many of the gateway's disk budget. The rest is for the
 /// chunks and files without which no job runs.
@@ -38,12 +36,12 @@ pub struct Room(
     #[expect(dead_code, reason = "dropping them gives the room back")] [Reservation; 2],
 );
 
-/// A checkpoint and its file, which goes when this is dropped.
+/// A checkpoint and its archive, which goes when this is dropped.
 pub struct Entry {
     pub checkpoint: Checkpoint,
     /// Those that may run its job. Empty for any.
     pub sites: BTreeSet<Site>,
-    pub path: TempPath,
+    pub archive: Arc<Blob>,
     pub since: Instant,
     pub _room: Room,
 }
@@ -67,9 +65,7 @@ impl Kept {
             let free_bytes =
                 room.free_bytes().min(disk.free_bytes()) + last.archive.bytes.max(LEAST_BYTES);
             (free_bytes >= bytes && last.worked < checkpoint.worked).then_some(())?;
-            let Entry { path, _room, .. } = entries.remove(&checkpoint.name)?;
-            drop(_room);
-            discard(path);
+            entries.remove(&checkpoint.name);
             reserve()
         };
         reserve().or_else(replace).ok_or_else(|| {
@@ -81,9 +77,8 @@ impl Kept {
     pub fn insert(&self, entry: Entry) {
         let Checkpoint { name, worked, .. } = entry.checkpoint;
         let mut entries = self.entries.lock().unwrap();
-        match entries.get(&name).is_some_and(|last| last.checkpoint.worked > worked) {
-            true => discard(entry),
-            false => discard(entries.insert(name, entry)),
+        if entries.get(&name).is_none_or(|last| last.checkpoint.worked <= worked) {
+            entries.insert(name, entry);
         }
     }
 
@@ -94,20 +89,14 @@ impl Kept {
         found.filter(|entry| entry.is_for(site)).map(|entry| entry.checkpoint).collect()
     }
 
-    /// It blocks.
-    pub fn open(&self, site: Site, wanted: &Checkpoint) -> Option<File> {
+    pub fn find(&self, site: Site, wanted: &Checkpoint) -> Option<Arc<Blob>> {
         let entries = self.entries.lock().unwrap();
-        let entry = entries
-            .get(&wanted.name)
-            .filter(|entry| entry.is_for(site) && entry.checkpoint == *wanted)?;
-        let path = entry.path.to_path_buf();
-        drop(entries);
-        File::open(path).ok()
+        let entry = entries.get(&wanted.name)?;
+        (entry.is_for(site) && entry.checkpoint == *wanted).then(|| entry.archive.clone())
     }
 
     pub fn remove(&self, site: Site, name: Name) {
-        let mut entries = self.entries.lock().unwrap();
-        discard(entries.extract_if(name..=name, |_, entry| entry.is_for(site)).next());
+        self.entries.lock().unwrap().extract_if(name..=name, |_, entry| entry.is_for(site)).next();
     }
 
     /// Every job before `next_job` that is not `open` has ended.
@@ -119,21 +108,14 @@ impl Kept {
                 .entry(name.job)
                 .or_insert_with(|| name.job < next_job && !open.contains(&name.job)),
         };
-        let ended = Vec::from_iter(self.entries.lock().unwrap().extract_if(.., has_ended));
-        if !ended.is_empty() {
-            discard(ended);
-        }
+        self.entries.lock().unwrap().extract_if(.., has_ended).for_each(drop);
     }
-}
-
-/// Removing a large file takes long.
-fn discard(files: impl Send + 'static) {
-    tokio::task::spawn_blocking(move || drop(files));
 }
 
 #[cfg(test)]
 mod tests {
-    use gridspan_model::{Digest, job::Blob};
+    use gridspan_blob::{Medium, Store};
+    use gridspan_model::{Digest, blocks::Blocks, job::Blob};
 
     use super::*;
 
@@ -143,17 +125,18 @@ mod tests {
         let [own, other] = ["own", "other"].map(|name| name.parse::<Site>().unwrap());
         let kept = Kept::default();
         let disk = Budget::new(PARTS_OF_BUDGET * 3 * LEAST_BYTES);
+        let store = Store::new(&std::env::temp_dir(), 0, 0).unwrap();
+        let stored = store.create(Blocks::of(0), Medium::Any).await.unwrap();
         let name = |chunk| Name { job: JobId(1), chunk, work: Digest([0; 32]) };
         let keep = |chunk, parts: u64, seconds| {
             let archive = Blob { digest: Digest([0; 32]), bytes: parts * LEAST_BYTES };
             let checkpoint =
                 Checkpoint { name: name(chunk), archive, worked: Duration::from_secs(seconds) };
             let _room = kept.make_room(&disk, &checkpoint)?;
-            let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
             kept.insert(Entry {
                 checkpoint,
                 sites: [own].into(),
-                path,
+                archive: stored.clone(),
                 since: Instant::now(),
                 _room,
             });

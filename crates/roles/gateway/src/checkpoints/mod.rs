@@ -6,19 +6,21 @@ mod search;
 use std::{collections::BTreeSet, io, sync::Arc, time::Instant};
 
 use futures::future::join_all;
-use gridspan_daemon::calls;
-use gridspan_io::{
-    tasks::blocking,
-    transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, within},
+use gridspan_blob::{Budget, Medium};
+use gridspan_daemon::{
+    calls,
+    get::{self, Answer, put},
 };
-use gridspan_model::{Peer, Priority, Role, Route, Site};
+use gridspan_io::transfer::STEP_BYTES;
+use gridspan_model::{Peer, Priority, Role, Route, Site, blocks::Blocks};
 use gridspan_protocol::{
     call::Call,
     checkpoint::{Checkpoint, Held, Name, Request},
+    get::Get,
+    put::Put,
 };
-use gridspan_transport::{Stream, heartbeat, wire};
-use tempfile::NamedTempFile;
-use tokio::io::AsyncWriteExt;
+use gridspan_site::gateway::SourceFault;
+use gridspan_transport::{Stream, heartbeat};
 
 use super::Context;
 
@@ -33,31 +35,16 @@ pub async fn serve(
     context: &Arc<Context>,
     caller: Peer,
     request: Request,
-    mut stream: Stream,
+    stream: Stream,
 ) -> io::Result<()> {
     let kept = &context.checkpoints.kept;
     let me = context.fabric.peer();
     match request {
-        Request::Keep { checkpoint, sites } => {
-            let outcome = keep(context, checkpoint, sites, &mut stream).await;
-            calls::reply(stream, &outcome).await
-        }
         Request::Find { name, sites } => {
             calls::reply_in_bulk(stream, search::find(context, name, sites)).await
         }
         Request::List(names) => {
             calls::reply_in_bulk(stream, async { kept.list(caller.site, &names) }).await
-        }
-        Request::Fetch { held, route } if held.holder != me && caller.role == Role::Node => {
-            bring(context, held, route, stream).await
-        }
-        Request::Fetch { held, .. } => {
-            let context = context.clone();
-            let file =
-                blocking(move || context.checkpoints.kept.open(caller.site, &held.checkpoint))
-                    .await;
-            transfer::send_file(&mut stream, file.as_ref(), INTER_SITE_STALL).await?;
-            within(INTER_SITE_STALL, stream.shutdown()).await
         }
         Request::Remove { name, holders } => {
             kept.remove(caller.site, name);
@@ -69,36 +56,47 @@ pub async fn serve(
     }
 }
 
-/// The bytes are not checked here, since the node that fetches them must do that in any case.
-async fn keep(
+/// Answers a [`Put::Checkpoint`]. The bytes are not checked against their digest here, since the node
+/// that fetches them must do that in any case.
+pub async fn take(
     context: &Context,
     checkpoint: Checkpoint,
     sites: BTreeSet<Site>,
-    stream: &mut Stream,
-) -> Result<(), String> {
+    stream: Stream,
+) -> io::Result<Stream> {
     let kept = &context.checkpoints.kept;
-    let _room = kept.make_room(&context.store.disk, &checkpoint)?;
-    let receiving = async {
-        let folder = context.data.clone();
-        let mut file =
-            blocking(move || NamedTempFile::with_prefix_in("checkpoint-", folder)).await?;
-        within(INTRA_SITE_STALL, wire::write(stream, &Ok::<(), String>(()))).await?;
-        transfer::receive_bytes(stream, &mut file, checkpoint.archive.bytes, INTRA_SITE_STALL)
-            .await?;
-        io::Result::Ok(file.into_temp_path())
+    let put = Put::Checkpoint { checkpoint, sites: sites.clone() };
+    let _room = match kept.make_room(&context.store.disk, &checkpoint) {
+        Ok(room) => room,
+        Err(why) => return put::refuse(stream, &put, SourceFault::TooLarge(why)).await,
     };
-    let path = receiving.await.map_err(|error| error.to_string())?;
-    kept.insert(kept::Entry { checkpoint, sites, path, since: Instant::now(), _room });
-    Ok(())
+    // Its room has been taken from the store's budget already.
+    let allotment = Budget::new(put.bytes()).allot(0);
+    let blocks = Blocks::new(put.bytes(), STEP_BYTES);
+    let archive = context.store.create_within(allotment, blocks, Medium::SharedFile).await?;
+    let mut answer = put::accept(stream, &put).await?;
+    answer.fill(&archive, |_| {}).await??;
+    kept.insert(kept::Entry { checkpoint, sites, archive, since: Instant::now(), _room });
+    put::conclude(answer, async { Ok(()) }).await
 }
 
-/// Passes another gateway's checkpoint on to a node.
-async fn bring(context: &Context, held: Held, route: Route, mut node: Stream) -> io::Result<()> {
-    let mut holder = context.fabric.open(held.holder, Priority::Normal, route)?;
-    let call = Call::Checkpoint(Request::Fetch { held, route });
-    within(INTER_SITE_STALL, calls::send(&mut holder, &call)).await?;
-    transfer::relay((&mut holder, INTER_SITE_STALL), (&mut node, INTRA_SITE_STALL)).await?;
-    within(INTRA_SITE_STALL, node.shutdown()).await
+/// Answers a `Get` for a checkpoint. Another gateway's is passed on to a node.
+pub async fn give(
+    context: &Context,
+    caller: Peer,
+    (held, route): (&Held, Route),
+    get: &Get,
+    stream: &mut Stream,
+) -> io::Result<()> {
+    if held.holder == context.fabric.peer() || caller.role != Role::Node {
+        let archive = context.checkpoints.kept.find(caller.site, &held.checkpoint);
+        return get::send_blob(stream, get, archive.as_deref()).await;
+    }
+    let holder = context.fabric.open(held.holder, Priority::Normal, route);
+    match Answer::ask(holder, get.clone()).await {
+        Ok(answer) => answer.relay(stream).await,
+        Err(fault) => get::refuse(stream, fault.into()).await,
+    }
 }
 
 async fn remove_at(context: &Context, holder: Peer, name: Name) -> io::Result<()> {

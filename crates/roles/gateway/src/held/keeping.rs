@@ -5,25 +5,29 @@
 
 use std::io;
 
-use bytes::BytesMut;
 use futures::future::try_join_all;
 use gridspan_blob::Medium;
-use gridspan_daemon::{calls, get::PATIENCE};
-use gridspan_io::transfer::{STEP_BYTES, steps, within};
-use gridspan_model::{
-    Chunk, JobId, Peer, Priority, Route, Site, User,
-    blocks::Blocks,
-    job::{Blob, Divisible, Keeping, MAX_CHUNK_BYTES, Receipt},
+use gridspan_daemon::{
+    calls,
+    get::{
+        PATIENCE,
+        put::{self, Source},
+    },
 };
-use gridspan_protocol::call::{Call, KeepingOrder};
+use gridspan_io::transfer::STEP_BYTES;
+use gridspan_model::{
+    Chunk, JobId, Peer, Priority, Route, Site,
+    blocks::Blocks,
+    job::{Blob, MAX_CHUNK_BYTES, Receipt},
+};
+use gridspan_protocol::{
+    call::{Call, KeepingOrder},
+    put::Put,
+};
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::{Stream, heartbeat, wire};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use gridspan_transport::{Stream, heartbeat};
 
 use crate::{Context, buffer, cache::kept, job::GatewayJob, peers::gateway_of};
-
-/// An output that waits in this gateway's store until it is kept.
-type Buffered = std::sync::Arc<gridspan_blob::Blob>;
 
 /// Answers [`Call::PlaceOutput`].
 pub fn place_output(context: &Context, output: Blob) -> Peer {
@@ -55,37 +59,65 @@ pub async fn keeping_order(
     }))
 }
 
-/// Answers [`Call::Keep`].
-pub async fn keep(
-    context: &Context,
-    (job, chunk): (JobId, Chunk),
-    output: Blob,
-    mut stream: Stream,
-) -> io::Result<()> {
-    let led = context.job(job);
-    let work = led.as_ref().map(|led| &*led.work);
-    let buffered = receive(context, (work, &[]), output, &mut stream).await?;
-    let site = context.fabric.peer().site;
-    let keep_everywhere = async {
-        let buffered = buffered?;
-        let order = match led {
-            Some(_) => keeping_order(context, job, chunk).await,
-            None => ask_leader(context, job, chunk).await,
-        };
-        let order = order
-            .ok_or_else(|| SourceFault::OutOfReach(format!("no leader of {site} has the job")))??;
-        let holders = match &order.keeping.stage {
-            None => [site].into(),
-            Some(stage) => stage.holders.clone(),
-        };
-        let keep_at = async |holder| match holder == site {
-            true => kept::put(context, order.user, &order.keeping, output, &buffered).await,
-            false => copy_to(context, holder, (&order, output), &buffered).await,
-        };
-        try_join_all(Vec::from_iter(holders.into_iter().map(keep_at))).await?;
-        Ok::<_, SourceFault>(Receipt { number: order.number, output, site, path: order.path })
+/// Answers a [`Put::Output`] or a [`Put::StageCopy`], and gives the stream back.
+pub async fn take(context: &Context, put: Put, output: Blob, stream: Stream) -> io::Result<Stream> {
+    if output.bytes > MAX_CHUNK_BYTES {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    let (led, others) = match put {
+        Put::Output { job, .. } => (context.job(job), Vec::new()),
+        _ => (None, context.other_gateways()),
     };
-    calls::reply_after(stream, keep_everywhere).await
+    let gateways = (led.as_ref().map(|led| &*led.work), &others[..]);
+    if let Err(fault) =
+        buffer::require_room_somewhere(context, gateways, output.bytes, "an output").await
+    {
+        return put::refuse(stream, &put, fault).await;
+    }
+    let buffered = context.store.create(Blocks::new(output.bytes, STEP_BYTES), Medium::Any).await?;
+    let mut answer = put::accept(stream, &put).await?;
+    let mut hasher = blake3::Hasher::new();
+    answer.fill(&buffered, |bytes| _ = hasher.update(bytes)).await??;
+    context.metrics.output_bytes_taken.inc_by(output.bytes);
+    if hasher.finalize() != output.digest.0 {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let source = &Source::Stored(buffered);
+    match put {
+        Put::Output { job, chunk, .. } => {
+            put::conclude(answer, keep_everywhere(context, job, chunk, output, source)).await
+        }
+        Put::StageCopy { user, keeping, .. } => {
+            put::conclude(answer, kept::put(context, user, &keeping, output, source)).await
+        }
+        Put::Entry(_) | Put::Checkpoint { .. } => unreachable!("it is no output"),
+    }
+}
+
+async fn keep_everywhere(
+    context: &Context,
+    job: JobId,
+    chunk: Chunk,
+    output: Blob,
+    source: &Source,
+) -> Result<Receipt, SourceFault> {
+    let site = context.fabric.peer().site;
+    let order = match context.job(job) {
+        Some(_) => keeping_order(context, job, chunk).await,
+        None => ask_leader(context, job, chunk).await,
+    };
+    let order = order
+        .ok_or_else(|| SourceFault::OutOfReach(format!("no leader of {site} has the job")))??;
+    let holders = match &order.keeping.stage {
+        None => [site].into(),
+        Some(stage) => stage.holders.clone(),
+    };
+    let keep_at = async |holder| match holder == site {
+        true => kept::put(context, order.user, &order.keeping, output, source).await,
+        false => copy_to(context, holder, (&order, output), source).await,
+    };
+    try_join_all(Vec::from_iter(holders.into_iter().map(keep_at))).await?;
+    Ok(Receipt { number: order.number, output, site, path: order.path })
 }
 
 async fn ask_leader(
@@ -97,57 +129,6 @@ async fn ask_leader(
     let call = Call::KeepingOrder { job, chunk };
     let stream = calls::call_member(&context.fabric, leader, Priority::Interactive, &call);
     heartbeat::listen(&mut stream.await.ok()?).await.ok()?
-}
-
-/// Answers [`Call::KeepCopy`].
-pub async fn keep_copy(
-    context: &Context,
-    (user, keeping): (User, &Keeping),
-    output: Blob,
-    mut stream: Stream,
-) -> io::Result<()> {
-    let buffered = receive(context, (None, &context.other_gateways()), output, &mut stream).await?;
-    let put = async {
-        let buffered = buffered?;
-        kept::put(context, user, keeping, output, &buffered).await
-    };
-    calls::reply_after(stream, put).await
-}
-
-async fn receive(
-    context: &Context,
-    gateways: (Option<&Divisible>, &[Peer]),
-    output: Blob,
-    stream: &mut Stream,
-) -> io::Result<Result<Buffered, SourceFault>> {
-    if output.bytes > MAX_CHUNK_BYTES {
-        return Err(io::ErrorKind::FileTooLarge.into());
-    }
-    if let Err(fault) =
-        buffer::require_room_somewhere(context, gateways, output.bytes, "an output").await
-    {
-        // The sender listens only once it has sent all.
-        let mut step = vec![0; STEP_BYTES as usize];
-        for range in steps(0..output.bytes) {
-            within(PATIENCE, stream.read_exact(&mut step[..(range.end - range.start) as usize]))
-                .await?;
-        }
-        return Ok(Err(fault));
-    }
-    let blocks = Blocks::new(output.bytes, STEP_BYTES);
-    let buffered = context.store.create(blocks, Medium::Any).await?;
-    let mut hasher = blake3::Hasher::new();
-    for block in blocks.all() {
-        let range = blocks.range(block);
-        let mut bytes = BytesMut::zeroed((range.end - range.start) as usize);
-        within(PATIENCE, stream.read_exact(&mut bytes)).await?;
-        hasher.update(&bytes);
-        buffered.write(block, bytes.freeze()).await?;
-    }
-    context.metrics.output_bytes_taken.inc_by(output.bytes);
-    (hasher.finalize() == output.digest.0)
-        .then_some(Ok(buffered))
-        .ok_or(io::ErrorKind::InvalidData.into())
 }
 
 /// No chunk of a stage is fetched while one of its holders could not take it.
@@ -172,40 +153,31 @@ async fn copy_to(
     context: &Context,
     holder: Site,
     (order, output): (&KeepingOrder, Blob),
-    buffered: &Buffered,
+    source: &Source,
 ) -> Result<(), SourceFault> {
     let leader = gateway_of_holder(context, holder)?;
     let first = kept::first_gateway(context, holder, output).filter(|&first| first != leader);
     if let Some(first) = first
-        && send_copy(context, first, (order, output), buffered).await.is_ok()
+        && send_copy(context, first, (order, output), source).await.is_ok()
     {
         return Ok(());
     }
-    send_copy(context, leader, (order, output), buffered).await
+    send_copy(context, leader, (order, output), source).await
 }
 
 async fn send_copy(
     context: &Context,
     gateway: Peer,
     (order, output): (&KeepingOrder, Blob),
-    buffered: &Buffered,
+    source: &Source,
 ) -> Result<(), SourceFault> {
     let holder = gateway.site;
     let silent = |why: &dyn std::fmt::Display| SourceFault::OutOfReach(format!("{holder}: {why}"));
     let sending = async {
         let mut stream = context.fabric.open(gateway, Priority::Normal, order.route)?;
-        let call =
-            Call::KeepCopy { user: order.user, keeping: order.keeping.clone().into(), output };
-        gridspan_daemon::calls::send(&mut stream, &call).await?;
-        for block in buffered.blocks().all() {
-            within(PATIENCE, stream.write_all(&buffered.read(block).await?)).await?;
-        }
-        within(PATIENCE, stream.flush()).await?;
-        // The bytes may queue on the links for long, and heartbeats begin once they have arrived.
-        match within(PATIENCE, wire::read(&mut stream)).await? {
-            Some(answer) => Ok(answer),
-            None => heartbeat::listen(&mut stream).await,
-        }
+        let put =
+            Put::StageCopy { user: order.user, keeping: order.keeping.clone().into(), output };
+        put::send(&mut stream, &put, source, PATIENCE).await
     };
     tokio::select! {
         answer = sending => answer.map_err(|error| silent(&error))?,

@@ -20,7 +20,7 @@ use gridspan_site::gateway::SourceFault;
 pub use self::{
     counting::{count_stage, count_stages, holding},
     inputs::{HeldInputs, chunks_at_home},
-    keeping::{check_holders, keep, keep_copy, keeping_order, place_output},
+    keeping::{check_holders, keeping_order, place_output, take},
     rules::{keeping_of, present_keeping, require_released},
     serving::{divide, serve},
     upkeep::{Upkeep, keep_stages_whole},

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use gridspan_daemon::get::Answer;
+use gridspan_daemon::get::{Answer, put::Source};
 use gridspan_model::{
     JobId, Needs, Peer, Priority, Route, Site,
     export::Access,
@@ -249,6 +249,7 @@ impl Holding<'_> {
         let here = is_here.then_some(self.context.fabric.peer().site);
         for site in here.into_iter().chain(self.other_holders()) {
             if let Some(copy) = self.fetch(site, output).await {
+                let copy = Source::Stored(copy);
                 kept::put(self.context, self.stage.user, &self.stage.keeping, output, &copy)
                     .await?;
                 return Ok(true);

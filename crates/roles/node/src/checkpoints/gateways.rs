@@ -3,20 +3,23 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{self, Seek},
+    io::{self, Seek, Write},
     time::Duration,
 };
 
+use gridspan_daemon::get::put::Source;
 use gridspan_io::{
-    tasks::blocking,
-    transfer::{self, INTER_SITE_STALL, INTRA_SITE_STALL, within},
+    tasks::{blocking, in_place},
+    transfer::{INTRA_SITE_STALL, within},
 };
-use gridspan_model::{Digest, Needs, Peer, Route, job::Blob};
+use gridspan_model::{Digest, Needs, Peer, Priority, Route, job::Blob};
 use gridspan_protocol::{
-    call::Call,
+    call::{Call, Machine},
     checkpoint::{Checkpoint, Held, Name, Request},
+    get::{BlobName, Get},
+    put::Put,
 };
-use gridspan_transport::{Stream, heartbeat, wire};
+use gridspan_transport::{Stream, heartbeat};
 
 use crate::{Context, job::NodeJob};
 
@@ -50,17 +53,16 @@ pub async fn find(context: &Context, name: Name, needs: &Needs) -> io::Result<Ve
 pub async fn fetch(context: &Context, job: &NodeJob, held: Held) -> io::Result<File> {
     let Checkpoint { name, archive, worked } = held.checkpoint;
     let route = if job.work.needs.may_relay { Route::Any } else { Route::Unrelayed };
-    let request = Request::Fetch { held, route };
+    let get = Get::new(BlobName::Checkpoint(held.into(), route), 0..archive.bytes);
+    let gateways = in_order(context, name);
+    let gateway = gateways.iter().find(|&&gateway| gateway == held.holder).or(gateways.first());
+    let gateway = Machine::Gateway(*gateway.ok_or(io::ErrorKind::NotConnected)?);
     let fetching = async {
-        let mut stream = match in_order(context, name).contains(&held.holder) {
-            true => context.call_gateway(held.holder, &Call::Checkpoint(request)).await?,
-            false => call_any(context, name, request).await?,
-        };
-        if transfer::receive_length(&mut stream, INTER_SITE_STALL).await? != archive.bytes {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
+        let mut answer = context.connections.get(gateway, Priority::Normal, get).await?;
         let mut file = tempfile::tempfile_in(job.folder.path())?;
-        transfer::receive_bytes(&mut stream, &mut file, archive.bytes, INTER_SITE_STALL).await?;
+        while let Some(bytes) = answer.next().await? {
+            in_place(|| file.write_all(&bytes))?;
+        }
         Ok(file)
     };
     let (file, found) = describe(within(worked.max(LEAST_FETCH_TIME), fetching).await?).await?;
@@ -84,32 +86,18 @@ pub async fn keep(
     needs: &Needs,
     archive: &File,
 ) -> Result<Peer, String> {
-    let call = Call::Checkpoint(Request::Keep { checkpoint, sites: needs.sites.clone() });
+    let put = Put::Checkpoint { checkpoint, sites: needs.sites.clone() };
+    let source = Source::File(archive.try_clone().map_err(|error| error.to_string())?, put.bytes());
     let mut why = "no gateway is in reach".to_owned();
     for gateway in in_order(context, checkpoint.name) {
-        match send(context, gateway, &call, (archive, checkpoint.archive.bytes)).await {
+        let machine = Machine::Gateway(gateway);
+        match context.connections.put(machine, &put, &source, INTRA_SITE_STALL).await {
             Ok(Ok(())) => return Ok(gateway),
-            Ok(Err(refusal)) => why = refusal,
+            Ok(Err(refusal)) => why = io::Error::from(refusal).to_string(),
             Err(error) => why = format!("{gateway}: {error}"),
         }
     }
     Err(why)
-}
-
-async fn send(
-    context: &Context,
-    gateway: Peer,
-    call: &Call,
-    (archive, bytes): (&File, u64),
-) -> io::Result<Result<(), String>> {
-    let mut stream = context.call_gateway(gateway, call).await?;
-    if let Err(refusal) =
-        within(INTRA_SITE_STALL, wire::read::<Result<(), String>>(&mut stream)).await?
-    {
-        return Ok(Err(refusal));
-    }
-    transfer::send_range(&mut stream, archive, 0..bytes, INTRA_SITE_STALL).await?;
-    within(INTRA_SITE_STALL, wire::read(&mut stream)).await
 }
 
 pub async fn remove(context: &Context, name: Name, holders: BTreeSet<Peer>) -> io::Result<()> {

@@ -1,16 +1,19 @@
 //! The end of a request that asks for the bytes.
 
 use std::{
+    fmt::Display,
     io::{self, ErrorKind},
     time::Duration,
 };
 
 use bytes::{Bytes, BytesMut};
-use gridspan_io::transfer::{INTRA_SITE_STALL, STEP_BYTES, within};
+use gridspan_blob::Blob;
+use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, STEP_BYTES, within};
 use gridspan_protocol::{
     cache::Terms,
     call::Call,
     get::{BlobName, Get},
+    put::Put,
 };
 use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, wire};
@@ -27,7 +30,10 @@ pub struct Answer {
     /// `None` once it has been given back for another request.
     stream: Option<Stream>,
     keeper: Option<Keeper>,
-    name: BlobName,
+    /// What the bytes are, for errors.
+    name: Box<dyn Display + Send + Sync>,
+    /// How long the stream may stand still.
+    stall: Duration,
     head: Head,
     /// Of the steps that have not been read from the stream.
     left_bytes: u64,
@@ -62,7 +68,12 @@ impl Answer {
         get: Get,
         keeper: Option<Keeper>,
     ) -> io::Result<Result<Self, Refusal>> {
-        let (name, stall) = (get.name.clone(), stall_of(&stream));
+        let name = get.name.clone();
+        let stall = match name {
+            // A gateway may be bringing it from another site.
+            BlobName::Checkpoint(..) => INTER_SITE_STALL,
+            _ => stall_of(&stream),
+        };
         within(stall, crate::calls::send(&mut stream, &Call::Get(get))).await?;
         let response: Response = within(stall, wire::read(&mut stream)).await?;
         let head = match response {
@@ -74,17 +85,43 @@ impl Answer {
                 return Ok(Err(refusal));
             }
         };
-        let mut answer = Self {
+        let mut answer = Self { keeper, ..Self::new(stream, Box::new(name), stall, head) };
+        answer.release_if_over();
+        Ok(Ok(answer))
+    }
+
+    /// The bytes that follow a [`Put`].
+    pub(super) fn of_put(stream: Stream, put: &Put) -> Self {
+        let stall = stall_of(&stream);
+        Self::new(stream, Box::new(put.clone()), stall, Head { bytes: put.bytes(), terms: None })
+    }
+
+    fn new(
+        stream: Stream,
+        name: Box<dyn Display + Send + Sync>,
+        stall: Duration,
+        head: Head,
+    ) -> Self {
+        Self {
             stream: Some(stream),
-            keeper,
+            keeper: None,
             name,
+            stall,
             left_bytes: head.bytes,
             head,
             unread: Bytes::new(),
             saved_bytes: 0,
-        };
-        answer.release_if_over();
-        Ok(Ok(answer))
+        }
+    }
+
+    /// Gives up once the stream has stood still for so long.
+    pub fn within(self, stall: Duration) -> Self {
+        Self { stall, ..self }
+    }
+
+    /// For what follows the bytes. Panics if the stream was a kept connection's.
+    pub fn into_stream(self) -> Stream {
+        self.stream.expect("only a keeper takes it")
     }
 
     /// How many bytes it has in all.
@@ -130,6 +167,23 @@ impl Answer {
         Ok(all.freeze())
     }
 
+    /// Writes the next bytes to all the blocks of a blob, and shows each to `inspect`. The inner error
+    /// is the store's.
+    pub async fn fill(
+        &mut self,
+        blob: &Blob,
+        mut inspect: impl FnMut(&[u8]),
+    ) -> Result<io::Result<()>, SourceFault> {
+        for block in blob.blocks().all() {
+            let bytes = self.take(blob.blocks().length(block)).await?;
+            inspect(&bytes);
+            if let Err(error) = blob.write(block, bytes).await {
+                return Ok(Err(error));
+            }
+        }
+        Ok(Ok(()))
+    }
+
     /// Passes the whole answer on, with its steps as they are.
     pub async fn relay(mut self, to: &mut Stream) -> io::Result<()> {
         accept(to, self.head.bytes, self.head.terms.clone()).await?;
@@ -150,7 +204,7 @@ impl Answer {
         let Some(stream) = self.stream.as_mut().filter(|_| self.left_bytes > 0) else {
             return Ok(None);
         };
-        let step = read_step(stream, self.left_bytes).await;
+        let step = read_step(stream, self.left_bytes, self.stall).await;
         let step = step.map_err(|error| out_of_reach(&self.name, error))??;
         self.left_bytes -= step.packed_from.unwrap_or(step.bytes.len()) as u64;
         self.release_if_over();
@@ -159,15 +213,19 @@ impl Answer {
 
     fn release_if_over(&mut self) {
         if self.left_bytes == 0
-            && let Some((keeper, stream)) = self.keeper.take().zip(self.stream.take())
+            && let Some(keeper) = self.keeper.take()
+            && let Some(stream) = self.stream.take()
         {
             keeper.keep(stream);
         }
     }
 }
 
-async fn read_step(stream: &mut Stream, most_bytes: u64) -> io::Result<Result<Step, SourceFault>> {
-    let stall = stall_of(stream);
+async fn read_step(
+    stream: &mut Stream,
+    most_bytes: u64,
+    stall: Duration,
+) -> io::Result<Result<Step, SourceFault>> {
     let (length, packed_from) = match within(stall, stream.read_u32_le()).await? {
         0 => return within(stall, wire::read(stream)).await.map(Err),
         length @ ..PACKED => (length as usize, None),

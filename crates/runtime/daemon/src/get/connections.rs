@@ -13,12 +13,16 @@ use gridspan_model::{Priority, Role, Route};
 use gridspan_protocol::{
     call::{Call, Machine},
     get::Get,
+    put::Put,
 };
 use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Fabric, Stream, heartbeat, wire};
 use serde::de::DeserializeOwned;
 
-use super::{Answer, Refusal, out_of_reach};
+use super::{
+    Answer, Refusal, out_of_reach,
+    put::{self, Source},
+};
 use crate::calls;
 
 /// A few to each gateway, and to each of the hosts from which bytes have lately come.
@@ -98,6 +102,22 @@ impl Connections {
             |stream| Answer::try_ask(stream, get.clone(), Some(Keeper(self.clone(), machine)));
         let response = self.exchange(machine, priority, ask).await;
         response.map_err(|error| out_of_reach(&get.name, error))?
+    }
+
+    /// Hands bytes to a machine, as [`put::send`] does.
+    pub async fn put<T: DeserializeOwned>(
+        &self,
+        machine: Machine,
+        put: &Put,
+        source: &Source,
+        stall: Duration,
+    ) -> io::Result<Result<T, SourceFault>> {
+        let send = |mut stream| async move {
+            let verdict = put::send(&mut stream, put, source, stall).await?;
+            Keeper(self.clone(), machine).keep(stream);
+            Ok(verdict)
+        };
+        self.exchange(machine, Priority::Normal, send).await
     }
 
     /// Makes a call that has one short answer, and after which the connection takes another.

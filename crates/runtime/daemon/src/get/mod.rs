@@ -10,6 +10,7 @@
 
 mod answer;
 mod connections;
+pub mod put;
 mod send;
 
 use std::time::Duration;
@@ -56,7 +57,10 @@ const PACKED: u32 = 1 << 31;
 
 pub const LENGTH_BYTES: usize = size_of::<u32>();
 
-pub fn out_of_reach(name: &BlobName, why: impl std::fmt::Display) -> SourceFault {
+pub fn out_of_reach(
+    name: &(impl std::fmt::Display + ?Sized),
+    why: impl std::fmt::Display,
+) -> SourceFault {
     SourceFault::OutOfReach(format!("{name}: {why}"))
 }
 

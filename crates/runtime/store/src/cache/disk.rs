@@ -13,7 +13,9 @@ use std::{
 
 use gridspan_daemon::{claims, health};
 use gridspan_model::Digest;
-use gridspan_protocol::cache::{Change, DatasetId, DiskUsage, FileKey, Key, Kind, Put, Version};
+use gridspan_protocol::cache::{
+    Change, DatasetId, DiskUsage, FileKey, Key, Kind, NewEntry, Version,
+};
 use gridspan_recorder::{Purpose, count_written};
 use gridspan_site::cache::Index;
 use tempfile::NamedTempFile;
@@ -57,7 +59,7 @@ pub struct Disk {
 /// An object that is being written, with room set aside for it.
 pub struct Writer {
     disk: Arc<Disk>,
-    put: Put,
+    put: NewEntry,
     file: Option<NamedTempFile>,
     hasher: blake3::Hasher,
 }
@@ -162,7 +164,7 @@ impl Disk {
     }
 
     /// Enters a kept output once it would outlast a power cut. Whoever finds it may then rely on it.
-    fn keep(&self, file: NamedTempFile, digest: Digest, put: &Put) -> io::Result<()> {
+    fn keep(&self, file: NamedTempFile, digest: Digest, put: &NewEntry) -> io::Result<()> {
         file.as_file().sync_data()?;
         let mut kept_log = self.kept_log.lock().unwrap();
         let log = self.sound_kept_log(&mut kept_log)?;
@@ -220,7 +222,7 @@ impl Disk {
     }
 
     /// `None` if there is no room.
-    pub fn begin(self: &Arc<Self>, put: &Put) -> Option<Writer> {
+    pub fn begin(self: &Arc<Self>, put: &NewEntry) -> Option<Writer> {
         self.with(|index| index.reserve(put.key, put.bytes, &put.placement.in_use)).then_some(())?;
         let (disk, hasher) = (self.clone(), blake3::Hasher::new());
         let mut writer = Writer { disk, put: put.clone(), file: None, hasher };

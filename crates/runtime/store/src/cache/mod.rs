@@ -17,21 +17,24 @@ use std::{
 use gridspan_blob::{Budget, Reservation};
 use gridspan_daemon::{
     claims,
-    get::{self, Refusal},
+    get::{self, Refusal, put},
 };
 use gridspan_io::{
     tasks::blocking,
-    transfer::{self, INTRA_SITE_STALL, within},
+    transfer::{INTRA_SITE_STALL, within},
 };
 use gridspan_model::{
     Digest,
     config::{CacheDisk, Config},
 };
-use gridspan_protocol::cache::{Change, DatasetId, FileKey, Key, Put, Request, Room, Version};
+use gridspan_protocol::{
+    cache::{Change, DatasetId, FileKey, Key, NewEntry, Request, Room, Version},
+    put::Put,
+};
+use gridspan_site::gateway::SourceFault;
 use gridspan_transport::{Stream, heartbeat, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    io::AsyncReadExt,
     sync::{Notify, watch},
     time::sleep,
 };
@@ -240,7 +243,6 @@ impl Cache {
                 });
                 heartbeat::answer(stream, check).await
             }
-            Request::Put(put) => self.receive(put, stream).await,
             Request::Usage { clear } => {
                 clear.iter().for_each(|_| self.cleared.notify_one());
                 let usage = self.with_disks(move |disks| {
@@ -285,7 +287,7 @@ impl Cache {
 
     /// Begins an entry on the disk that has it already, or else on the one with most room. `None`
     /// if none has room.
-    pub async fn begin(&self, put: Put) -> Option<Writer> {
+    pub async fn begin(&self, put: NewEntry) -> Option<Writer> {
         self.with_disks(move |disks| {
             let mut disks = disks.to_vec();
             disks.sort_by_cached_key(|disk| {
@@ -296,17 +298,20 @@ impl Cache {
         .await
     }
 
-    async fn receive(&self, put: Put, stream: &mut Stream) -> io::Result<()> {
-        let (bytes, writer) = (put.bytes, self.begin(put).await);
-        reply(stream, &writer.is_some()).await?;
-        let (Some(mut writer), mut buffer) = (writer, Vec::new()) else { return Ok(()) };
-        for step in transfer::steps(0..bytes) {
-            buffer.resize((step.end - step.start) as usize, 0);
-            within(INTRA_SITE_STALL, stream.read_exact(&mut buffer)).await?;
-            (writer, buffer) =
-                blocking(|| writer.append(&buffer).map(|()| (writer, buffer))).await?;
+    /// Answers a [`Put::Entry`], and gives the stream back.
+    pub async fn take(&self, entry: NewEntry, stream: Stream) -> io::Result<Stream> {
+        let put = Put::Entry(entry.clone());
+        let Some(mut writer) = self.begin(entry).await else {
+            return put::refuse(stream, &put, SourceFault::TooLarge("no room".into())).await;
+        };
+        let mut answer = put::accept(stream, &put).await?;
+        while let Some(bytes) = answer.next().await? {
+            writer = blocking(move || writer.append(&bytes).map(|()| writer)).await?;
         }
-        reply(stream, &blocking(|| writer.finish()).await.is_ok()).await
+        // Heartbeats would keep the sender waiting for as long as the disk hangs.
+        let verdict =
+            blocking(|| writer.finish()).await.map_err(|error| get::out_of_reach(&put, error));
+        put::conclude(answer, async { verdict }).await
     }
 }
 

@@ -12,14 +12,14 @@ fn open(folder: &Path) -> io::Result<Arc<Disk>> {
     Disk::open(folder, Some(1 << 20), 100).map(Arc::new)
 }
 
-fn put(number: u8) -> Put {
+fn put(number: u8) -> NewEntry {
     let user = "ada@a".parse().unwrap();
     let dataset =
         Dataset { id: DatasetId(1), kind: Kind::Kept, size: (0, 0), name: "stage:s".into(), user };
     let host = Host::Node("127.0.0.1:1".parse().unwrap());
     let placement = Placement { host, dataset: dataset.into(), chunk: 0, in_use: Vec::new() };
     let key = Key { file: FileKey([0; 24]), start: number.into(), end: 0 };
-    Put { key, bytes: 1, stamp: None, export: None, placement }
+    NewEntry { key, bytes: 1, stamp: None, export: None, placement }
 }
 
 fn keep(disk: &Arc<Disk>, number: u8) -> io::Result<()> {
