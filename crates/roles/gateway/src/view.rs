@@ -116,7 +116,7 @@ pub async fn confirm(
     let reader = reader_of(JobId(rand::random()), access, exports);
     let (caller, carry) = rpc::connect(open(context, reader));
     tokio::spawn(carry);
-    let cache = Cache::new(OneStream(caller), context.data.clone());
+    let cache = Cache::new(OneStream(caller), &context.store);
     gridspan_view::first_broken(&cache, &pins).await.map_err(ApiError::Unavailable)
 }
 
@@ -139,7 +139,7 @@ fn site_cache(context: &Arc<Context>, reader: BaseReader) -> Arc<Cache> {
         origin_cache(context, reader)
     } else {
         let origin = Origin { context: context.clone(), reader, stream: Redial::default() };
-        Cache::new(origin, context.data.clone())
+        Cache::new(origin, &context.store)
     };
     tokio::spawn(follow_rules(context.clone(), job, Arc::downgrade(&cache)));
     cache
@@ -151,7 +151,7 @@ fn origin_cache(context: &Arc<Context>, reader: BaseReader) -> Arc<Cache> {
     let known = all.entry((reader.job, reader.access.user)).or_default();
     known.upgrade().unwrap_or_else(|| {
         let hosts = Hosts(base::Session::new(context.clone(), reader));
-        let cache = Cache::new(hosts, context.data.clone());
+        let cache = Cache::new(hosts, &context.store);
         *known = Arc::downgrade(&cache);
         cache
     })

@@ -63,9 +63,12 @@ impl NodeJob {
     pub fn view(&self, context: &Arc<Context>) -> Option<&JobView> {
         (!self.work.acceptance.allowed.site_files).then_some(())?;
         Some(self.view.get_or_init(|| {
-            let context = Arc::downgrade(context);
-            let leader = Leader { context, job: self.id, stream: Redial::default() };
-            let view = View::new(Cache::new(leader, self.folder.path().into()));
+            let leader = Leader {
+                context: Arc::downgrade(context),
+                job: self.id,
+                stream: Redial::default(),
+            };
+            let view = View::new(Cache::new(leader, &context.store));
             JobView { view, mounts: OnceCell::new(), saving: tokio::sync::Mutex::default() }
         }))
     }

@@ -8,6 +8,7 @@
 mod blob;
 mod budget;
 mod disk;
+mod spool;
 
 use std::{
     fs::File,
@@ -23,6 +24,7 @@ pub use self::{
     blob::Blob,
     budget::{Allotment, Budget, Reservation},
     disk::append_from,
+    spool::Spool,
 };
 use self::{
     blob::{Backing, Charge, OnDisk},

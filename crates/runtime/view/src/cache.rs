@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridspan_blob::{Spool, Store};
 use gridspan_io::tasks::blocking;
 use gridspan_model::{
     Digest,
@@ -18,10 +19,11 @@ use gridspan_model::{
 };
 use tokio::sync::OnceCell;
 
-use crate::spool::Spool;
-
 /// Bounds a job's memory here, in names or in digests, at about 100 MB of each.
 const MOST_REMEMBERED: usize = 1_000_000;
+
+/// One job's blocks take at most a quarter of the disk's budget.
+const PARTS_OF_BUDGET: u64 = 4;
 
 /// 24 MiB, which fills 1 Gb/s at 200 ms, and leaves room for other questions on a stream.
 const MOST_BLOCKS_AHEAD: u64 = 96;
@@ -40,7 +42,7 @@ pub struct Cache {
     extents: Memory<(RawPath, u64, u64), Extent>,
     /// The blocks that are on their way.
     arriving: Mutex<HashMap<Digest, Arc<OnceCell<Bytes>>>>,
-    spool: Arc<Spool>,
+    spool: Spool<Digest>,
 }
 
 type Outcome<T> = Result<T, Refusal>;
@@ -87,14 +89,13 @@ impl<K: Eq + Hash, T> Memory<K, T> {
 }
 
 impl Cache {
-    /// Blocks go to a file with no name in `folder`.
-    pub fn new(upstream: impl Upstream + 'static, folder: PathBuf) -> Arc<Self> {
+    pub fn new(upstream: impl Upstream + 'static, store: &Store) -> Arc<Self> {
         Arc::new(Self {
             upstream: Box::new(upstream),
             listings: Memory::new(),
             extents: Memory::new(),
             arriving: Mutex::default(),
-            spool: Arc::new(Spool::new(folder)),
+            spool: Spool::new(store, PARTS_OF_BUDGET),
         })
     }
 
@@ -106,7 +107,7 @@ impl Cache {
             Question::Extent { stamp, extent: number, wants_bytes } => {
                 let extent = self.extent(path, stamp, number).await?;
                 let bytes = match extent.digests[..] {
-                    [only] if wants_bytes && number == 0 => self.spooled(only).await,
+                    [only] if wants_bytes && number == 0 => self.spool.get(only).await,
                     _ => None,
                 };
                 Ok(Answer::Extent(Extent::clone(&extent), bytes))
@@ -165,8 +166,8 @@ impl Cache {
             let reply = self.upstream.ask(Query { path: RawPath::new(file), what }).await?;
             let Answer::Extent(extent, bytes) = reply else { return Err(Refusal::Changed) };
             if let Some((&digest, bytes)) = extent.digests.first().zip(bytes) {
-                let spool = self.spool.clone();
-                blocking(move || spool.put(digest, &bytes)).await;
+                // One that does not match is asked for again when it is read.
+                drop(self.keep(digest, bytes).await);
             }
             let size = extent.digests.len();
             Ok((extent, size))
@@ -215,31 +216,27 @@ impl Cache {
     }
 
     fn may_have(&self, digest: Digest) -> bool {
-        self.spool.may_have(digest) || self.arriving.lock().unwrap().contains_key(&digest)
+        self.spool.has(digest) || self.arriving.lock().unwrap().contains_key(&digest)
     }
 
-    async fn spooled(&self, digest: Digest) -> Option<Bytes> {
-        let spool = self.spool.may_have(digest).then(|| self.spool.clone())?;
-        blocking(move || spool.get(digest)).await
+    async fn keep(&self, digest: Digest, bytes: Bytes) -> Outcome<Bytes> {
+        // A write through a mapping may leave the file's stamp as it was.
+        let sound = blocking(move || (blake3::hash(&bytes) == digest.0).then_some(bytes)).await;
+        let bytes = sound.ok_or(Refusal::Changed)?;
+        self.spool.put(digest, bytes.clone()).await;
+        Ok(bytes)
     }
 
     async fn fetch(&self, file: &Path, stamp: u64, block: u64, digest: Digest) -> Outcome<Bytes> {
         let obtain = || async {
-            if let Some(bytes) = self.spooled(digest).await {
+            if let Some(bytes) = self.spool.get(digest).await {
                 return Ok(bytes);
             }
             let query = Query { path: RawPath::new(file), what: Question::Block { stamp, block } };
             let Answer::Block(bytes) = self.upstream.ask(query).await? else {
                 return Err(Refusal::Changed);
             };
-            let spool = self.spool.clone();
-            let keep = move || {
-                // A write through a mapping may leave the file's stamp as it was.
-                (blake3::hash(&bytes) == digest.0).then_some(()).ok_or(Refusal::Changed)?;
-                spool.put(digest, &bytes);
-                Ok(bytes)
-            };
-            blocking(keep).await
+            self.keep(digest, bytes).await
         };
         let arrival = self.arriving.lock().unwrap().entry(digest).or_default().clone();
         let outcome = arrival.get_or_try_init(obtain).await.cloned();

@@ -16,7 +16,6 @@ mod facts;
 mod fuse;
 mod mounts;
 mod own;
-mod spool;
 mod tree;
 mod view;
 

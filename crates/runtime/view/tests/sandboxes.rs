@@ -13,6 +13,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use gridspan_blob::Store;
 use gridspan_executor::sandbox::{Command, Isolation, Policy, Sandbox};
 use gridspan_model::{
     base::{BLOCK_BYTES, EXTENT_BLOCKS, Query, Refusal, Reply},
@@ -84,12 +85,16 @@ impl Origin {
     }
 
     fn site(&self) -> Arc<Cache> {
-        Cache::new(self.clone(), self.0.folder.path().into())
+        Cache::new(self.clone(), &self.store())
+    }
+
+    fn store(&self) -> Store {
+        Store::new(self.0.folder.path(), 0, 1 << 30).unwrap()
     }
 
     async fn node(&self, site: &Arc<Cache>) -> Node {
         let scratch = self.0.folder.path().to_owned();
-        let view = View::new(Cache::new(Site(site.clone()), scratch.clone()));
+        let view = View::new(Cache::new(Site(site.clone()), &self.store()));
         let policy = Policy {
             isolation: Isolation::Namespaces,
             scratch,

@@ -199,7 +199,7 @@ impl SiteProxy {
         Ok(Self {
             folder: folder::Folder::new(&launch, services.fabric().peer()),
             cuts: cuts::Cuts::new(launch.checkpoint.number),
-            spool: Arc::new(Spool::new(services.store())),
+            spool: Arc::new(Spool::new(services.store(), spool::PARTS_OF_BUDGET)),
             services,
             gang,
             launch,
