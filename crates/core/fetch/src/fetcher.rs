@@ -11,7 +11,7 @@ use gridspan_model::{
     blocks::{Block, Blocks},
 };
 
-use crate::{Expectation, Holder, Provider, pipe::Pipe};
+use crate::{Expectation, Holder, Provider, pipe::Pipe, providers::mix};
 
 /// The longest that [`Fetcher::advance`] should go uncalled while blocks are wanted.
 pub const TICK: Duration = Duration::from_millis(10);
@@ -288,13 +288,6 @@ impl Fetcher {
             (self.turns[block], is_repeat, is_off_rail(block), self.copies[block], shuffled)
         })
     }
-}
-
-/// The last step of SplitMix64, which scatters consecutive numbers.
-pub(crate) fn mix(mut number: u64) -> u64 {
-    number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    number ^ number >> 31
 }
 
 #[cfg(test)]

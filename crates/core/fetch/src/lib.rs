@@ -10,9 +10,11 @@
 mod fetcher;
 mod pipe;
 pub mod providers;
+mod swarm;
 pub mod trees;
 
 pub use self::{
     fetcher::{Effect, Fetcher, TICK},
     providers::{Expectation, Holder, Provider},
+    swarm::Swarm,
 };

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 
 use gridspan_model::{HostId, blocks::Block};
 
-use crate::fetcher::mix;
+use crate::providers::mix;
 
 /// As many as a large site has gateways. A host keeps one connection to its parent in each.
 pub const STRIPES: usize = 8;

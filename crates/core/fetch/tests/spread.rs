@@ -7,8 +7,8 @@ use std::{
 };
 
 use gridspan_fetch::{
-    Effect, Expectation, Fetcher, Holder, Provider,
-    providers::{Swarm, announcement_delay, neighbours},
+    Effect, Expectation, Fetcher, Holder, Provider, Swarm,
+    providers::{announcement_delay, neighbours},
 };
 use gridspan_model::{
     Link, Network, Rate, Site, Time,

@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Site, job::Blob};
+use crate::{Blob, Digest, Site};
 
 /// The submitter's files that a job's ranks see, besides its working directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

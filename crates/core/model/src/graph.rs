@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BinaryHeap};
 
-use crate::{Link, Network, Site};
+use crate::{Link, Network, Site, network::links_by_origin};
 
 /// The tree from `root` with the widest paths, through the sites that are `allowed`: the link that
 /// leads into each site that can be reached.
@@ -26,16 +26,6 @@ pub fn widest_tree(
         }
     }
     tree
-}
-
-/// The links that leave each site, as indexes into the network's.
-pub(crate) fn links_by_origin(network: &Network) -> BTreeMap<Site, Vec<usize>> {
-    let mut leaving = BTreeMap::<Site, Vec<usize>>::new();
-    let mut indexes = 0..;
-    for run in network.links.chunk_by(|one, next| one.from == next.from) {
-        leaving.entry(run[0].from).or_default().extend(indexes.by_ref().take(run.len()));
-    }
-    leaving
 }
 
 /// The direct link if there is one, or else the widest path, last link first. Empty without either.

@@ -304,3 +304,21 @@ impl FromStr for Digest {
         hex::FromHex::from_hex(text).map(Self)
     }
 }
+
+/// Bytes in the replicas' blob store, named by their hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Blob {
+    pub digest: Digest,
+    pub bytes: u64,
+}
+
+impl Blob {
+    /// Takes the place of a file that another job has yet to make.
+    pub const STAND_IN: Self = Self { digest: Digest([0; 32]), bytes: 0 };
+}
+
+/// The version of a membership. It rises with every change. Certificates and invitations bear the
+/// version under which they were made, so no clock decides whether one came before a revocation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Version(pub u64);

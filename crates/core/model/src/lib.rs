@@ -48,5 +48,6 @@ pub use input_digest::*;
 pub use network::*;
 pub use resources::*;
 pub use sickness::*;
+pub use tiles::Extent;
 pub use tree::*;
 pub use units::*;

@@ -11,16 +11,11 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::ids::Version;
 use crate::{
     Name, Peer, Role, Site,
     config::{GatewayConfig, SiteConfig},
 };
-
-/// The version of a [`Membership`]. It rises with every change. Certificates and invitations bear the
-/// version under which they were made, so no clock decides whether one came before a revocation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Version(pub u64);
 
 /// The consortium's sites, members and revocations: a charter alone, or with the gateways' records.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, HostId, Needs, Peer, Site, folder::SharedFolder, job::Blob};
+use crate::{Blob, Digest, HostId, Needs, Peer, Site, folder::SharedFolder};
 
 /// The name among an MPI job's files of its packed software, if it brings any. No host has this path.
 pub const SOFTWARE_PATH: &str = "/proc/gridspan/software";

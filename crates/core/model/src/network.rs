@@ -164,7 +164,7 @@ impl Network {
 
     /// The quickest round trip to each site that can be reached, through others if need be.
     pub fn round_trips(&self, from: Site) -> BTreeMap<Site, Duration> {
-        let leaving = crate::graph::links_by_origin(self);
+        let leaving = links_by_origin(self);
         let onward = |site: &Site| {
             let links = leaving.get(site).into_iter().flatten().map(|&index| &self.links[index]);
             links.map(|link| (link.to, link.round_trip.as_nanos()))
@@ -216,4 +216,14 @@ pub enum Route {
     Direct,
     /// The direct link, and nothing while there is none: no third site may see the bytes.
     Unrelayed,
+}
+
+/// The links that leave each site, as indexes into the network's.
+pub(crate) fn links_by_origin(network: &Network) -> BTreeMap<Site, Vec<usize>> {
+    let mut leaving = BTreeMap::<Site, Vec<usize>>::new();
+    let mut indexes = 0..;
+    for run in network.links.chunk_by(|one, next| one.from == next.from) {
+        leaving.entry(run[0].from).or_default().extend(indexes.by_ref().take(run.len()));
+    }
+    leaving
 }

@@ -7,7 +7,7 @@ use std::{iter::Sum, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkSet, PartialId, job::Sections, planted::Bug};
+use crate::{Chunk, ChunkSet, InputDigest, PartialId, job::Sections, planted::Bug};
 
 /// A tile is a whole number of these, which are the blocks of a saved result.
 pub const BLOCK_BYTES: u64 = 1 << 20;
@@ -155,6 +155,21 @@ impl Sum<PartialDigest> for TileName {
         }
         Self(digests.map(|digest| digest.0).fold(0, u64::wrapping_add))
     }
+}
+
+/// How large a partial is, and which stretch of the result it touches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub bytes: u64,
+    /// From its first written cell to its last. Under `concat`, its chunks.
+    pub cells: Range<u64>,
+    /// The first of its leaves whose output held a NaN.
+    pub first_nan: Option<Chunk>,
+    /// What its chunks held when they were computed.
+    pub inputs: InputDigest,
+    /// This and the tiles that it has written in are known only on a replica.
+    pub digest: PartialDigest,
+    pub tiles: TileSet,
 }
 
 #[cfg(test)]

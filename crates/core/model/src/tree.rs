@@ -7,11 +7,7 @@ use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Chunk, ChunkSet, InputDigest,
-    planted::Bug,
-    tiles::{PartialDigest, TileSet},
-};
+use crate::{Chunk, ChunkSet, planted::Bug};
 
 /// The value of chunks `index * 2^level` up to the next multiple, or to the job's last chunk.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,21 +36,6 @@ impl fmt::Debug for PartialId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }
-}
-
-/// How large a partial is, and which stretch of the result it touches.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
-    pub bytes: u64,
-    /// From its first written cell to its last. Under `concat`, its chunks.
-    pub cells: Range<u64>,
-    /// The first of its leaves whose output held a NaN.
-    pub first_nan: Option<Chunk>,
-    /// What its chunks held when they were computed.
-    pub inputs: InputDigest,
-    /// This and the tiles that it has written in are known only on a replica.
-    pub digest: PartialDigest,
-    pub tiles: TileSet,
 }
 
 /// The tree over a job's chunks.

@@ -1,13 +1,13 @@
 //! The first value on every stream, which says what the stream is for.
 
-use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, ops::Range, time::Duration};
 
 use gridspan_model::{
     Chunk, FileId, HostId, JobId, PartialId, Peer, Priority, Role, Route, Site,
     blocks::Blocks,
     counters::Purpose,
     export::Access,
-    job::{Blob, ChunkLocation, Keeping, Output, Split, Survey},
+    job::{Blob, Keeping, Split, Survey},
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,10 @@ use crate::{
     stage_copies::Scrutiny,
     thumbnail::{Grid, Subject},
     tiles::TileList,
+};
+pub use crate::{
+    get::{HoldId, Location, Machine, Read},
+    thumbnail::UnfinishedJob,
 };
 
 /// The purpose of a stream, which its caller sends first. It decides what follows.
@@ -212,29 +216,6 @@ pub enum Call {
     Activity(crate::activity::Subject, crate::activity::Query),
 }
 
-/// The part of an exported file that is one chunk, or one block of a job's file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Read {
-    pub chunk: ChunkLocation,
-    pub access: Arc<Access>,
-}
-
-impl std::ops::Deref for Read {
-    type Target = ChunkLocation;
-
-    fn deref(&self) -> &ChunkLocation {
-        &self.chunk
-    }
-}
-
-impl Read {
-    /// Another range of the same file, without its headers.
-    pub fn with_range(&self, range: Range<u64>) -> Self {
-        let chunk = ChunkLocation { file: self.file.clone(), header_bytes: 0, range };
-        Self { chunk, access: self.access.clone() }
-    }
-}
-
 /// A chunk that the leader has another gateway fetch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
@@ -296,27 +277,6 @@ pub struct Arrival {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReaderKey(pub u128);
 
-/// Names one chunk that a gateway keeps for its leader. Drawn at random.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HoldId(pub u128);
-
-/// A machine of the caller's own site.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Machine {
-    Gateway(Peer),
-    Node(SocketAddr),
-}
-
-/// Where a node finds a chunk.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Location {
-    pub get: Get,
-    /// A machine that can answer it. For a file of this site, the node's own host may be able to.
-    pub holder: Machine,
-    /// Of the file that it is a part of.
-    pub path: std::path::PathBuf,
-}
-
 /// The end of what one attempt at a chunk has written to its standard error.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChunkLog {
@@ -335,14 +295,6 @@ pub struct ChunkLogs {
     pub attempts: Vec<ChunkLog>,
     /// The gateways that may have had more: they do not answer, or have needed the room.
     pub missing_at: Vec<Peer>,
-}
-
-/// A job that has no result, with all that is needed to read its partials.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UnfinishedJob {
-    pub job: JobId,
-    pub chunks: u64,
-    pub output: Output,
 }
 
 impl Call {

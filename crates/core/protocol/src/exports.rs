@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, path::PathBuf};
 use gridspan_model::{Site, export::Source, volume::Volume};
 use serde::{Deserialize, Serialize};
 
-use crate::call::Machine;
+use crate::get::Machine;
 
 /// Ten folders on each of 5,000 hosts. It bounds what one site can add to every snapshot.
 pub const MOST_FOLDERS_A_SITE: usize = 50_000;

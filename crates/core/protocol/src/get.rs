@@ -1,6 +1,6 @@
 //! The one request for bulk bytes: a range of a named blob, which any holder may answer.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{fmt, net::SocketAddr, ops::Range, sync::Arc};
 
 use gridspan_model::{
     Digest, FileId, JobId, Peer, Role, Route,
@@ -9,11 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    call::{HoldId, Read},
-    checkpoint::Held,
-    tiles::TileList,
-};
+use crate::{checkpoint::Held, tiles::TileList};
 
 /// Asks for a range of a blob.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,4 +98,48 @@ impl fmt::Display for BlobName {
             Self::Saved(blob) => write!(f, "the saved copy of {}", blob.digest),
         }
     }
+}
+
+/// The part of an exported file that is one chunk, or one block of a job's file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    pub chunk: ChunkLocation,
+    pub access: Arc<Access>,
+}
+
+impl std::ops::Deref for Read {
+    type Target = ChunkLocation;
+
+    fn deref(&self) -> &ChunkLocation {
+        &self.chunk
+    }
+}
+
+impl Read {
+    /// Another range of the same file, without its headers.
+    pub fn with_range(&self, range: Range<u64>) -> Self {
+        let chunk = ChunkLocation { file: self.file.clone(), header_bytes: 0, range };
+        Self { chunk, access: self.access.clone() }
+    }
+}
+
+/// Names one chunk that a gateway keeps for its leader. Drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HoldId(pub u128);
+
+/// A machine of the caller's own site.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Machine {
+    Gateway(Peer),
+    Node(SocketAddr),
+}
+
+/// Where a node finds a chunk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Location {
+    pub get: Get,
+    /// A machine that can answer it. For a file of this site, the node's own host may be able to.
+    pub holder: Machine,
+    /// Of the file that it is a part of.
+    pub path: std::path::PathBuf,
 }

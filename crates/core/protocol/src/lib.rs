@@ -5,6 +5,7 @@
 
 pub mod activity;
 pub mod allowance;
+mod block_keys;
 pub mod cache;
 pub mod call;
 pub mod carried;

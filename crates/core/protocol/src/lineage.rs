@@ -6,8 +6,6 @@ use std::collections::VecDeque;
 use gridspan_model::Peer;
 use serde::{Deserialize, Serialize};
 
-use crate::message::Serial;
-
 /// A gateway that has missed more elections than this cannot tell, and takes the replicas' word.
 const MOST_TENURES: usize = 256;
 
@@ -127,4 +125,11 @@ impl Rollback {
             self.witness
         )
     }
+}
+
+/// A directive's sequence number: the scheduler's Raft term, then a count within that term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial {
+    pub term: u64,
+    pub count: u64,
 }

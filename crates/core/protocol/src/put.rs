@@ -1,6 +1,6 @@
 //! The one request that hands bulk bytes to a gateway or a cache host.
 
-use std::{collections::BTreeSet, fmt};
+use std::collections::BTreeSet;
 
 use gridspan_model::{
     Chunk, JobId, Peer, Role, Site, User,
@@ -43,15 +43,5 @@ impl Put {
             (Self::StageCopy { .. }, Gateway, Gateway) => true,
             _ => false,
         }
-    }
-}
-
-impl fmt::Display for Put {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str(match self {
-            Self::Entry(_) => "an entry for the cache",
-            Self::Output { .. } | Self::StageCopy { .. } => "an output",
-            Self::Checkpoint { .. } => "a checkpoint",
-        })
     }
 }

@@ -18,7 +18,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{reads::Reads, series::Keys};
+use crate::{block_keys::Keys, reads::Reads};
 
 /// For each site, digests of the installed software that a job has used.
 pub type Programs = BTreeMap<Site, BTreeSet<Digest>>;

@@ -3,12 +3,10 @@
 use std::io;
 
 use gridspan_model::{
-    ChunkSet,
-    job::{Blob, Section},
+    ChunkSet, JobId,
+    job::{Blob, Output, Section},
 };
 use serde::{Deserialize, Serialize};
-
-use crate::call::UnfinishedJob;
 
 /// Bounds a thumbnail: a fifth of a second of the slowest link.
 const MOST_BYTES: u64 = 1 << 20;
@@ -97,6 +95,14 @@ impl io::Write for Sampler {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// A job that has no result, with all that is needed to read its partials.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnfinishedJob {
+    pub job: JobId,
+    pub chunks: u64,
+    pub output: Output,
 }
 
 #[cfg(test)]

@@ -9,8 +9,8 @@ use std::{
 };
 
 use gridspan_fetch::{
-    Effect, Fetcher, Holder, Provider, TICK,
-    providers::{STARVED, Swarm, announcement_delay},
+    Effect, Fetcher, Holder, Provider, Swarm, TICK,
+    providers::{STARVED, announcement_delay},
 };
 use gridspan_model::{
     Chunk, ChunkSet, HostId, JobId, Network, Priority, Site,

@@ -208,11 +208,6 @@ pub enum Held {
     Kept { dataset: u64, output: Blob },
 }
 
-impl Blob {
-    /// Takes the place of a file that another job has yet to make.
-    pub const STAND_IN: Self = Self { digest: Digest([0; 32]), bytes: 0 };
-}
-
 impl Earlier {
     /// What the job with this description and outcome has made. `None` while it runs, and an error
     /// if it will never make what is meant.

@@ -35,6 +35,7 @@ pub use slab::*;
 pub use survey::*;
 pub use task_array::{Collecting, TaskArray};
 
+pub use crate::ids::Blob;
 use crate::{
     ChunkSet, Digest, FileId, JobId, Needs, Network, Peer, Site, SubmissionId, Tree,
     cost::{Costs, Measurements},
@@ -78,7 +79,7 @@ pub struct JobSpec {
     /// The latest revocation of its owner that the gateway knew when it took the job. Any later one may
     /// be of the key that submitted it, and ends it. It is no part of what makes two jobs the same.
     #[serde(default)]
-    pub owner_revoked_before: crate::membership::Version,
+    pub owner_revoked_before: crate::Version,
     /// The lease whose unsaved step it is. A site that has evicted that evicts this too.
     #[serde(default)]
     pub step_of: Option<JobId>,
@@ -123,13 +124,6 @@ pub struct Divisible {
     /// Of its single result, if the user has given one. It decides only how that is written to a file.
     #[serde(default)]
     pub shape: Option<Vec<u64>>,
-}
-
-/// Bytes in the replicas' blob store, named by their hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Blob {
-    pub digest: Digest,
-    pub bytes: u64,
 }
 
 /// A user's file under one of a site's exports, as it was when the job was submitted.

@@ -24,7 +24,7 @@ pub use self::staging::{Assignment, Offer, Outcome, Staged, Staging};
 pub const LEAST_BYTES: u64 = 4096;
 
 /// A machine with cache disks.
-pub type Host = crate::call::Machine;
+pub type Host = crate::get::Machine;
 
 /// Names a cached file: a hash of its site, path and header length, or an uploaded file's digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

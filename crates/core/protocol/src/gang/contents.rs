@@ -279,6 +279,32 @@ fn describe(lost: &BTreeSet<(Loss, PathBuf)>) -> Option<String> {
     (!sentences.is_empty()).then(|| sentences.join("; "))
 }
 
+/// The files that a cancelled job's ranks wrote at one site, if it cannot save them with the other
+/// sites. It keeps them until it is in reach, and then saves them by itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Leftovers {
+    Awaited,
+    /// They are about to be stored.
+    Drafted(SavedChanges),
+    Saved(SavedChanges),
+    Lost(String),
+}
+
+impl Leftovers {
+    /// It never falls.
+    pub fn stage(&self) -> u8 {
+        match self {
+            Self::Awaited => 0,
+            Self::Drafted(_) => 1,
+            Self::Saved(_) | Self::Lost(_) => 2,
+        }
+    }
+
+    pub fn is_settled(&self) -> bool {
+        matches!(self, Self::Saved(_) | Self::Lost(_))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use gridspan_model::{Digest, mpi::File};

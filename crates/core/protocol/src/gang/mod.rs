@@ -8,13 +8,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use call::*;
 pub use contents::{
-    Contents, FileGroup, FolderId, Layout, Loss, MAX_FILES, STANDARD_OUTPUT, Shape,
+    Contents, FileGroup, FolderId, Layout, Leftovers, Loss, MAX_FILES, STANDARD_OUTPUT, Shape,
 };
 use gridspan_model::{
     JobId, Needs, Peer, Resources,
     mpi::{Incarnation, Mpi, Part},
 };
-pub use record::{Leftovers, Record, Step};
+pub use record::{Record, Step};
 use serde::{Deserialize, Serialize};
 
 /// Added to a job's outage limit: the time that links and an election need to recover, so that an

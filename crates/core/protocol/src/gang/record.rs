@@ -11,7 +11,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Checkpoint, Contents, FileSet};
+use super::{Checkpoint, Contents, FileSet, Leftovers};
 
 /// One change to a [`Record`]. Applying one twice, or for an incarnation that is not the live one,
 /// changes nothing.
@@ -32,32 +32,6 @@ pub enum Step {
     CancelWithNote(String),
     /// These gateways' own files have come so far. It counts even once the job has ended.
     Leftovers(BTreeMap<Peer, Leftovers>),
-}
-
-/// The files that a cancelled job's ranks wrote at one site, if it cannot save them with the other
-/// sites. It keeps them until it is in reach, and then saves them by itself.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Leftovers {
-    Awaited,
-    /// They are about to be stored.
-    Drafted(SavedChanges),
-    Saved(SavedChanges),
-    Lost(String),
-}
-
-impl Leftovers {
-    /// It never falls.
-    pub fn stage(&self) -> u8 {
-        match self {
-            Self::Awaited => 0,
-            Self::Drafted(_) => 1,
-            Self::Saved(_) | Self::Lost(_) => 2,
-        }
-    }
-
-    pub fn is_settled(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Lost(_))
-    }
 }
 
 /// The log's state of one MPI job: its incarnations, its checkpoint and its result.

@@ -6,6 +6,7 @@ use gridspan_model::{Chunk, ChunkSet, Epoch, JobId, Peer, Site, job::JobSpec};
 use serde::{Deserialize, Serialize};
 
 use super::{Comparisons, Reducers};
+pub use crate::lineage::Serial;
 use crate::{estimate::Estimate, gang};
 
 /// The scheduler's instructions to one gateway, for all jobs.
@@ -30,13 +31,6 @@ pub struct Directive {
     pub policy_facts: crate::site::PolicyFacts,
     /// Where the log's latest tenures have ended, and last where it stands.
     pub lineage: Vec<crate::lineage::Position>,
-}
-
-/// A directive's sequence number: the scheduler's Raft term, then a count within that term.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Serial {
-    pub term: u64,
-    pub count: u64,
 }
 
 /// The gateway that leads a site, and the epoch in which it was appointed.

@@ -9,7 +9,7 @@ use gridspan_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{call::Location, exports::Exports, gang::GangId};
+use crate::{exports::Exports, gang::GangId, get::Location};
 
 /// How a node introduces itself when it opens a session with a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,10 +13,7 @@ use gridspan_daemon::{
     calls,
     get::{Answer, out_of_reach},
 };
-use gridspan_fetch::{
-    Expectation, Fetcher, Holder, Provider,
-    providers::{STARVED, Swarm},
-};
+use gridspan_fetch::{Expectation, Fetcher, Holder, Provider, Swarm, providers::STARVED};
 use gridspan_model::{
     Peer, Priority, Site, Time,
     blocks::{Block, Blocks},

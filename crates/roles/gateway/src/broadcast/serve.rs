@@ -2,10 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use gridspan_fetch::{
-    Holder,
-    providers::{Swarm, announcement_delay},
-};
+use gridspan_fetch::{Holder, Swarm, providers::announcement_delay};
 use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
 use gridspan_model::{
     FileId, JobId, Peer, Role,

@@ -20,8 +20,7 @@ use gridspan_transport::{Stream, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
-    Head, PACKED, PATIENCE, Refusal, Response, accept, connections::Keeper, out_of_reach,
-    send_fault, step_frame,
+    Head, PACKED, PATIENCE, Refusal, Response, accept, out_of_reach, send_fault, step_frame,
 };
 use crate::packing;
 
@@ -41,6 +40,9 @@ pub struct Answer {
     unread: Bytes,
     saved_bytes: u64,
 }
+
+/// Takes a connection back when its answer is over.
+pub(super) type Keeper = Box<dyn FnOnce(Stream) + Send + Sync>;
 
 /// A step as it travels, with its true length if it is compressed.
 struct Step {
@@ -80,7 +82,7 @@ impl Answer {
             Ok(head) => head,
             Err(refusal) => {
                 if let Some(keeper) = keeper {
-                    keeper.keep(stream);
+                    keeper(stream);
                 }
                 return Ok(Err(refusal));
             }
@@ -93,7 +95,12 @@ impl Answer {
     /// The bytes that follow a [`Put`].
     pub(super) fn of_put(stream: Stream, put: &Put) -> Self {
         let stall = stall_of(&stream);
-        Self::new(stream, Box::new(put.clone()), stall, Head { bytes: put.bytes(), terms: None })
+        Self::new(
+            stream,
+            Box::new("bytes that were put"),
+            stall,
+            Head { bytes: put.bytes(), terms: None },
+        )
     }
 
     fn new(
@@ -216,7 +223,7 @@ impl Answer {
             && let Some(keeper) = self.keeper.take()
             && let Some(stream) = self.stream.take()
         {
-            keeper.keep(stream);
+            keeper(stream);
         }
     }
 }

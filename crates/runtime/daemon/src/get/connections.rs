@@ -49,9 +49,6 @@ struct Idle {
     since: Instant,
 }
 
-/// Takes a connection back when its answer is over.
-pub(super) struct Keeper(Connections, Machine);
-
 impl Connections {
     pub fn new(fabric: &Fabric) -> Self {
         Self { fabric: fabric.clone(), idle: Arc::default() }
@@ -98,8 +95,14 @@ impl Connections {
         priority: Priority,
         get: Get,
     ) -> Result<Answer, Refusal> {
-        let ask =
-            |stream| Answer::try_ask(stream, get.clone(), Some(Keeper(self.clone(), machine)));
+        let ask = |stream| {
+            let all = self.clone();
+            Answer::try_ask(
+                stream,
+                get.clone(),
+                Some(Box::new(move |used| all.keep(machine, used))),
+            )
+        };
         let response = self.exchange(machine, priority, ask).await;
         response.map_err(|error| out_of_reach(&get.name, error))?
     }
@@ -114,7 +117,7 @@ impl Connections {
     ) -> io::Result<Result<T, SourceFault>> {
         let send = |mut stream| async move {
             let verdict = put::send(&mut stream, put, source, stall).await?;
-            Keeper(self.clone(), machine).keep(stream);
+            self.keep(machine, stream);
             Ok(verdict)
         };
         self.exchange(machine, Priority::Normal, send).await
@@ -125,7 +128,7 @@ impl Connections {
         let ask = |stream| async {
             let mut stream = calls::make(stream, call).await?;
             let answer = within(INTRA_SITE_STALL, wire::read(&mut stream)).await?;
-            Keeper(self.clone(), machine).keep(stream);
+            self.keep(machine, stream);
             Ok(answer)
         };
         self.exchange(machine, Priority::Interactive, ask).await
@@ -140,7 +143,7 @@ impl Connections {
         let ask = |stream| async {
             let mut stream = calls::make(stream, call).await?;
             let answer = heartbeat::listen(&mut stream).await?;
-            Keeper(self.clone(), machine).keep(stream);
+            self.keep(machine, stream);
             Ok(answer)
         };
         self.exchange(machine, Priority::Normal, ask).await
@@ -167,14 +170,11 @@ impl Connections {
         let place = idle.iter().rposition(|connection| connection.machine == machine)?;
         Some(idle.remove(place).stream)
     }
-}
 
-impl Keeper {
     /// A stream on the overlay is not kept: it costs nothing to open, and has its own priority.
-    pub(super) fn keep(self, stream: Stream) {
+    fn keep(&self, machine: Machine, stream: Stream) {
         if stream.priority().is_none() {
-            let mut idle = self.0.idle.lock().unwrap();
-            let machine = self.1;
+            let mut idle = self.idle.lock().unwrap();
             idle.retain(|other| other.machine != machine || other.since.elapsed() < SPARE_TIME);
             idle.push(Idle { machine, stream, since: Instant::now() });
             let is_gateway = self.0.fabric.peer().role == Role::Gateway;

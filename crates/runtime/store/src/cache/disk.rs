@@ -22,8 +22,8 @@ use tempfile::NamedTempFile;
 use tokio::runtime::Handle;
 
 use super::{
-    folder_note::Place,
     log::{self, Log},
+    place::Place,
 };
 
 pub const OBJECTS: &str = "objects";

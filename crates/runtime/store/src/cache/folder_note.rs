@@ -11,39 +11,14 @@ use std::{
 use gridspan_daemon::records;
 use gridspan_model::config::CacheDisk;
 use gridspan_protocol::cache::DatasetId;
-use gridspan_storage::volumes::mount_point_of;
-use serde::{Deserialize, Serialize};
 
 use super::{
     disk::{Disk, keeps_outputs},
-    folder_of,
+    place::{Place, folder_of},
 };
 
 /// In the data folder: a record for each place that may keep outputs.
 const NOTE: &str = ".gridspan-caches";
-
-/// A folder on one disk. The same path names another while that disk is not mounted.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place {
-    pub folder: PathBuf,
-    mount_point: PathBuf,
-}
-
-impl Place {
-    pub fn of(folder: &Path) -> Self {
-        Self { folder: folder.into(), mount_point: mount_point_of(folder).unwrap_or_default() }
-    }
-
-    fn covers(&self, other: &Self) -> bool {
-        self != other
-            && self.folder == other.folder
-            && self.mount_point.starts_with(&other.mount_point)
-    }
-
-    fn is_mounted(&self) -> bool {
-        *self == Self::of(&self.folder)
-    }
-}
 
 /// The kept datasets that each place last had.
 pub struct FolderNote {

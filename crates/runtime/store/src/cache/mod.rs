@@ -5,6 +5,7 @@
 mod disk;
 mod folder_note;
 mod log;
+mod place;
 
 use std::{
     collections::BTreeMap,
@@ -39,7 +40,7 @@ use tokio::{
     time::sleep,
 };
 
-use self::disk::Disk;
+use self::{disk::Disk, place::folder_of};
 pub use self::{disk::Writer, folder_note::FolderNote};
 
 /// How often a folder that could not be opened is tried again, and a full disk noticed.
@@ -309,8 +310,9 @@ impl Cache {
             writer = blocking(move || writer.append(&bytes).map(|()| writer)).await?;
         }
         // Heartbeats would keep the sender waiting for as long as the disk hangs.
-        let verdict =
-            blocking(|| writer.finish()).await.map_err(|error| get::out_of_reach(&put, error));
+        let verdict = blocking(|| writer.finish())
+            .await
+            .map_err(|error| SourceFault::OutOfReach(error.to_string()));
         put::conclude(answer, async { verdict }).await
     }
 }
@@ -336,11 +338,6 @@ pub async fn receive_list<T: DeserializeOwned>(stream: &mut Stream) -> io::Resul
 
 async fn reply(stream: &mut Stream, answer: &impl Serialize) -> io::Result<()> {
     within(INTRA_SITE_STALL, wire::write(stream, answer)).await
-}
-
-/// A disk that names no folder lies in `data`.
-fn folder_of(disk: &CacheDisk, data: &Path) -> PathBuf {
-    disk.folder.clone().unwrap_or_else(|| data.join("cache"))
 }
 
 /// Keeps open whichever of the folders it can. Where a host has several nodes, each folder belongs
