@@ -385,6 +385,39 @@ fn a_staged_survey_does_not_cross_for_its_job_and_staging_outlasts_a_leader() {
 }
 
 #[test]
+fn staging_waits_for_caches_that_are_slow_to_list_what_they_have() {
+    let it = Consortium::new(ONE_FAR_SITE, |_| {});
+    let disks = it.cache("east")["disks"].as_array().unwrap().clone();
+    // A folder whose lock is gone is opened again before it is listed, and its log is then read.
+    let logs = Vec::from_iter(disks.iter().map(|disk| {
+        let folder = Path::new(disk["folder"].as_str().unwrap());
+        let log = folder.join("index");
+        it.world.lab.run("east", &format!("cd {}; mkfifo pipe; mv pipe index", folder.display()));
+        let pipe = File::options().read(true).write(true).open(&log).unwrap();
+        fs::remove_file(folder.join("lock")).unwrap();
+        (log, pipe)
+    }));
+    let stage = format!("gridspan stage -i survey {SPLIT}");
+    let mut staging = it.world.lab.shell("north", &stage).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    logs.into_iter().for_each(|(log, _pipe)| fs::remove_file(log).unwrap());
+    assert!(staging.wait().unwrap().success());
+    assert_eq!(it.run("survey", "/dev/null"), 0);
+}
+
+#[test]
+fn older_surveys_make_way_on_a_disk_that_is_full_before_its_quota_is() {
+    let it = Consortium::new(ONE_FAR_SITE, |options| {
+        options.disk_mib = Some(24);
+        options.cache_mib.insert(site("east"), 1024);
+    });
+    for survey in ["first", "second", "third", "fourth"] {
+        fs::write(it.world.exported(survey), noise(CHUNKS * CHUNK_BYTES)).unwrap();
+        it.world.lab.run("north", &format!("gridspan stage -i {survey} {SPLIT}"));
+    }
+}
+
+#[test]
 fn a_survey_that_was_rewritten_is_staged_again() {
     let it = Consortium::new(ONE_FAR_SITE, |_| {});
     for _ in 0..2 {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use gridspan_io::transfer::{INTRA_SITE_STALL, within};
+use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, within};
 use gridspan_model::{Chunk, ChunkSet, Digest, Peer, Site, User, job::Survey};
 use gridspan_protocol::{
     cache::{
@@ -53,7 +53,10 @@ pub struct SurveyCache {
     directory: Arc<Mutex<Directory>>,
     originals: Mutex<Originals>,
     pub(super) ahead: ConfirmedAhead,
+    /// A job has waited long enough for the hosts' lists.
     listed: CancellationToken,
+    /// Every host has given its list, or no more can be expected.
+    fully_listed: CancellationToken,
 }
 
 /// The cached surveys of which this one seems to be a copy.
@@ -98,6 +101,7 @@ impl SurveyCache {
             in_use: OnceLock::new(),
             directory: context.cache.new_directory(id),
             listed: CancellationToken::new(),
+            fully_listed: CancellationToken::new(),
         }
     }
 
@@ -116,11 +120,15 @@ impl SurveyCache {
                 .take_while(|_| self.is_cacheable)
             {
                 // A manifest that cannot be read is reported by whoever fetches the chunks.
-                let _ = self.list_new_hosts(context, manifest, time).await;
+                let has_failed = self.list_new_hosts(context, manifest, time).await.is_err();
                 self.listed.cancel();
+                if has_failed || hosts(context).into_iter().all(|host| self.has_host(host)) {
+                    self.fully_listed.cancel();
+                }
                 sleep(REVIEW_INTERVAL).await;
             }
             self.listed.cancel();
+            self.fully_listed.cancel();
         };
         let reporting = async {
             let _ = timeout(2 * PATIENCE, self.listed()).await;
@@ -162,6 +170,11 @@ impl SurveyCache {
 
     pub async fn listed(&self) {
         self.listed.cancelled().await;
+    }
+
+    /// For staging, which would take a host that is slow to list a full cache for one without room.
+    pub async fn fully_listed(&self) {
+        let _ = timeout(INTER_SITE_STALL, self.fully_listed.cancelled()).await;
     }
 
     async fn list_new_hosts(

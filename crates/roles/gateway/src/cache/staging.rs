@@ -153,7 +153,7 @@ pub async fn stage_here(
     let manifest = ManifestReader::new(&survey, access.clone());
     let work = async {
         let offer = async {
-            cache.listed().await;
+            cache.fully_listed().await;
             Offer {
                 slots: 0,
                 cached: current_chunks(context, &manifest, &cache).await,
@@ -219,7 +219,7 @@ pub async fn warm(context: Arc<Context>, warming: Arc<Warming>) {
         each.try_take_while(has_room).try_for_each(async |_| Ok(())).await
     };
     let work = async {
-        cache.listed().await;
+        cache.fully_listed().await;
         for delay in WARMING_RETRIES {
             let Err(fault) = attempt().await else { return };
             tracing::info!(?fault, "the cache cannot be warmed");

@@ -226,7 +226,11 @@ impl Disk {
         self.with(|index| index.reserve(put.key, put.bytes, &put.placement.in_use)).then_some(())?;
         let (disk, hasher) = (self.clone(), blake3::Hasher::new());
         let mut writer = Writer { disk, put: put.clone(), file: None, hasher };
-        (self.lacking_bytes(put.bytes) == 0).then_some(())?;
+        // The disk may be full before the quota is.
+        if let lacking @ 1.. = self.lacking_bytes(self.with(|index| index.reserved_bytes())) {
+            self.with(|index| index.make_way(lacking, &put.placement.in_use));
+            (self.lacking_bytes(put.bytes) == 0).then_some(())?;
+        }
         writer.file = Some(NamedTempFile::new_in(self.folder.join(OBJECTS)).ok()?);
         Some(writer)
     }
