@@ -102,7 +102,7 @@ pub struct BlockRead {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ChannelToLauncher {
     Tunnel(TunnelRequest),
-    /// A file that the rank launcher has listed, which comes back as a sent file.
+    /// A file that the rank launcher has listed, whose bytes come back.
     Give(Blob),
     /// Rank 0's standard input.
     Input,

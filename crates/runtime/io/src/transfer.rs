@@ -82,30 +82,7 @@ pub async fn wait_until_ready(
     Ok(())
 }
 
-/// Sends a whole file, or a marker that there is none.
-pub async fn send_file(
-    stream: &mut (impl AsyncWrite + Unpin),
-    file: Option<&File>,
-    stall: Duration,
-) -> io::Result<()> {
-    let bytes = in_place(|| file.map(File::metadata)).transpose()?.map(|metadata| metadata.len());
-    within(stall, wire::write(stream, &bytes)).await?;
-    match file.zip(bytes) {
-        Some((file, bytes)) => send_range(stream, file, 0..bytes, stall).await,
-        None => Ok(()),
-    }
-}
-
-/// Appends a sent file to `file`. `NotFound` if the sender has none.
-pub async fn receive_file(
-    stream: &mut (impl AsyncRead + Unpin),
-    file: &mut impl Write,
-    stall: Duration,
-) -> Result<(), TransferError> {
-    let bytes = receive_length(stream, stall).await.map_err(TransferError::Source)?;
-    receive_bytes(stream, file, bytes, stall).await
-}
-
+/// `NotFound` if the sender has no such file.
 pub async fn receive_length(
     stream: &mut (impl AsyncRead + Unpin),
     stall: Duration,

@@ -87,8 +87,9 @@ pub async fn answer_site_proxy(launcher: Arc<RankLauncher>, incoming: Incoming) 
                 deliver(&launcher, tunnel, channel).await
             }
             (ChannelToLauncher::Give(blob), mut channel) => {
-                let file = launcher.snapshots.open(blob).transpose()?;
-                transfer::send_file(&mut channel, file.as_ref(), std::time::Duration::MAX).await?;
+                let file = launcher.snapshots.open(blob).ok_or(io::ErrorKind::NotFound)??;
+                transfer::send_range(&mut channel, &file, 0..blob.bytes, std::time::Duration::MAX)
+                    .await?;
                 channel.shutdown().await
             }
             (ChannelToLauncher::Block(piece, block), mut channel) => {

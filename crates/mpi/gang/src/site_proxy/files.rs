@@ -161,7 +161,7 @@ async fn save(proxy: &SiteProxy, holder: Option<Rank>, blob: Blob) -> io::Result
         Some(rank) => {
             let mut spool = NamedTempFile::new_in(proxy.services.scratch())?;
             let mut launcher = proxy.mux_of(rank)?.open(&ChannelToLauncher::Give(blob)).await?;
-            transfer::receive_file(&mut launcher, &mut spool, NO_LIMIT).await?;
+            transfer::receive_bytes(&mut launcher, &mut spool, blob.bytes, NO_LIMIT).await?;
             Arc::new(spool.into_temp_path())
         }
         None => proxy.terminal.copy_of(blob).ok_or(io::ErrorKind::NotFound)?,
