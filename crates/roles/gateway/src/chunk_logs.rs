@@ -5,9 +5,8 @@ use std::{collections::BTreeMap, io, sync::Mutex, time::Duration};
 use futures::future::join_all;
 use gridspan_daemon::calls;
 use gridspan_io::tasks::blocking;
-use gridspan_model::{Chunk, JobId, Peer, Priority, codec};
+use gridspan_model::{Chunk, JobId, Peer, codec};
 use gridspan_protocol::call::{Call, ChunkLog, ChunkLogs};
-use gridspan_transport::heartbeat;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::Context;
@@ -91,8 +90,7 @@ pub async fn everywhere(context: &Context, jobs: &[JobId], chunk: Chunk) -> Chun
         }
         let asking = async {
             fabric.network().reachable.contains(&gateway).then_some(())?;
-            let stream = calls::call_member(fabric, gateway, Priority::Interactive, call).await;
-            heartbeat::listen_in_bulk(&mut stream.ok()?).await.ok()
+            calls::ask_in_bulk(fabric, gateway, call).await.ok()
         };
         asking.await.unwrap_or(ChunkLogs { attempts: Vec::new(), missing_at: vec![gateway] })
     };

@@ -4,13 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridspan_daemon::calls;
-use gridspan_model::{Priority, Site, export::ListedFolder};
+use gridspan_model::{Site, export::ListedFolder};
 use gridspan_protocol::{
     call::{Call, Machine},
     client_api::HostQuery,
     exports::{Exports, FolderRules, Presence},
 };
-use gridspan_transport::heartbeat;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Context, hosts, peers};
@@ -38,9 +37,7 @@ pub async fn ask(
     let mut answers = Vec::new();
     for some in folders.chunks(FOLDERS_A_CALL) {
         let call = Call::Rules(some.into());
-        let stream =
-            calls::call_member(&context.fabric, gateway, Priority::Interactive, &call).await;
-        answers.extend(heartbeat::listen_in_bulk::<Vec<_>>(&mut stream.ok()?).await.ok()?);
+        answers.extend(calls::ask_in_bulk::<Vec<_>>(&context.fabric, gateway, &call).await.ok()?);
     }
     (answers.len() == folders.len()).then_some(answers)
 }

@@ -14,7 +14,7 @@ use gridspan_protocol::{
     reads::Present,
     request::Request,
 };
-use gridspan_transport::{Stream, heartbeat, wire};
+use gridspan_transport::{Stream, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
@@ -37,9 +37,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
     // A connection inside the site carries one request after another, and a stream on the overlay one.
     loop {
         match call {
-            Call::Cache(request) if caller.role == Role::Node => {
-                context.cache.here.serve(request, &mut stream).await?
-            }
+            Call::Cache(request) => context.cache.here.serve(request, &mut stream).await?,
             Call::TileSources { job, host } => {
                 let sources = broadcast::tile_sources(&context, job, host).await;
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &sources)).await?
@@ -105,13 +103,10 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::HostQuery(question) => context.file_lister.serve(question, &mut stream).await,
         Call::ClientApi => client_api::serve(&context, caller, None, &mut stream).await,
         Call::Inspect(what) => {
-            heartbeat::answer_in_bulk(&mut stream, client_api::inspect_here(&context, what))
-                .await?;
-            stream.shutdown().await
+            calls::reply_in_bulk(stream, client_api::inspect_here(&context, what)).await
         }
         Call::ChunkLogs { job, chunk } => {
-            heartbeat::answer_in_bulk(&mut stream, chunk_logs::here(&context, job, chunk)).await?;
-            stream.shutdown().await
+            calls::reply_in_bulk(stream, chunk_logs::here(&context, job, chunk)).await
         }
         Call::Hash(request, cached) => {
             calls::reply_after(stream, exports::hash(&context, caller, request, cached)).await
@@ -130,10 +125,6 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         Call::FileDigest { job, file } => {
             calls::reply_after(stream, broadcast::digest_here(&context, job, file)).await
         }
-        Call::Cache(request) => {
-            context.cache.here.serve(request, &mut stream).await?;
-            stream.shutdown().await
-        }
         Call::SiteCache { clear } => {
             calls::reply_after(stream, cache::usage_here(&context, clear)).await
         }
@@ -146,8 +137,7 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::DivideHeld { whole, split, hashes_chunks } => {
             let dividing = held::divide(&context, whole, split, hashes_chunks);
-            heartbeat::answer_in_bulk(&mut stream, dividing).await?;
-            stream.shutdown().await
+            calls::reply_in_bulk(stream, dividing).await
         }
         Call::Holding(stage, scrutiny) => {
             calls::reply_in_bulk(stream, held::holding(&context, &stage, scrutiny)).await

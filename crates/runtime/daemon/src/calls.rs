@@ -7,7 +7,7 @@ use gridspan_io::transfer::{INTER_SITE_STALL, INTRA_SITE_STALL, UNTIL_LOST, with
 use gridspan_model::{Peer, Priority, Role, Route};
 use gridspan_protocol::call::Call;
 use gridspan_transport::{Fabric, Stream, heartbeat, wire};
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::{io::AsyncWriteExt, sync::mpsc};
 
 /// Reads the call that opens a stream, and refuses one that the caller may not make.
@@ -49,6 +49,21 @@ pub async fn call_member(
     let mut stream = fabric.open(callee, priority, Route::Any)?;
     within(INTER_SITE_STALL, send(&mut stream, call)).await?;
     Ok(stream)
+}
+
+/// Asks a gateway or a replica what it answers with [`reply_after`].
+pub async fn ask<T: DeserializeOwned>(fabric: &Fabric, callee: Peer, call: &Call) -> io::Result<T> {
+    heartbeat::listen(&mut call_member(fabric, callee, Priority::Interactive, call).await?).await
+}
+
+/// The same for [`reply_in_bulk`].
+pub async fn ask_in_bulk<T: DeserializeOwned>(
+    fabric: &Fabric,
+    callee: Peer,
+    call: &Call,
+) -> io::Result<T> {
+    heartbeat::listen_in_bulk(&mut call_member(fabric, callee, Priority::Interactive, call).await?)
+        .await
 }
 
 /// Asks a replica for a partial, a slice or a tile, and then the store host that it names, if any.

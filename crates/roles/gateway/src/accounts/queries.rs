@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use futures::future::join_all;
 use gridspan_daemon::calls;
 use gridspan_io::tasks::blocking;
-use gridspan_model::{JobId, Peer, Priority, Role, Site};
+use gridspan_model::{JobId, Peer, Role, Site};
 use gridspan_protocol::{
     activity,
     call::Call,
@@ -13,7 +13,6 @@ use gridspan_protocol::{
     usage::{Attempt, Attempts, Quarter, Query, REPORTING_INTERVAL, SiteTotals, Usage},
 };
 use gridspan_report::kernels::{SiteAttempts, summarise};
-use gridspan_transport::heartbeat;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
@@ -154,6 +153,5 @@ pub async fn kernels_here(context: &Context, query: activity::Query) -> activity
 
 async fn ask<T: DeserializeOwned>(context: &Context, gateway: Peer, call: &Call) -> Option<T> {
     context.fabric.network().reachable.contains(&gateway).then_some(())?;
-    let stream = calls::call_member(&context.fabric, gateway, Priority::Interactive, call).await;
-    heartbeat::listen_in_bulk(&mut stream.ok()?).await.ok()
+    calls::ask_in_bulk(&context.fabric, gateway, call).await.ok()
 }

@@ -7,10 +7,9 @@ use futures::FutureExt;
 use gridspan_blob::Blob;
 use gridspan_daemon::{backoff::Backoff, calls};
 use gridspan_io::transfer::INTRA_SITE_STALL;
-use gridspan_model::{Digest, FileId, JobId, Priority, Rate, job::Origin};
+use gridspan_model::{Digest, FileId, JobId, Rate, job::Origin};
 use gridspan_protocol::{cache::Terms, call::Call};
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::heartbeat;
 use tokio::time::timeout;
 
 use super::{Context, GatewayJob, empty_copy, join, origin};
@@ -95,8 +94,7 @@ async fn identify(context: &Context, job: &GatewayJob, file: FileId) -> (Digest,
         let asking = async {
             let leader = context.leader_of(site).ok_or(io::ErrorKind::NotFound)?;
             let call = Call::FileDigest { job: job.id, file };
-            let stream = calls::call_member(&context.fabric, leader, Priority::Interactive, &call);
-            heartbeat::listen(&mut stream.await?).await
+            calls::ask(&context.fabric, leader, &call).await
         };
         if let io::Result::Ok(Some((digest, terms))) = asking.await {
             return (digest, Some(terms));

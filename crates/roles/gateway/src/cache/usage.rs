@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use gridspan_daemon::calls;
 use gridspan_io::transfer::INTER_SITE_STALL;
-use gridspan_model::{Peer, Priority, Role, Site};
+use gridspan_model::{Peer, Role, Site};
 use gridspan_protocol::{
     cache::{DiskUsage, Filter, Request, SiteUsage},
     call::Call,
@@ -27,9 +27,7 @@ pub async fn everywhere(
         let mut gateways = network.reachable.iter().filter(|it| it.role == Role::Gateway);
         let gateway = *gateways.find(|it| it.site == site)?;
         let call = Call::SiteCache { clear };
-        let stream =
-            calls::call_member(&context.fabric, gateway, Priority::Interactive, &call).await;
-        let mut usage: SiteUsage = heartbeat::listen(&mut stream.ok()?).await.ok()?;
+        let mut usage: SiteUsage = calls::ask(&context.fabric, gateway, &call).await.ok()?;
         let datasets = usage.disks.iter_mut().flat_map(|disk| &mut disk.datasets);
         for other in
             datasets.filter(|it| caller.role == Role::User && it.dataset.user != caller.user())

@@ -20,7 +20,7 @@ use gridspan_protocol::{
     put::Put,
 };
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::{Stream, heartbeat};
+use gridspan_transport::Stream;
 
 use super::Context;
 
@@ -101,7 +101,5 @@ pub async fn give(
 
 async fn remove_at(context: &Context, holder: Peer, name: Name) -> io::Result<()> {
     let call = Call::Checkpoint(Request::Remove { name, holders: BTreeSet::new() });
-    let mut stream =
-        calls::call_member(&context.fabric, holder, Priority::Interactive, &call).await?;
-    heartbeat::listen(&mut stream).await
+    calls::ask(&context.fabric, holder, &call).await
 }

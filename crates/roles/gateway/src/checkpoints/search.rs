@@ -10,12 +10,11 @@ use std::{
 
 use futures::future::join_all;
 use gridspan_daemon::calls;
-use gridspan_model::{Peer, Priority, Role, Site};
+use gridspan_model::{Peer, Role, Site};
 use gridspan_protocol::{
     call::Call,
     checkpoint::{Checkpoint, Held, Name, Request},
 };
-use gridspan_transport::heartbeat;
 use tokio::sync::oneshot;
 
 use crate::Context;
@@ -80,6 +79,5 @@ async fn ask(context: &Context, gateway: Peer, names: Vec<Name>) -> Option<Vec<C
         return Some(context.checkpoints.kept.list(gateway.site, &names));
     }
     let call = Call::Checkpoint(Request::List(names));
-    let stream = calls::call_member(&context.fabric, gateway, Priority::Interactive, &call).await;
-    heartbeat::listen_in_bulk(&mut stream.ok()?).await.ok()
+    calls::ask_in_bulk(&context.fabric, gateway, &call).await.ok()
 }

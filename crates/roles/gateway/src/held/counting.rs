@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, time::Duration};
 
 use futures::future::join_all;
 use gridspan_daemon::calls;
-use gridspan_model::{ChunkSet, Peer, Priority, Role, Site, job::Stage};
+use gridspan_model::{ChunkSet, Peer, Role, Site, job::Stage};
 use gridspan_protocol::{
     call::Call,
     chain::NamedStage,
@@ -13,7 +13,6 @@ use gridspan_protocol::{
     stage_copies::{Holder, Holding, Scrutiny, StageCopies},
 };
 use gridspan_store::held::{holders_of, is_dismissed, is_lost};
-use gridspan_transport::heartbeat;
 use tokio::time::Instant;
 
 use super::upkeep::{self, next_stage, outputs_of};
@@ -178,9 +177,7 @@ async fn ask(context: &Context, site: Site, call: &Call) -> Holder {
     }
     let Some(gateway) = gateway_of(context, site) else { return Holder::Silent };
     let asking = async {
-        let mut stream =
-            calls::call_member(&context.fabric, gateway, Priority::Interactive, call).await?;
-        heartbeat::listen_in_bulk::<Result<Holding, ApiError>>(&mut stream).await
+        calls::ask_in_bulk::<Result<Holding, ApiError>>(&context.fabric, gateway, call).await
     };
     let mut holding = match asking.await {
         Ok(Ok(holding)) => holding,

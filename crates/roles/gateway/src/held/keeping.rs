@@ -25,7 +25,7 @@ use gridspan_protocol::{
     put::Put,
 };
 use gridspan_site::gateway::SourceFault;
-use gridspan_transport::{Stream, heartbeat};
+use gridspan_transport::Stream;
 
 use crate::{Context, buffer, cache::kept, job::GatewayJob, peers::gateway_of};
 
@@ -127,8 +127,7 @@ async fn ask_leader(
 ) -> Option<Result<KeepingOrder, SourceFault>> {
     let leader = context.leader_of(context.fabric.peer().site)?;
     let call = Call::KeepingOrder { job, chunk };
-    let stream = calls::call_member(&context.fabric, leader, Priority::Interactive, &call);
-    heartbeat::listen(&mut stream.await.ok()?).await.ok()?
+    calls::ask(&context.fabric, leader, &call).await.ok()?
 }
 
 /// No chunk of a stage is fetched while one of its holders could not take it.

@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridspan_daemon::calls;
 use gridspan_model::{
-    Digest, JobId, Needs, Priority, Site, User,
+    Digest, JobId, Needs, Site, User,
     export::Access,
     job::{ChunkLocation, Earlier, ListingWriter, MAX_CHUNK_BYTES, SiteFile, Split, Survey},
 };
@@ -15,7 +15,7 @@ use gridspan_protocol::{
     stage_copies::loss_of,
 };
 use gridspan_storage::input::divide_by_size;
-use gridspan_transport::{Fabric, heartbeat};
+use gridspan_transport::Fabric;
 
 use super::{Held, HeldFile, Place, any_gateway, files_of};
 
@@ -169,11 +169,7 @@ impl Question<'_> {
         let mut trouble = "no site that holds it is in reach".to_owned();
         for gateway in Vec::from_iter(held.sites.iter().flat_map(|&site| any_gateway(fabric, site)))
         {
-            let asking = async {
-                let mut stream =
-                    calls::call_member(fabric, gateway, Priority::Interactive, &call).await?;
-                heartbeat::listen_in_bulk(&mut stream).await
-            };
+            let asking = async { calls::ask_in_bulk(fabric, gateway, &call).await };
             match asking.await {
                 Ok(Ok(divided)) => return Ok(divided),
                 Ok(Err(ApiError::Unavailable(why))) => trouble = why,

@@ -15,7 +15,7 @@ use gridspan_model::{
     job::{Blob, Earlier, Held, Keeping, Listing, Made, Malformed, Manifest, Receipt, Selection},
 };
 use gridspan_protocol::{call::Call, client_api::ApiError};
-use gridspan_transport::{Fabric, heartbeat};
+use gridspan_transport::Fabric;
 use rand::seq::IteratorRandom;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -164,8 +164,7 @@ pub async fn is_lost(fabric: &Fabric, user: User, keeping: &Keeping, output: Blo
     let call = &Call::Lacks { user, dataset: keeping.dataset, output };
     let lacks = |site| async move {
         let gateway = any_gateway(fabric, site).filter(|_| !stage.may_be_on_nodes_at(site))?;
-        let stream = calls::call_member(fabric, gateway, Priority::Interactive, call).await;
-        heartbeat::listen::<bool>(&mut stream.ok()?).await.ok()
+        calls::ask::<bool>(fabric, gateway, call).await.ok()
     };
     let members =
         holders_of(fabric, keeping).into_iter().filter(|&site| !is_dismissed(fabric, site));
