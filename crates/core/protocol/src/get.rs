@@ -28,8 +28,8 @@ pub enum BlobName {
     Export { file: SiteFile, header_bytes: u64, access: Arc<Access> },
     /// A chunk that waits at a gateway for the site's nodes.
     Chunk(HoldId),
-    /// One of a job's files, of which a host may have only some blocks. A gateway fetches those that
-    /// it lacks: `from` another site's gateway if its leader names one.
+    /// One of a job's files, of which a host may have only some blocks. The range must be whole blocks.
+    /// A gateway fetches those that it lacks: `from` another site's gateway if its leader names one.
     File { job: JobId, file: FileId, from: Option<Peer> },
     /// An object in a host's cache. It is checked as a whole, so the range must be all of it.
     Cached(Digest),

@@ -107,9 +107,9 @@ impl ManifestReader {
             let part = bytes.get(range.start as usize..range.end as usize);
             return part.map(<[u8]>::to_vec).ok_or_else(malformed);
         }
-        let (replicas, mut bytes) = (Vec::from_iter(fabric.config().replicas()), Vec::new());
+        let mut bytes = Vec::new();
         let blob = self.manifest.blob;
-        let mut source = blob_store::load_range(fabric, &replicas, blob, range, Priority::Urgent);
+        let mut source = blob_store::load(fabric, blob, range, Priority::Urgent);
         match source.read_to_end(&mut bytes).await {
             Ok(_) => Ok(bytes),
             Err(error) => Err(SourceFault::OutOfReach(format!("the list of input files: {error}"))),

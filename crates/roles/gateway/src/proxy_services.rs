@@ -30,8 +30,7 @@ impl Services for Context {
     }
 
     fn load(&self, blob: Blob, range: Range<u64>) -> Box<dyn AsyncRead + Send + Unpin> {
-        let replicas = Vec::from_iter(self.fabric.config().replicas());
-        Box::new(blob_store::load_range(&self.fabric, &replicas, blob, range, Priority::Urgent))
+        Box::new(blob_store::load(&self.fabric, blob, range, Priority::Urgent))
     }
 
     fn is_a_keeper_away(&self) -> bool {

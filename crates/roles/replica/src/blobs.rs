@@ -274,7 +274,9 @@ async fn fetch(
     if spread::is_for_stores(context, blob) && !has_whole(context, blob).await {
         return spread::copy(context, blob, sources, priority, reread).await;
     }
-    write(context, blob, &mut blob_store::load(&context.fabric, sources, blob, 0, priority)).await
+    let mut source =
+        blob_store::load_range(&context.fabric, sources, blob, 0..blob.bytes, priority);
+    write(context, blob, &mut source).await
 }
 
 async fn write(

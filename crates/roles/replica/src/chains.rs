@@ -180,7 +180,19 @@ async fn describe(
         file.origin = Origin::Uploaded(match bytes == blob.bytes {
             true => blob,
             false => {
-                save(context, || held::load(&context.fabric, blob, range.clone()), bytes).await?
+                save(
+                    context,
+                    || {
+                        blob_store::load(
+                            &context.fabric,
+                            blob,
+                            range.clone(),
+                            gridspan_model::Priority::Normal,
+                        )
+                    },
+                    bytes,
+                )
+                .await?
             }
         });
     }

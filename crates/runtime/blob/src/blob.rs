@@ -394,7 +394,7 @@ fn invalid(why: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> io::Erro
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::mpsc, time::Duration};
+    use std::sync::mpsc;
 
     use super::*;
     use crate::Medium;
@@ -437,7 +437,7 @@ mod tests {
         let held = [create().await.unwrap(), create().await.unwrap()];
         assert_eq!(create().await.err().unwrap().kind(), io::ErrorKind::StorageFull);
         drop(held);
-        while !store.disk_delay().is_zero() {
+        while store.disk.free_bytes() == 0 {
             tokio::task::yield_now().await;
         }
         assert_eq!([store.memory.free_bytes(), store.disk.free_bytes()], [4, 4]);
@@ -481,16 +481,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_disk_that_hangs_shows_and_does_not_stop_blobs_in_memory() {
+    async fn a_disk_that_hangs_does_not_stop_blobs_in_memory() {
         let store = store(4, 0);
         let (release, hung) = mpsc::channel::<()>();
         let work = store.threads.run(move || hung.recv());
-        tokio::time::sleep(Duration::from_millis(20)).await;
-        assert!(store.disk_delay() >= Duration::from_millis(20));
         let blob = store.create(Blocks::new(4, 4), Medium::Any).await.unwrap();
         blob.write(0, "four".into()).await.unwrap();
+        assert_eq!(blob.read(0).await.unwrap(), "four");
         drop(release);
         work.await.unwrap_err();
-        assert!(store.disk_delay().is_zero());
     }
 }

@@ -1,14 +1,6 @@
 //! The threads that wait for a store's disk.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    io,
-    ops::Range,
-    os::fd::AsRawFd,
-    sync::{Arc, Mutex},
-    time::{Duration, Instant},
-};
+use std::{fs::File, io, ops::Range, os::fd::AsRawFd};
 
 use bytes::BytesMut;
 use tokio::runtime::{Builder, Runtime};
@@ -20,15 +12,13 @@ const THREADS: usize = 4;
 pub struct DiskThreads {
     /// Only its pool for blocking work is used. `None` while this is dropped.
     pool: Option<Runtime>,
-    /// When each unfinished piece of work was handed in, in that order.
-    unfinished: Arc<Mutex<BTreeMap<u64, Instant>>>,
 }
 
 impl DiskThreads {
     pub fn new() -> io::Result<Self> {
         let mut builder = Builder::new_current_thread();
         let pool = builder.max_blocking_threads(THREADS).thread_name("disk").build()?;
-        Ok(Self { pool: Some(pool), unfinished: Arc::default() })
+        Ok(Self { pool: Some(pool) })
     }
 
     /// The work starts at once, and goes on if the future is dropped.
@@ -37,16 +27,7 @@ impl DiskThreads {
         T: Send + 'static,
         W: FnOnce() -> T + Send + 'static,
     {
-        let unfinished = self.unfinished.clone();
-        let mut all = self.unfinished.lock().unwrap();
-        let number = all.last_key_value().map_or(0, |(last, _)| last + 1);
-        all.insert(number, Instant::now());
-        drop(all);
-        let task = self.pool.as_ref().expect("it is not being dropped").spawn_blocking(move || {
-            let outcome = work();
-            unfinished.lock().unwrap().remove(&number);
-            outcome
-        });
+        let task = self.pool.as_ref().expect("it is not being dropped").spawn_blocking(work);
         async {
             match task.await {
                 Ok(outcome) => outcome,
@@ -54,10 +35,6 @@ impl DiskThreads {
                 Err(_) => std::future::pending().await,
             }
         }
-    }
-
-    pub fn delay(&self) -> Duration {
-        self.unfinished.lock().unwrap().values().next().map(Instant::elapsed).unwrap_or_default()
     }
 }
 

@@ -15,7 +15,6 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
-    time::Duration,
 };
 
 use gridspan_model::blocks::Blocks;
@@ -123,10 +122,5 @@ impl Store {
     /// Runs work that waits for the disk, on the store's own threads.
     pub async fn io<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.threads.run(work).await
-    }
-
-    /// How long the oldest unfinished piece of disk work has waited or run.
-    pub fn disk_delay(&self) -> Duration {
-        self.threads.delay()
     }
 }

@@ -144,19 +144,18 @@ async fn offer<F: Future<Output = io::Result<Stream>>>(
     kept.then_some(()).ok_or_else(|| io::Error::other("it could not keep the bytes"))
 }
 
-/// The blob's bytes from `offset` on, from the nearest sound copy. If that fails, another takes
-/// over where it stopped. A replica checks each block before it sends it.
+/// A range of the blob, from the nearest sound copy. If that fails, another takes over where it
+/// stopped. A replica checks each block before it sends it.
 pub fn load(
     fabric: &Fabric,
-    replicas: &[Peer],
     blob: Blob,
-    offset: u64,
+    range: Range<u64>,
     priority: Priority,
 ) -> impl AsyncRead + Send + Unpin + use<> {
-    load_range(fabric, replicas, blob, offset..blob.bytes, priority)
+    load_range(fabric, &Vec::from_iter(fabric.config().replicas()), blob, range, priority)
 }
 
-/// As [`load`], for a part of the blob.
+/// As [`load`], from these replicas only.
 pub fn load_range(
     fabric: &Fabric,
     replicas: &[Peer],

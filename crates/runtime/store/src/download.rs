@@ -169,21 +169,6 @@ impl Download {
         Get::new(name, self.blob.blocks().range(block))
     }
 
-    /// Answers a request, after fetching first whatever it needs that is not here.
-    pub async fn fetch_and_send(&self, get: &Get, stream: &mut Stream) -> io::Result<()> {
-        let blocks = self.blob.blocks().covering(&get.range).unwrap_or_default();
-        if blocks.clone().any(|block| !self.blob.has(block)) {
-            self.want_early(blocks.clone());
-        }
-        self.until_closed(async {
-            for block in blocks {
-                tokio::time::timeout(PATIENCE, self.blob.arrival(block)).await?;
-            }
-            get::send_blob(stream, get, Some(&self.blob)).await
-        })
-        .await
-    }
-
     /// Answers a request for these blocks, one after another, and passes each on as it arrives.
     pub async fn fetch_and_send_each(
         &self,
@@ -191,7 +176,9 @@ impl Download {
         stream: &mut Stream,
     ) -> io::Result<()> {
         self.require_blocks(wanted)?;
-        self.want_early(wanted.iter().copied());
+        if wanted.iter().any(|&block| !self.blob.has(block)) {
+            self.want_early(wanted.iter().copied());
+        }
         self.send_each(wanted, stream, |block| self.read_first(block)).await
     }
 

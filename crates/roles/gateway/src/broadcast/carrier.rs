@@ -15,10 +15,7 @@ use gridspan_daemon::{calls, get::Answer};
 use gridspan_fetch::{Expectation, Fetcher, Holder, Provider};
 use gridspan_io::transfer::{INTER_SITE_STALL, within};
 use gridspan_model::{FileId, JobId, Peer, Priority, Time, blocks::Block};
-use gridspan_protocol::{
-    call::{Call, Carriage, Machine},
-    get::Get,
-};
+use gridspan_protocol::call::{Call, Carriage, Machine};
 use gridspan_site::gateway::SourceFault;
 use gridspan_store::download::{Download, Providers, Stop};
 use gridspan_transport::wire;
@@ -104,9 +101,14 @@ async fn keep_fetching(copy: &SharedFile, download: &Download, providers: &impl 
 }
 
 /// Fetches the blocks of a request from another site.
-pub async fn bring(context: &Context, copy: &SharedFile, get: &Get, from: Peer) -> io::Result<()> {
+pub async fn bring(
+    context: &Context,
+    copy: &SharedFile,
+    wanted: &[Block],
+    from: Peer,
+) -> io::Result<()> {
     let SharedFile { download, carriage, .. } = copy;
-    for block in carriage.blocks.covering(&get.range).ok_or(io::ErrorKind::InvalidInput)? {
+    for &block in wanted {
         if !download.blob.has(block) {
             let get = download.request(block, None);
             let length = get.range.end - get.range.start;

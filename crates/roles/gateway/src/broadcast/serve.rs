@@ -71,14 +71,15 @@ pub async fn give(
         None => demand_file(context, job, file).await?,
     };
     admit(&copy, caller)?;
+    let wanted = Vec::from_iter(copy.carriage.blocks.covering(&get.range).unwrap_or_default());
     if let Some(from) = from {
         // The leader drops its stream when another provider has been quicker.
         tokio::select! {
-            brought = carrier::bring(context, &copy, get, from) => brought?,
+            brought = carrier::bring(context, &copy, &wanted, from) => brought?,
             _ = stream.read_u8() => return Ok(()),
         }
     }
-    copy.download.fetch_and_send(get, stream).await
+    copy.download.fetch_and_send_each(&wanted, stream).await
 }
 
 /// Answers a request for tiles from within the site. By asking for none, the leader of a cropped file's

@@ -315,9 +315,7 @@ async fn read_block(
         }
         &Origin::Uploaded(blob) => {
             let (fabric, range) = (&context.fabric, blocks.range(block));
-            let replicas = Vec::from_iter(fabric.config().replicas());
-            let mut saved =
-                blob_store::load_range(fabric, &replicas, blob, range, Priority::Urgent);
+            let mut saved = blob_store::load(fabric, blob, range, Priority::Urgent);
             let mut bytes = Vec::new();
             let read = saved.read_to_end(&mut bytes).await;
             read.map(|_| (bytes.into(), None))

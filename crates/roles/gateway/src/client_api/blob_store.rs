@@ -84,9 +84,8 @@ pub async fn download(
     });
     wire::write(client, &Some(result.as_ref().map(drop))).await?;
     let Ok(result) = result else { return Ok(()) };
-    let replicas: Vec<_> = context.fabric.config().replicas().collect();
     let bytes = bytes.start..bytes.end.min(result.bytes);
-    let bytes = blob_store::load_range(&context.fabric, &replicas, result, bytes, Priority::Urgent);
+    let bytes = blob_store::load(&context.fabric, result, bytes, Priority::Urgent);
     tokio::io::copy_buf(&mut BufReader::with_capacity(STEP_BYTES as usize, bytes), client).await?;
     Ok(())
 }

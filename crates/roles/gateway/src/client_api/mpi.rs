@@ -125,9 +125,8 @@ async fn send_blobs(
     blobs: Vec<Blob>,
     client: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    let replicas: Vec<_> = context.fabric.config().replicas().collect();
-    let open = |blob| {
-        let bytes = blob_store::load(&context.fabric, &replicas, blob, 0, Priority::Urgent);
+    let open = |blob: Blob| {
+        let bytes = blob_store::load(&context.fabric, blob, 0..blob.bytes, Priority::Urgent);
         let mut bytes = BufReader::with_capacity(STEP_BYTES as usize, bytes);
         async { bytes.fill_buf().await.map(drop).map(|()| bytes) }
     };

@@ -201,8 +201,7 @@ pub async fn send(
             }
         }
         Ok(Source::Uploaded(fabric, blob, range)) => {
-            let replicas = Vec::from_iter(fabric.config().replicas());
-            let bytes = blob_store::load_range(fabric, &replicas, blob, range, Priority::Urgent);
+            let bytes = blob_store::load(fabric, blob, range, Priority::Urgent);
             let mut bytes = BufReader::with_capacity(STEP_BYTES as usize, bytes);
             tokio::io::copy_buf(&mut bytes, client).await?;
         }

@@ -68,8 +68,7 @@ pub async fn manifest(
         return Err(ApiError::Invalid(format!("job {name} has another input now")));
     }
     let mut manifest = Vec::new();
-    let replicas: Vec<_> = context.fabric.config().replicas().collect();
-    let mut source = blob_store::load(&context.fabric, &replicas, blob, 0, Priority::Urgent);
+    let mut source = blob_store::load(&context.fabric, blob, 0..blob.bytes, Priority::Urgent);
     let loaded = source.read_to_end(&mut manifest).await;
     loaded.map_err(|error| unavailable("the list of input files", error))?;
     Ok(manifest)

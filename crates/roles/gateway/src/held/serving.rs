@@ -7,7 +7,7 @@ use gridspan_daemon::get;
 use gridspan_inputs::reading::{fatal, out_of_reach, remote::RemoteFile};
 use gridspan_io::tasks::blocking;
 use gridspan_model::{
-    Digest,
+    Digest, Priority,
     job::{Blob, Held, Input, Segment, Split},
 };
 use gridspan_protocol::{
@@ -16,7 +16,7 @@ use gridspan_protocol::{
 };
 use gridspan_site::gateway::SourceFault;
 use gridspan_storage::input;
-use gridspan_store::held;
+use gridspan_store::blob_store;
 use gridspan_transport::{Fabric, Stream};
 use tokio::{io::AsyncReadExt, runtime::Handle};
 
@@ -125,7 +125,9 @@ impl Opened {
         match self.clone() {
             Self::Saved(fabric, blob, start) => {
                 let range = start.saturating_add(range.start)..start.saturating_add(range.end);
-                held::load(&fabric, blob, range).read_exact(&mut bytes).await?;
+                blob_store::load(&fabric, blob, range, Priority::Normal)
+                    .read_exact(&mut bytes)
+                    .await?;
                 Ok(bytes.into())
             }
             Self::Copied(copy) => {

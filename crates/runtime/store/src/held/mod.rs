@@ -4,7 +4,6 @@ mod listing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     time::Duration,
 };
 
@@ -17,7 +16,7 @@ use gridspan_model::{
 use gridspan_protocol::{call::Call, client_api::ApiError};
 use gridspan_transport::Fabric;
 use rand::seq::IteratorRandom;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::AsyncReadExt;
 
 pub use self::listing::{Trouble, list};
 use crate::blob_store;
@@ -119,7 +118,9 @@ pub async fn load_all(fabric: &Fabric, blob: Blob) -> Result<Vec<u8>, ApiError> 
         return Err(ApiError::Invalid("too many outputs are kept: use larger chunks".into()));
     }
     let mut bytes = Vec::new();
-    let loaded = load(fabric, blob, 0..blob.bytes).read_to_end(&mut bytes).await;
+    let loaded = blob_store::load(fabric, blob, 0..blob.bytes, Priority::Normal)
+        .read_to_end(&mut bytes)
+        .await;
     loaded.map(|_| bytes).map_err(|error| ApiError::Unavailable(error.to_string()))
 }
 
@@ -142,16 +143,6 @@ pub fn holders_of(fabric: &Fabric, keeping: &Keeping) -> BTreeSet<Site> {
     };
     let is_dismissed = |site| is_dismissed(fabric, site);
     stage.map(|stage| stage.present_holders(is_dismissed, may_be_namesake)).unwrap_or_default()
-}
-
-/// Part of a saved blob, from the nearest replica that has it.
-pub fn load(
-    fabric: &Fabric,
-    blob: Blob,
-    range: Range<u64>,
-) -> impl AsyncRead + Send + Unpin + use<> {
-    let replicas = Vec::from_iter(fabric.config().replicas());
-    blob_store::load_range(fabric, &replicas, blob, range, Priority::Normal)
 }
 
 pub fn is_dismissed(fabric: &Fabric, site: Site) -> bool {
