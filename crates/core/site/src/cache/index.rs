@@ -196,12 +196,10 @@ impl Index {
         self.reserved_bytes = self.reserved_bytes.saturating_sub(charge(bytes));
     }
 
-    /// Evicts so many bytes of datasets that are not in use, or nothing if they have fewer.
+    /// Evicts up to so many bytes of datasets that are not in use.
     pub fn make_way(&mut self, bytes: u64, in_use: &[DatasetId]) {
         let wanted_bytes = self.used_bytes.saturating_sub(bytes);
-        if bytes <= self.room(in_use).evictable_bytes {
-            while self.used_bytes > wanted_bytes && self.evict_one(in_use) {}
-        }
+        while self.used_bytes > wanted_bytes && self.evict_one(in_use) {}
     }
 
     /// Evicts, whatever is in use, until it holds no more than `bytes`.
