@@ -392,14 +392,16 @@ fn staging_waits_for_caches_that_are_slow_to_list_what_they_have() {
     let logs = Vec::from_iter(disks.iter().map(|disk| {
         let folder = Path::new(disk["folder"].as_str().unwrap());
         let log = folder.join("index");
-        it.world.lab.run("east", &format!("cd {}; mkfifo pipe; mv pipe index", folder.display()));
-        let pipe = File::options().read(true).write(true).open(&log).unwrap();
+        let draft = folder.join("pipe");
+        assert!(std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success());
+        let pipe = File::options().read(true).write(true).open(&draft).unwrap();
+        fs::rename(draft, &log).unwrap();
         fs::remove_file(folder.join("lock")).unwrap();
         (log, pipe)
     }));
     let stage = format!("gridspan stage -i survey {SPLIT}");
     let mut staging = it.world.lab.shell("north", &stage).spawn().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(std::time::Duration::from_secs(8));
     logs.into_iter().for_each(|(log, _pipe)| fs::remove_file(log).unwrap());
     assert!(staging.wait().unwrap().success());
     assert_eq!(it.run("survey", "/dev/null"), 0);
