@@ -59,6 +59,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [Finding sick parts, and going round them](sick-parts.md)
 - [Overload slows, and destroys nothing](overload-destroys-nothing.md)
 - [One store, one request, one fetcher](one-store-one-request-one-fetcher.md)
+- [What "one store" came to](what-one-store-came-to.md)
 - [Compressing shots for full links](compressing-shots.md)
 - [Reading ahead with spare capacity](reading-ahead.md)
 - [Real nights against simulated ones](real-against-simulated.md)

@@ -107,3 +107,7 @@ In the same run, at a load of 450 on 32 cores, three tests of `operator` gave up
 
 `a_ranks_job_reads_no_older_model_than_the_rank_has_wherever_the_rank_runs` failed once the view was the default. A job had the view of the site at which its client ran, so a rank at another site could not show its kernels the user's exports.
 The log now gives such a job its owner's site. That uncovered a wrong answer: the distant rank did not hold the pins against its own folder, and got the result of an older model. It does now. The test is unchanged.
+
+## One chunk found no room on a full disk
+
+`older_surveys_make_way_on_a_disk_that_is_full_before_its_quota_is` failed on its first run, with the fix that it was written for. The cache evicted nothing when the entries being written together lacked more than it could evict. It now evicts what there is. The test is unchanged.

@@ -43,12 +43,32 @@ A `Put` inside a site waits for the taker's word before it sends, since a full c
 
 ## What it cost
 
-LINES
+Lines of the product, without tests:
+
+| change | lines |
+| --- | --- |
+| `Put`, and checkpoints as blobs | +165 |
+| one spool | -5 |
+| ranks' files by their known length | -22 |
+| one way each to ask a member, to load a saved blob and to send a file's blocks; a measure of the disk that nobody read | -59 |
+| circles of imports | +6 |
+| **all of those** | **+85** |
+| the two fixes of `stage` below | +31 |
 
 The estimate of 3,000 came from the sizes of the modules. But nearly all of their lines are policy: what is evicted, who is asked, what counts as lost. The loops that move bytes were 10 to 20 lines each,
 and one general exchange is longer than four special ones. It will pay only if `Store` and `Save` join it. A search for repeated lines found no pair worth merging in these crates.
 
-TIMES
+It is no slower, and no faster. Three sites were network namespaces on one idle machine of 32 cores, with no emulator, and 8 slots computed. These are seconds, from four alternating runs of each build.
+
+| | before | after |
+| --- | --- | --- |
+| 2,000 kept outputs of a few bytes | 3.77, 5.03, 5.45, 5.53 | 3.64, 5.16, 5.02, 5.16 |
+| 64 kept outputs of 32 MiB | 2.63, 2.35, 2.08, 2.27 | 2.15, 2.29, 2.36, 2.22 |
+| a named stage of 1 GiB at two sites | 2.75, 2.21, 2.36, 2.41 | 2.23, 2.34, 2.23, 2.15 |
+| a kernel reads 1 GiB through its view | 5.34, 3.00, 3.09, 3.00 | 2.86, 2.83, 3.22, 2.74 |
+| a model of 1 GiB | 2.31, 2.26, 2.28, 2.12 | 2.11, 2.43, 2.19, 2.21 |
+
+I expected the small outputs to gain from the handshakes that they no longer need. They did not. Each is also synced three times, which probably sets their pace.
 
 ## What was not merged, and why
 
@@ -65,9 +85,10 @@ TIMES
 
 At full size a stage took one minute in place of five, and its job still read 42 GB from the origin. That run's output was not kept, so which of these it met is not known. Both are real, and each now has a lab test.
 
-1. Staging used a job's view of the cache, which gives the hosts two seconds to list what they have. With a large survey they list everything, and the leader then reads all of the manifest, but only if they listed something.
+1. Staging used a job's view of the cache, which gives the hosts a second or two to list what they have. With a large survey they list everything, and the leader then reads all of the manifest, but only if they listed something.
    So full caches were the slow ones, and a host that had not answered counted as having no room. Staging and warming now wait for every host, for up to a minute.
 2. A cache evicted only for its quota. On a disk that was full first, it refused all new entries, and kept the old surveys for ever. They now make way there too.
+   The first fix evicted all that the entries being written lacked, or nothing. Its test lost one chunk of 32 to the "nothing", so now it evicts what there is.
 
 Either way `stage` said "no room" and exited with 5.
 
