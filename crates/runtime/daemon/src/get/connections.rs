@@ -177,7 +177,7 @@ impl Connections {
             let mut idle = self.idle.lock().unwrap();
             idle.retain(|other| other.machine != machine || other.since.elapsed() < SPARE_TIME);
             idle.push(Idle { machine, stream, since: Instant::now() });
-            let is_gateway = self.0.fabric.peer().role == Role::Gateway;
+            let is_gateway = self.fabric.peer().role == Role::Gateway;
             let most = if is_gateway { MOST_IDLE_AT_A_GATEWAY } else { MOST_IDLE };
             let excess = idle.len().saturating_sub(most);
             idle.drain(..excess);
