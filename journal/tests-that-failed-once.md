@@ -110,4 +110,4 @@ The log now gives such a job its owner's site. That uncovered a wrong answer: th
 
 ## One chunk found no room on a full disk
 
-`older_surveys_make_way_on_a_disk_that_is_full_before_its_quota_is` failed on its first run, with the fix that it was written for. The cache evicted nothing when the entries being written together lacked more than it could evict. It now evicts what there is. The test is unchanged.
+`older_surveys_make_way_on_a_disk_that_is_full_before_its_quota_is` failed on its first run, with the fix that it was written for. The cache evicted nothing when the entries being written lacked more than it could evict. With that mended it still failed 2 runs of 20, so [the fix and the test were withdrawn](what-one-store-came-to.md#why-stage-returned-early).

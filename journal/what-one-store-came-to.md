@@ -53,7 +53,7 @@ Lines of the product, without tests:
 | one way each to ask a member, to load a saved blob and to send a file's blocks; a measure of the disk that nobody read | -59 |
 | circles of imports | +6 |
 | **all of those** | **+85** |
-| the two fixes of `stage` below | +31 |
+| the fix of `stage` below | +14 |
 
 The estimate of 3,000 came from the sizes of the modules. But nearly all of their lines are policy: what is evicted, who is asked, what counts as lost. The loops that move bytes were 10 to 20 lines each,
 and one general exchange is longer than four special ones. It will pay only if `Store` and `Save` join it. A search for repeated lines found no pair worth merging in these crates.
@@ -83,12 +83,13 @@ I expected the small outputs to gain from the handshakes that they no longer nee
 
 ## Why `stage` returned early
 
-At full size a stage took one minute in place of five, and its job still read 42 GB from the origin. That run's output was not kept, so which of these it met is not known. Both are real, and each now has a lab test.
+At full size a stage took one minute in place of five, and its job still read 42 GB from the origin. That run's output was not kept, so which of these it met is not known. Both are real, and the first is fixed.
 
 1. Staging used a job's view of the cache, which gives the hosts a second or two to list what they have. With a large survey they list everything, and the leader then reads all of the manifest, but only if they listed something.
    So full caches were the slow ones, and a host that had not answered counted as having no room. Staging and warming now wait for every host, for up to a minute.
-2. A cache evicted only for its quota. On a disk that was full first, it refused all new entries, and kept the old surveys for ever. They now make way there too.
-   The first fix evicted all that the entries being written lacked, or nothing. Its test lost one chunk of 32 to the "nothing", so now it evicts what there is.
+2. A cache evicts only for its quota. On a disk that is full first, it refuses all new entries, and keeps the old surveys. **This is still so.**
+   A fix evicted as much as the entries being written lacked. Its test staged four surveys of 16 MiB on disks of 24. Without the fix the second lacked room for 18 of 32 chunks.
+   With it, the fourth lacked room for one chunk in 2 runs of 20, for a cause that I did not find. The fix and its test are in the commit before "Withdraw the eviction for a full cache disk".
 
 Either way `stage` said "no room" and exited with 5.
 

@@ -408,18 +408,6 @@ fn staging_waits_for_caches_that_are_slow_to_list_what_they_have() {
 }
 
 #[test]
-fn older_surveys_make_way_on_a_disk_that_is_full_before_its_quota_is() {
-    let it = Consortium::new(ONE_FAR_SITE, |options| {
-        options.disk_mib = Some(24);
-        options.cache_mib.insert(site("east"), 1024);
-    });
-    for survey in ["first", "second", "third", "fourth"] {
-        fs::write(it.world.exported(survey), noise(CHUNKS * CHUNK_BYTES)).unwrap();
-        it.world.lab.run("north", &format!("gridspan stage -i {survey} {SPLIT}"));
-    }
-}
-
-#[test]
 fn a_survey_that_was_rewritten_is_staged_again() {
     let it = Consortium::new(ONE_FAR_SITE, |_| {});
     for _ in 0..2 {

@@ -67,10 +67,6 @@ impl Index {
         self.used_bytes
     }
 
-    pub fn reserved_bytes(&self) -> u64 {
-        self.reserved_bytes
-    }
-
     pub fn count(&self) -> usize {
         self.entries.len()
     }
@@ -194,12 +190,6 @@ impl Index {
 
     pub fn release(&mut self, bytes: u64) {
         self.reserved_bytes = self.reserved_bytes.saturating_sub(charge(bytes));
-    }
-
-    /// Evicts up to so many bytes of datasets that are not in use.
-    pub fn make_way(&mut self, bytes: u64, in_use: &[DatasetId]) {
-        let wanted_bytes = self.used_bytes.saturating_sub(bytes);
-        while self.used_bytes > wanted_bytes && self.evict_one(in_use) {}
     }
 
     /// Evicts, whatever is in use, until it holds no more than `bytes`.

@@ -226,14 +226,7 @@ impl Disk {
         self.with(|index| index.reserve(put.key, put.bytes, &put.placement.in_use)).then_some(())?;
         let (disk, hasher) = (self.clone(), blake3::Hasher::new());
         let mut writer = Writer { disk, put: put.clone(), file: None, hasher };
-        // The disk may be full before the quota is. Room is made for all that is being written.
-        if let lacking @ 1.. = self.lacking_bytes(self.with(|index| index.reserved_bytes())) {
-            let in_use = &put.placement.in_use;
-            let evictable_bytes = self.with(|index| index.room(in_use).evictable_bytes);
-            (self.lacking_bytes(put.bytes) <= evictable_bytes).then_some(())?;
-            self.with(|index| index.make_way(lacking, in_use));
-            (self.lacking_bytes(put.bytes) == 0).then_some(())?;
-        }
+        (self.lacking_bytes(put.bytes) == 0).then_some(())?;
         writer.file = Some(NamedTempFile::new_in(self.folder.join(OBJECTS)).ok()?);
         Some(writer)
     }
