@@ -45,7 +45,19 @@ So the deadlines alone may not explain the league, which also had causes 2 and 3
 
 A gateway now asks for a store host from 2 MiB on, wherever the replica is. A job with 1,024 chunks or more is spread from its start if its result has 256 MiB, where others need 4 GiB. Its partials add up to 6 results in the night and to 80 in the league.
 Moving the tiles once the partials pass a size would need no guess. But a short job passes it in its last seconds, and would begin its tiles again just then.
-The simulated ratios moved by 0.005 at most. The simulator does not charge for reading a partial on another store host.
+The simulated ratios moved by 0.005 at most, but the simulator does not charge for reading a partial on another store host.
+
+So it was timed on 32 quiet cores: the six sites with `--thin 20 --gateways 3`, 1,250 chunks and a result of 0.4 GB. Narrow boxes are the league's, of 4 MB, and wide ones have 22 MB.
+One build ran the three ways in turn, three times, and every result was right. The ways were environment variables, and were not merged.
+
+| | seconds of the save: narrow | wide | what the log hosts received: narrow; wide |
+| --- | --- | --- | --- |
+| not spread | 2.3, 2.0, 1.7 | 4.9, 4.4, 3.1 | 2.2 GB; 3.9 GB |
+| **spread** | 3.1, 3.3, 2.1 | 3.5, 4.0, 3.6 | **25 MB; 26 MB** |
+| spread, with three makings at once for each host | 3.0, 2.6, 3.4 | 3.9, 3.0, 3.7 | 26 MB; 27 MB |
+
+**Spreading takes the bulk off the log hosts, and made the narrow save about a second slower.** All hosts shared one machine's cores here, so more hosts could gain little.
+Opening a part on another host takes four calls in a row, and a tile from another site one more round trip. I expected more makings at once to hide those calls. No gain showed, so that was dropped.
 
 ## The saves that seemed to have got slower
 
