@@ -76,6 +76,9 @@ pub enum Refusal {
     Changed,
     /// Whoever has the file is out of reach. Ranks never see this: they wait.
     Unavailable(String),
+    /// A program on that host could have had what it wants, or would have heard of a failing disk.
+    /// So a view must not pass this off as a refusal. With a sentence for the job's log.
+    Unreadable(String),
 }
 
 /// What every [`Query`] yields.

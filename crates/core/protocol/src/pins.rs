@@ -28,6 +28,8 @@ pub enum Aspect {
     Names,
     /// The bytes of a file's extent of this number.
     Extent(u64),
+    /// A folder's own date. It [binds](binds) only while kernels have used nothing in the folder.
+    Date,
 }
 
 /// The digest of what was served for each pin.
@@ -38,10 +40,24 @@ pub fn files(pins: &Pins) -> impl Iterator<Item = &Path> {
     pins.keys().filter(|pin| matches!(pin.aspect, Aspect::Extent(_))).map(|pin| &*pin.path)
 }
 
+/// Whether work that has these `pins` depends on this one of them. Linux asks for a folder's date on
+/// the way to any file in it, and the date moves with every output or log that is made there. But a
+/// kernel that has used nothing in a folder has looked at the folder itself, as `[ a -nt b ]` does.
+pub fn binds(pin: &Pin, pins: &Pins) -> bool {
+    if pin.aspect != Aspect::Date {
+        return true;
+    }
+    let first_within = Pin { path: RawPath::new(pin.path.join("")), aspect: Aspect::Entry };
+    let next = pins.range(first_within..).next();
+    !next.is_some_and(|(next, _)| next.path.starts_with(&*pin.path))
+        && !pins.contains_key(&Pin { aspect: Aspect::Names, ..pin.clone() })
+}
+
 /// Why a job that holds some pins fails if it is told of the `new` ones.
 pub fn objection(held: &Pins, new: &Pins) -> Option<String> {
-    let is_broken =
-        |&(pin, digest): &(&Pin, &Digest)| held.get(pin).is_some_and(|was| was != digest);
+    let is_broken = |&(pin, digest): &(&Pin, &Digest)| {
+        held.get(pin).is_some_and(|was| was != digest) && binds(pin, held) && binds(pin, new)
+    };
     if let Some((pin, _)) = new.iter().find(is_broken) {
         return Some(has_changed(&pin.path));
     }

@@ -8,9 +8,9 @@ use gridspan_model::{
     Digest,
     base::{Extent, Listing, Refusal},
     codec,
-    folder::{Kind, Original, RawPath},
+    folder::{Kind, Modified, Original, RawPath},
 };
-use gridspan_protocol::pins::{Aspect, Pin, Pins};
+use gridspan_protocol::pins::{Aspect, Pin, Pins, binds};
 
 use crate::Cache;
 
@@ -33,10 +33,16 @@ impl Fact for Option<Original> {
     }
 }
 
+impl Fact for Modified {
+    fn pinned_bytes(&self) -> Vec<u8> {
+        codec::encode(self)
+    }
+}
+
 impl Fact for Arc<Listing> {
     fn pinned_bytes(&self) -> Vec<u8> {
         let names = Vec::from_iter(self.iter().map(|(name, entry)| (name, &entry.kind)));
-        // A kernel may take the newest folder, and no folder's own pin has its date.
+        // A kernel may take the newest folder, and the date of one that it goes into does not bind.
         let mut folders =
             Vec::from_iter(self.iter().filter(|(_, entry)| entry.kind == Kind::Directory));
         folders.retain(|(name, _)| name.as_os_str() != BYTECODE_FOLDER);
@@ -74,7 +80,8 @@ pub async fn first_broken(cache: &Cache, pins: &Pins) -> Result<Option<RawPath>,
         Err(Refusal::Unavailable(why)) => Err(why),
         now => Ok((now != Ok(digest)).then(|| pin.path.clone())),
     };
-    let mut checks = stream::iter(Vec::from_iter(pins.iter().map(check))).buffered(CHECKS_AT_ONCE);
+    let binding = pins.iter().filter(|(pin, _)| binds(pin, pins));
+    let mut checks = stream::iter(Vec::from_iter(binding.map(check))).buffered(CHECKS_AT_ONCE);
     while let Some(outcome) = checks.next().await {
         if outcome != Ok(None) {
             return outcome;
@@ -86,6 +93,7 @@ pub async fn first_broken(cache: &Cache, pins: &Pins) -> Result<Option<RawPath>,
 async fn present(cache: &Cache, Pin { path, aspect }: &Pin) -> Result<Digest, Refusal> {
     match *aspect {
         Aspect::Entry => digest_of(&entry(cache, path).await),
+        Aspect::Date => digest_of(&Ok(entry(cache, path).await?.ok_or(Refusal::Missing)?.modified)),
         Aspect::Names => digest_of(&cache.listing(path).await),
         Aspect::Extent(number) => {
             let file = entry(cache, path).await?.ok_or(Refusal::Missing)?;

@@ -99,7 +99,7 @@ impl Filesystem for Mount {
                 // An entry with no number tells Linux to remember that the name is absent.
                 Ok(None) => attributes(INodeNo(0), &BARE_FOLDER),
                 Ok(Some(entry)) => {
-                    let number = number_of(&path);
+                    let number = number_of(&path, &entry);
                     let new = || Arc::new(Inode { path, entry, names: OnceCell::new() });
                     attributes(
                         number,
@@ -180,12 +180,13 @@ impl Filesystem for Mount {
                 Ok(listing) => listing,
                 Err(failure) => return reply.error(failure.into()),
             };
-            let dots = [".", ".."].map(|name| (Path::new(name), &Kind::Directory));
+            let dots = [".", ".."].map(|name| (Path::new(name), &folder.entry));
             let names =
-                dots.into_iter().chain(listing.iter().map(|(name, entry)| (&**name, &entry.kind)));
-            for (place, (name, kind)) in names.enumerate().skip(offset as usize) {
-                let number = if place == 0 { number } else { number_of(&folder.path.join(name)) };
-                let is_full = reply.add(number, place as u64 + 1, file_type(kind), name);
+                dots.into_iter().chain(listing.iter().map(|(name, entry)| (&**name, entry)));
+            for (place, (name, entry)) in names.enumerate().skip(offset as usize) {
+                let number =
+                    if place == 0 { number } else { number_of(&folder.path.join(name), entry) };
+                let is_full = reply.add(number, place as u64 + 1, file_type(&entry.kind), name);
                 if is_full {
                     break;
                 }
@@ -204,9 +205,10 @@ impl From<Failure> for Errno {
     }
 }
 
-/// The same on every node, whatever has been looked up before.
-fn number_of(path: &Path) -> INodeNo {
-    let hash = blake3::hash(path.as_os_str().as_bytes());
+/// The same on every node, whatever has been looked up before. The names of one file have one stamp.
+fn number_of(path: &Path, entry: &Original) -> INodeNo {
+    let stamp = entry.stamp.to_le_bytes();
+    let hash = blake3::hash(if entry.is_linked { &stamp } else { path.as_os_str().as_bytes() });
     INodeNo((u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]) >> 1).max(INodeNo::ROOT.0 + 1))
 }
 
@@ -234,7 +236,7 @@ fn attributes(number: INodeNo, entry: &Original) -> FileAttr {
         // Everything seems to be the node's own, so nothing may be setuid.
         perm: entry.mode as u16 & 0o777,
         // For a folder this tells `find` that it must look for the folders within.
-        nlink: 1,
+        nlink: if entry.is_linked { 2 } else { 1 },
         uid: geteuid().as_raw(),
         gid: getegid().as_raw(),
         rdev: 0,

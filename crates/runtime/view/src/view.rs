@@ -11,7 +11,7 @@ use std::{
 use gridspan_model::{
     Digest,
     base::{BLOCK_BYTES, EXTENT_BLOCKS, Listing, Refusal, block_range},
-    folder::{Original, RawPath},
+    folder::{BYTECODE_FOLDER, Kind, Original, RawPath},
 };
 use gridspan_protocol::pins::{self, Aspect, MOST_PINS, Pin, Pins};
 
@@ -42,7 +42,7 @@ struct Served {
 /// Why a kernel's call fails.
 #[derive(Clone, Copy, Debug)]
 pub enum Failure {
-    /// The export's rules or its disk refuse it. That is pinned like any other answer.
+    /// The export's rules or the file's mode refuse it. That is pinned like any other answer.
     Denied,
     /// The view has a [fault](View::fault).
     Broken,
@@ -99,7 +99,14 @@ impl View {
 
     /// `None` if nothing has that name.
     pub(crate) async fn entry(&self, path: &Path) -> Result<Option<Original>, Failure> {
-        self.pin(path, Aspect::Entry, until_answered(|| facts::entry(&self.cache, path)).await)
+        let entry = until_answered(|| facts::entry(&self.cache, path)).await;
+        let entry = self.pin(path, Aspect::Entry, entry)?;
+        let is_dated =
+            |entry: &&Original| entry.kind == Kind::Directory && !path.ends_with(BYTECODE_FOLDER);
+        if let Some(folder) = entry.as_ref().filter(is_dated) {
+            self.pin(path, Aspect::Date, Ok(folder.modified))?;
+        }
+        Ok(entry)
     }
 
     /// Only the names and kinds are pinned, so a kernel must be told nothing else from it.
@@ -129,7 +136,7 @@ impl View {
                 (position - whole.start) as usize..(end.min(whole.end) - whole.start) as usize;
             match fetched.as_ref().map(|block| block.get(part)) {
                 Ok(Some(part)) => bytes.extend_from_slice(part),
-                Err(Refusal::Denied(why)) => {
+                Err(Refusal::Denied(why) | Refusal::Unreadable(why)) => {
                     return Err(self.served.lock().unwrap().fail(why.clone()));
                 }
                 _ => return Err(self.served.lock().unwrap().fail(pins::has_changed(path))),
@@ -148,7 +155,10 @@ impl View {
     ) -> Result<T, Failure> {
         let digest = facts::digest_of(&outcome);
         let served = &mut *self.served.lock().unwrap();
-        let digest = digest.map_err(|_| served.fail(pins::has_changed(path)))?;
+        let digest = digest.map_err(|refusal| match refusal {
+            Refusal::Unreadable(why) => served.fail(format!("your site cannot serve {why}")),
+            _ => served.fail(pins::has_changed(path)),
+        })?;
         if let Err(Refusal::Denied(why)) = &outcome {
             served.denial = Some(why.clone());
         }
@@ -161,9 +171,10 @@ impl Served {
     fn add(&mut self, pin: Pin, digest: Digest) -> Result<(), Failure> {
         match self.pins.get(&pin) {
             Some(&known) if known == digest => Ok(()),
-            Some(_) => Err(self.fail(pins::has_changed(&pin.path))),
+            // Whether a date binds depends on all the job's pins, so the log decides that.
+            Some(_) if pin.aspect != Aspect::Date => Err(self.fail(pins::has_changed(&pin.path))),
             None if self.pins.len() >= MOST_PINS => Err(self.fail(pins::too_many(&pin.path))),
-            None => {
+            _ => {
                 self.unsaved.insert(pin.clone(), digest);
                 self.pins.insert(pin, digest);
                 Ok(())

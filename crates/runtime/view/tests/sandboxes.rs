@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -147,7 +147,9 @@ async fn programs_find_what_they_would_on_the_disk_and_can_change_nothing() {
     fs::set_permissions(origin.path("run"), fs::Permissions::from_mode(0o755)).unwrap();
     fs::copy("/bin/echo", origin.path("echo")).unwrap();
     symlink("b/table", origin.path("link")).unwrap();
-    let script = "cat link b/../a; readlink link; ./run; ./echo mapped; ls . many; cksum large
+    fs::hard_link(origin.path("b/table"), origin.path("many/table")).unwrap();
+    let script = "test b/table -ef many/table && cat many/table; test a -ef many/1 || echo apart
+        cat link b/../a; readlink link; ./run; ./echo mapped; ls . many; cksum large
         tail -c 300001 large | cksum; stat -c '%s %a %y' run b/table; stat -c '%a %y' b
         test -x a || echo plain; test -e b/none || echo absent; find . -type f | wc -l";
     let mut direct = std::process::Command::new("/bin/sh");
@@ -239,6 +241,46 @@ async fn pins_conflict_exactly_if_two_sites_kernels_have_learnt_different_things
         let expected = conflict.map(|name| pins::has_changed(&origin.path(name)));
         assert_eq!(pins::objection(&first, &pins_of_a_site().await), expected, "{script}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folders_date_binds_other_sites_and_later_jobs_if_a_kernel_has_looked_only_at_the_folder()
+{
+    for (script, binds) in [
+        ("[ monday -nt monday.old ] && cat monday/table || cat monday.old/table", true),
+        ("stat -c %Y monday", true),
+        ("cd monday; cat table", false),
+        ("ls monday", false),
+    ] {
+        let origin = Origin::with(&[("monday/table", ""), ("monday.old/table", "")]);
+        let date = |seconds| {
+            let folder = fs::File::open(origin.path("monday")).unwrap();
+            folder.set_modified(UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
+        };
+        let pins_of_a_site = async || {
+            let node = origin.node(&origin.site()).await;
+            node.run(script).await;
+            node.view.unsaved_pins()
+        };
+        date(1);
+        let first = pins_of_a_site().await;
+        date(2);
+        let broken = gridspan_view::first_broken(&origin.site(), &first).await.unwrap();
+        assert_eq!(broken.as_deref(), binds.then(|| origin.path("monday")).as_deref(), "{script}");
+        assert_eq!(pins::objection(&first, &pins_of_a_site().await).is_some(), binds, "{script}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_in_a_folder_that_is_too_large_to_list_does_not_pass_for_absent() {
+    let origin = Origin::with(&[("archive/gain", "2\n")]);
+    // A listing has each link's text.
+    for number in 0..4000 {
+        symlink("x".repeat(4000), origin.path(&format!("archive/{number}"))).unwrap();
+    }
+    let node = origin.node(&origin.site()).await;
+    node.run("test -e archive/gain").await;
+    assert!(node.view.fault().unwrap().contains("archive: it has too many entries"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

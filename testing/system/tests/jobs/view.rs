@@ -2,7 +2,7 @@
 
 use gridspan_lab::testing::{site, wait_until};
 
-use crate::{Workstation, reads::Sites};
+use crate::{Workstation, prefixes::use_own_prefix, reads::Sites};
 
 impl Workstation {
     /// Two chunks that each read `table`. The second waits for the gate, and then reads `later` too.
@@ -130,6 +130,58 @@ fn work_with_a_view_is_reused_exactly_while_all_that_it_was_served_is_the_same()
     let named = format!("gridspan run --id monday {job}");
     workstation.run(&format!("{named} && {named} && rm optional"));
     workstation.fails(&named, 2, &["optional has changed"]);
+}
+
+#[test]
+fn no_change_that_a_kernel_could_see_through_its_view_is_outlasted_by_a_series_or_an_id() {
+    let sites = Sites::new();
+    let workstation = &sites.workstation;
+    workstation.run(
+        "mkdir -p survey/v1 survey/v2 survey/wells survey/a survey/b; cd survey; ln -s v1 current
+         echo 1 >v1/table; echo 2 >v2/table; touch tool; touch -d @1 a; touch -d @2 b",
+    );
+    let script = format!(
+        "cd {}; cat current/table; ls wells; [ -x tool ]; echo $?; [ a -nt b ]; echo $?",
+        workstation.path("survey").display()
+    );
+    let run = |id: usize| {
+        format!(
+            "gridspan run --json --id night{id} --incremental night --sites east --tasks 1 \
+             --reduce concat -o survey/out -- sh -c '{script}'"
+        )
+    };
+    workstation.run(&run(0));
+    // The output has moved the date of a folder on the kernel's way.
+    assert_eq!(workstation.json(&run(1))["reused"], 1);
+    let changes = [
+        ("ln -sfn v2 current", "current"),
+        ("cp -p v2/table dated; echo 3 >v2/table; touch -r dated v2/table", "table"),
+        ("touch wells/new", "wells"),
+        ("chmod +x tool", "tool"),
+        ("touch a", "a"),
+    ];
+    for (last, (change, name)) in (1..).zip(changes) {
+        workstation.run(&format!("cd survey; {change}"));
+        workstation.fails(&run(last), 2, &[&format!("/{name} has changed")]);
+        workstation.run(&run(last + 1));
+        assert_eq!(workstation.run("cat survey/out"), workstation.run(&script), "{change}");
+    }
+}
+
+/// No view serves a node's search paths, so this takes the tracer and the closing check.
+#[test]
+fn installations_on_the_nodes_search_paths_are_compared_with_no_option() {
+    let sites = Sites::new();
+    for (site, version) in [("north", "new\n"), ("east", "old\n")] {
+        sites.at(site, "apps", &[]);
+        let prefix = format!("{site}-apps/{site}/env");
+        sites.install(&format!("{prefix}/bin/solve"), "#!/bin/sh\ncat ${0%/bin/*}/share/$1\n");
+        (0..9).for_each(|chunk| sites.install(&format!("{prefix}/share/{chunk}"), version));
+        use_own_prefix(&sites, site);
+    }
+    let job = sites.submit_as_given("job", "--sites north,east", "solve $GRIDSPAN_CHUNK");
+    job.compute_at(&["north", "east"]);
+    job.expect("new");
 }
 
 #[test]

@@ -33,6 +33,18 @@ fn intrude(lab: &TestLab, script: &str, mpirun_options: &str) -> String {
     said
 }
 
+/// The same as a kernel with a view. Its job fails for touching north's export, so it speaks through a file.
+fn intrude_with_view(lab: &TestLab, script: &str) -> String {
+    let said = lab.shared().join("said");
+    let script = format!("exec >{} 2>&1; {script}; echo done", said.display());
+    fs::write(lab.dir(site("east")).join("attack"), script).unwrap();
+    let job = "gridspan run -i one --split file --reduce concat -b a=attack -o said -- sh {a}";
+    let refusal = String::from_utf8(lab.attempt("east", job).stderr).unwrap();
+    let said = fs::read_to_string(said).unwrap();
+    assert!(refusal.contains("a folder of its node's site") && said.contains("done"), "{refusal}");
+    said
+}
+
 fn attack_on_host(lab: &TestLab) -> String {
     let host = lab.options().host(site("north"), "host0".parse().ok()).unwrap();
     let (disk, export) = (lab.folder().disk(&host), lab.dir(site("north")));
@@ -66,7 +78,7 @@ fn another_users_job_can_be_neither_read_nor_changed_nor_signalled() {
          cat /proc/[0-9]*/cmdline /proc/[0-9]*/cwd/notes; kill -9 -1; {}",
         attack_on_host(&lab)
     );
-    let said = intrude(&lab, &attack, "");
+    let said = intrude(&lab, &attack, "") + &intrude_with_view(&lab, &attack);
     assert!(!said.contains("good-model") && !said.contains("private-notes"), "{said}");
     assert!(!lab.shared().join("draft").exists());
     require_host_unharmed(&lab, &said);

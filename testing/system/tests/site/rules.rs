@@ -142,6 +142,27 @@ fn a_kernel_does_not_see_an_export_within_one_that_is_closed_to_its_user() {
 }
 
 #[test]
+fn a_view_gives_no_key_and_nothing_of_a_closed_export_at_either_site() {
+    let world = World::with_survey(THREE_SITES, "users = ['user']");
+    world.lab.run("north", "mkdir .ssh; echo key >.ssh/id; echo plain >table");
+    let peek = |site: &str| {
+        format!(
+            "gridspan run --tasks 1 --sites {site} --reduce concat -o /dev/stdout -- \
+             sh -c 'cat {0}/table {0}/.ssh/id; echo end'",
+            world.exported("").display()
+        )
+    };
+    for site in ["north", "east"] {
+        assert_eq!(world.lab.run("north", &peek(site)), "plain\nend\n");
+        // At east the export is not in his view, and a failure by name would tell him what it holds.
+        for submitted_at in ["north", "east"] {
+            let output = world.as_bob(submitted_at, &peek(site));
+            assert_eq!(output.stdout, b"end\n", "from {submitted_at}, at {site}: {output:?}");
+        }
+    }
+}
+
+#[test]
 fn a_user_who_may_not_read_a_file_is_not_told_why_it_cannot_be_divided() {
     let world = World::with_survey(THREE_SITES, "users = ['user']");
     let job = "gridspan run -i north:survey --split su:gx --reduce concat -o out -- cat";

@@ -120,7 +120,17 @@ impl Server {
             Err(other) => Err(other.clone()),
         };
         match *what {
-            Question::List => handle?.list().map(Answer::Listing).map_err(|it| refusal(path, it)),
+            Question::List => {
+                let folder = handle?;
+                folder.list().map(Answer::Listing).map_err(|error| match refusal(path, error) {
+                    Refusal::Denied(why) if folder.may_be_entered() => {
+                        Refusal::Unreadable(format!(
+                            "{why}. Gridspan must be able to list each folder on the way to a file"
+                        ))
+                    }
+                    other => other,
+                })
+            }
             Question::Check { stamp } => file(stamp).map(|_| Answer::Same),
             Question::CheckEmpty => match &handle {
                 Ok(it) if it.found.is_file() && it.found.len() == 0 => Ok(Answer::Same),
@@ -166,7 +176,13 @@ impl Server {
         } else if self.secrets.covers(&root, &real, Some(&found)) {
             return Err(denied("keys are never given to a job"));
         }
-        let rules = exports::rules_at(&self.exports, &real).map_err(|it| refusal(path, it))?;
+        let rules = exports::rules_at(&self.exports, &real).map_err(|error| {
+            match refusal(path, error) {
+                // Rules that cannot be read allow nothing.
+                Refusal::Unreadable(why) => Refusal::Denied(why),
+                other => other,
+            }
+        })?;
         let rules = rules.unwrap_or_default();
         match rules.refusal(access, self.site) {
             Some(why) => Err(denied(&why)),
@@ -176,6 +192,10 @@ impl Server {
 }
 
 impl Handle {
+    fn may_be_entered(&self) -> bool {
+        rustix::fs::statat(&self.file, ".", rustix::fs::AtFlags::empty()).is_ok()
+    }
+
     fn list(&self) -> io::Result<Listing> {
         let mut listing = Listing::new();
         for found in fs::read_dir(by_handle(&self.file))? {
@@ -258,7 +278,8 @@ fn refusal(path: &Path, error: io::Error) -> Refusal {
     match error.kind() {
         ErrorKind::NotFound | ErrorKind::NotADirectory => Refusal::Missing,
         _ if crate::passing::is_passing(&error) => Refusal::Unavailable(why),
-        _ => Refusal::Denied(why),
+        ErrorKind::PermissionDenied => Refusal::Denied(why),
+        _ => Refusal::Unreadable(why),
     }
 }
 
