@@ -148,7 +148,7 @@ fn a_view_gives_no_key_and_nothing_of_a_closed_export_at_either_site() {
     let peek = |site: &str| {
         format!(
             "gridspan run --tasks 1 --sites {site} --reduce concat -o /dev/stdout -- \
-             sh -c 'cat {0}/table {0}/.ssh/id; echo end'",
+             sh -c 'cd {} && cat table .ssh/id; echo end'",
             world.exported("").display()
         )
     };
