@@ -31,7 +31,7 @@ use crate::{
 pub(crate) type OwnPrograms = BTreeMap<RawPath, Digest>;
 
 const UNVOUCHED: &str = "its kernels have read from a writable folder or the network, or more than \
-                         a node could tell";
+                         a node could tell, or your site has since listed a folder that they lacked";
 
 /// How what the nodes have now compares with what a job has used. A later kind overrules an earlier.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]

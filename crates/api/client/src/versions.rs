@@ -21,7 +21,10 @@ use gridspan_protocol::{
     request::{JobStatus, Request, Response},
 };
 use gridspan_software::Stamp;
-use gridspan_storage::input::vouchers::{has_settled, stamp_will_show_writes};
+use gridspan_storage::{
+    base::is_secret,
+    input::vouchers::{has_settled, stamp_will_show_writes},
+};
 
 use crate::{
     Client, Error,
@@ -255,12 +258,15 @@ fn was_here(path: &Path, submitted_at: Duration) -> bool {
     })
 }
 
-/// The files of data that kernels have looked for in vain, and that this machine has: the first in a
+/// The files of data that kernels have looked for in vain or been refused, and that this machine has: the first in a
 /// folder of their view, and all on their hosts. It blocks.
 fn only_here(reads: &Reads, submitted_at: Duration) -> (Option<Use>, Vec<Use>) {
     let is_here = |used: &Use| was_here(used.path(), submitted_at) && !may_be_built(used.path());
     let looked = |path| Use { path: RawPath::new(path), depth: Depth::Looked };
-    let mut unserved = gridspan_view::absent(&reads.pins).map(looked);
+    let is_open_here =
+        |path: &&Path| was_here(path, submitted_at) && !is_secret(path) && File::open(path).is_ok();
+    let denied = gridspan_view::denied(&reads.pins).filter(is_open_here);
+    let mut unserved = gridspan_view::absent(&reads.pins).chain(denied).map(looked);
     let missed = reads.inputs().into_iter().filter(|used| reads.has_missed(used) && is_here(used));
     (unserved.find(|used| used.may_be_data() && is_here(used)), missed.collect())
 }

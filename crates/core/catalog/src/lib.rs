@@ -612,7 +612,9 @@ impl Catalog {
         }
         // What a rank's job sees must not depend on where that rank was placed.
         let ranks_home = spec.parent.map(|_| spec.owner.site);
-        if spec.work.divisible().is_some_and(|work| work.kernel.view.is_some())
+        // Outputs that are computed again must fit those that are left.
+        let is_repair = spec.work.divisible().is_some_and(|work| work.chain.whole.is_some());
+        if spec.work.divisible().is_some_and(|work| work.kernel.view.is_some() && !is_repair)
             && let Work::Divisible(work) = &mut Arc::make_mut(&mut spec).work
             && let Some(view) = &mut Arc::make_mut(work).kernel.view
         {

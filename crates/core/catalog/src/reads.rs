@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -109,6 +110,16 @@ impl Catalog {
             }
         }
         reads
+    }
+
+    /// Whether a new job's view would have a folder that this one's has not. No pin says what its
+    /// kernels have missed there.
+    pub fn has_outgrown_view_of(&self, spec: &JobSpec) -> bool {
+        let view = spec.work.divisible().and_then(|work| work.kernel.view.as_ref());
+        view.is_some_and(|view| {
+            let was_viewed = |now: &PathBuf| view.folders.iter().any(|then| now.starts_with(then));
+            !self.exports().viewed_at(view.site).iter().all(was_viewed)
+        })
     }
 
     /// Whether the job has opened or missed anything that must be the same everywhere.

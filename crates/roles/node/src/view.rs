@@ -178,6 +178,8 @@ impl Context {
         *job.shows_unpinned.get_or_init(|| {
             job.work.acceptance.allowed.site_files
                 || config.writable.iter().any(is_unpinned)
+                // A view has only folders.
+                || config.readable.iter().any(|path| path.is_file() && is_unpinned(path))
                 || self
                     .search_paths()
                     .concat()

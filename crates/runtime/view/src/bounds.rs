@@ -40,11 +40,12 @@ impl Bounds {
             if part == Component::ParentDir { _ = end.pop() } else { end.push(part) }
         }
         let is_shown = || match self.host.resolve(&end) {
-            Ok(real) => !real.starts_with(self.host.temporary()),
+            Ok(real) => {
+                !real.starts_with(self.host.temporary()) && !self.host.is_in_own_memory(&real)
+            }
             Err(error) => error.kind() != ErrorKind::PermissionDenied || end.starts_with("/proc"),
         };
-        let is_on_the_way = self.viewed.iter().any(|folder| folder.starts_with(&end));
-        (!self.is_viewed(&end) && !is_on_the_way && !is_shown()).then(|| {
+        (!self.is_viewed(&end) && !is_shown()).then(|| {
             format!(
                 "{} is a link to {}, which lies outside your site's exports and `readable` \
                  folders. Copy that in the link's place, or send it with --broadcast",

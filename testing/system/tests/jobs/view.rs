@@ -1,8 +1,8 @@
 //! Kernels at every site see the exports and `readable` folders of the user's site, which is north.
 
-use gridspan_lab::testing::{site, wait_until};
+use gridspan_lab::testing::{THREE_SITES, TestLab, site, wait_until};
 
-use crate::{Workstation, prefixes::use_own_prefix, reads::Sites};
+use crate::{BINARY, Workstation, prefixes::use_own_prefix, reads::Sites};
 
 impl Workstation {
     /// Two chunks that each read `table`. The second waits for the gate, and then reads `later` too.
@@ -168,6 +168,36 @@ fn no_change_that_a_kernel_could_see_through_its_view_is_outlasted_by_a_series_o
     }
 }
 
+#[test]
+fn work_is_not_reused_once_its_site_lists_another_folder_or_a_listed_file_has_changed() {
+    let aside = tempfile::tempdir().unwrap();
+    let [folder, file] = ["later", "gain"].map(|name| aside.path().join(name));
+    std::fs::write(&file, "old\n").unwrap();
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| {
+        options.node_configs.entry(site("north")).or_default().readable.push(folder.clone());
+        options.node_configs.entry(site("east")).or_default().readable.push(file.clone());
+    });
+    let run = |site: &str, name: &str| {
+        let job = format!("--incremental {site} --sites {site} --tasks 1 --reduce concat");
+        let script = format!("cd {}; cat {name} || echo none", aside.path().display());
+        lab.run("north", &format!("gridspan run {job} -o /dev/stdout -- sh -c '{script}'"))
+    };
+    assert_eq!(run("east", "gain"), "old\n");
+    std::fs::write(&file, "new\n").unwrap();
+    assert_eq!(run("east", "gain"), "new\n");
+
+    assert_eq!(run("west", "later/statics"), "none\n");
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(folder.join("statics"), "corrected\n").unwrap();
+    lab.event(r#"{ do = "kill", what = "nodes", site = "north", fraction = 1, for_s = 1 }"#);
+    let probe = format!(
+        "gridspan run --sites west --tasks 1 --reduce concat -o /dev/stdout -- sh -c 'ls {}; echo'",
+        folder.display()
+    );
+    wait_until("the site lists the folder", || lab.run("north", &probe).contains("statics"));
+    assert_eq!(run("west", "later/statics"), "corrected\n");
+}
+
 /// No view serves a node's search paths, so this takes the tracer and the closing check.
 #[test]
 fn installations_on_the_nodes_search_paths_are_compared_with_no_option() {
@@ -275,6 +305,18 @@ fn a_job_fails_by_name_rather_than_miss_a_file_that_lies_beyond_its_view() {
     assert_eq!(workstation.run(&run("", &theirs.with_file_name("absent"))), "1\n");
     assert_eq!(workstation.run(&run("--site-files", &theirs)), "2\n");
     workstation.fails(&run("", &workstation.path("linked")), 1, &["linked is a link to"]);
+    workstation.run("ln -s /dev/shm/gain in-memory; ln -s .. above");
+    for (link, path) in [("in-memory", "in-memory"), ("above", "above/gain")] {
+        workstation.fails(&run("", &workstation.path(path)), 1, &[&format!("{link} is a link to")]);
+    }
+
+    workstation
+        .run("mkdir own; echo 4 >own/gain; echo \"sites = ['north']\" >own/gridspan-export.toml");
+    let optional = format!(
+        "gridspan run --tasks 1 --reduce concat -o /dev/stdout -- sh -c 'cd {}; cat own/gain || echo 1'",
+        workstation.path("").display()
+    );
+    workstation.fails(&optional, 1, &["own/gain on the nodes, and this machine has that file"]);
 }
 
 /// No node has to open the script to learn of its interpreter, so no shortage can hide that.

@@ -419,7 +419,9 @@ impl Pass<'_> {
             }
             (Request::Reads(_), _) => {
                 let entry = self.catalog().job(job).expect("it has a name");
-                Step::End(Response::Reads(job, self.catalog().reads_of(&entry.kept)))
+                let mut reads = self.catalog().reads_of(&entry.kept);
+                reads.is_partial |= self.catalog().has_outgrown_view_of(&entry.spec);
+                Step::End(Response::Reads(job, reads))
             }
             (Request::ReadsAmong(_, paths), _) => {
                 let entry = self.catalog().job(job).expect("it has a name");

@@ -238,6 +238,11 @@ impl View {
         ))
     }
 
+    /// Whether the path lies in the sandbox's own `/dev/shm`, which has nothing of the host's.
+    pub fn is_in_own_memory(&self, path: &Path) -> bool {
+        self.rule(path).1 == Access::SharedMemory
+    }
+
     /// Where the host has what programs find at an absolute path, with all links followed. It need
     /// not exist. Fails with `PermissionDenied` if it is hidden from them.
     pub fn resolve(&self, path: &Path) -> io::Result<PathBuf> {
