@@ -107,6 +107,7 @@ def submit(
     expect_chunks: int | None = None,
     accept_lost_files: bool = False,
     nodes: int = 1,
+    ranks_per_node: int = 1,
     software: PathName | bool | None = None,
     warm: bool = False,
     costs: Iterable[float] | None = None,
@@ -164,7 +165,7 @@ def submit(
     job under a used `id` raises `InvalidJob`. If any chunk is skipped, the future raises
     `IncompleteResult`, which holds the array.
 
-    With several `nodes` it is called in every rank. Only rank 0's chunk has data, and the others
+    With several `nodes` or `ranks_per_node` it is called in every rank. Only rank 0's chunk has data, and the others
     may return `None`. An environment that is given as `software` must have this package.
     """
     survey = None
@@ -197,6 +198,7 @@ def submit(
     if software is None and (local or python != sys.executable or is_lab(home)):
         software = False
     optional.update(cpus=cpus, gpus=gpus, mem=mem, nodes=nodes, software=_software(software))
+    optional["ranks-per-node"] = ranks_per_node
     if optional["software"] not in (None, _NO_SOFTWARE) and python == sys.executable:
         python = "python3"
     with argument("input", "give a string, a future, or a list of strings and futures"):
@@ -219,7 +221,7 @@ def submit(
         f"--skip-failed={skip_failed}",
         *_future.allowances(allow_empty, allow_missing_programs, site_builds, site_files),
         *(["--accept-lost-files"] if accept_lost_files else []),
-        *(["--long-lived"] if nodes == 1 else []),
+        *(["--long-lived"] if nodes == ranks_per_node == 1 else []),
         *(["--warm"] if warm else []),
     ]
     options += [f"--env={name}={value}" for name, value in env.items()]

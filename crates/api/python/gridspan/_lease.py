@@ -69,7 +69,8 @@ class Lease:
             context.run(_jobs.fixed_software.set, self._software)
         if self._survey is not None and not options.keys() & {"input", "tasks", "array"}:
             options["input"] = self._survey
-        return context.run(_jobs.submit, function, **{"warm": options.get("nodes", 1) == 1, **self._defaults, **options})
+        has_one_rank = options.get("nodes", 1) == options.get("ranks_per_node", 1) == 1
+        return context.run(_jobs.submit, function, **{"warm": has_one_rank, **self._defaults, **options})
 
     def close(self) -> None:
         """Gives the slots back. Saved jobs carry on, and unsaved ones are refused."""

@@ -197,6 +197,8 @@ def test_a_function_runs_in_each_rank_with_its_own_software(survey, tmp_path):
     options = {"input": "survey.bin", "split": SPLIT, "dtype": "u4", "reduce": "concat"}
     future = gridspan.submit(ranked, nodes=2, software=tmp_path, **options)
     assert future.result().tolist() == [4 * CHUNK_CELLS, 0, 0, 3] * len(survey)
+    future = gridspan.submit(ranked, ranks_per_node=2, software=tmp_path, local=True, **options)
+    assert future.result().tolist() == [4 * CHUNK_CELLS, 0, 0, 3] * len(survey)
 
 
 @pytest.mark.parametrize("local", [False, True])

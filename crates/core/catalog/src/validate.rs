@@ -45,6 +45,11 @@ pub fn validate(spec: &JobSpec, user: Peer) -> Result<(), String> {
             let is_repair = work.chain.whole.is_some()
                 || work.chain.keeping.iter().any(|keeping| keeping.repair.is_some());
             require(!is_repair, "only the log can have lost outputs computed again")?;
+            let has_cores = matches!(work.needs.cpus, gridspan_model::Cpus::Count(cores) if cores.get() >= work.ranks_per_node());
+            require(
+                work.ranks_per_node() == 1 || has_cores && work.ranks() <= MAX_RANKS,
+                &format!("--ranks-per-node: a chunk may have {MAX_RANKS} ranks, each with a core"),
+            )?;
             validate_divisible(work)
         }
         Work::Mpi(work) => validate_mpi(work),

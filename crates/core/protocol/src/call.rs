@@ -105,7 +105,7 @@ pub enum Call {
     /// Asks a replica for the result that its partials would make. Answered like `ApiRequest::Preview`.
     Preview(UnfinishedJob),
     /// Contacts a node that runs a rank of this attempt at a chunk, which answers `()` if it is ready.
-    NodeSet { attempt: u64 },
+    NodeSet { attempt: u64, rank: gridspan_model::mpi::Rank },
     /// Hands a replica a partial. It checks and keeps it, and answers `Result<(), UploadFault>`.
     Store { job: JobId, partial: PartialId },
     /// Offers a replica a blob, to keep for `lease` even if no job names it. The replica answers

@@ -80,7 +80,7 @@ pub fn can_be_step(work: &Divisible) -> bool {
         && work.acceptance.verify.is_none()
         && !work.needs.verifies_input
         && work.needs.may_relay
-        && work.needs.nodes.get() == 1
+        && work.ranks() == 1
 }
 
 impl Part {

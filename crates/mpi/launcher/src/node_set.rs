@@ -1,7 +1,7 @@
 //! One chunk as an MPI program on several nodes of a site: a node set.
 //!
-//! Each node runs one rank, as it would a kernel. Rank 0's node leads: it has a stream to each of the
-//! others, over which it joins their fences and collects their outputs. Their MPI carries the ranks'
+//! A node runs each of its ranks as it would a kernel. Rank 0's node leads: it has a stream to each other
+//! rank, over which it joins their fences and collects their outputs. Their MPI carries the ranks'
 //! own messages. A node whose rank fails tells the site's leader, which stops the others.
 
 use std::{

@@ -7,6 +7,7 @@ use std::{
     time::Instant,
 };
 
+use futures::future::Either;
 use gridspan_executor::{
     Error, Harvest, Printed, Runner, Setup, Task, is_disk_full,
     sandbox::{Policy, Sightings, can_follow_calls},
@@ -45,6 +46,7 @@ pub async fn compute(
     verifies: bool,
 ) -> Result<Computed, ChunkFault> {
     let job = job.map_err(own_fault)?;
+    let node_set = node_set.or_else(|| node_set::alone(&context, &job.work));
     if let Some(node_set) = node_set.as_ref().filter(|node_set| node_set.rank > 0) {
         assist(&context, &job, chunk, node_set).await?;
         // The slot is held until the site's leader ends the attempt.
@@ -104,9 +106,19 @@ async fn run(
     let output = new_output(job).await?;
     let streams = [input.file(), output.file()];
     let ran = match &node_set {
-        Some(node_set) => node_set::lead(context, &runner, (&task, node_set), streams)
-            .await
-            .ok_or(ChunkFault::Input)?,
+        Some(node_set) => {
+            // Unboxed, these overflow the stack of a build that is not optimised.
+            let leading =
+                Box::pin(node_set::lead(context, &runner, (&task, node_set, &job.work), streams));
+            let others = Box::pin(run_assistants(context, job, task.for_another_rank(), node_set));
+            match futures::future::select(leading, others).await {
+                Either::Left((ran, _)) => ran.ok_or(ChunkFault::Input)?,
+                Either::Right((others, leading)) => {
+                    others?;
+                    leading.await.ok_or(ChunkFault::Input)?
+                }
+            }
+        }
         None => {
             let running = async {
                 tokio::select! {
@@ -279,7 +291,7 @@ async fn adopt(
     .await
 }
 
-/// Runs a rank of another node's chunk, and sends that node its output.
+/// Runs this node's ranks of another node's chunk.
 async fn assist(
     context: &Arc<Context>,
     job: &Arc<NodeJob>,
@@ -287,24 +299,44 @@ async fn assist(
     node_set: &NodeSet,
 ) -> Result<(), ChunkFault> {
     let mut task = tiles::task(context, job, chunk).await?;
-    let standing = task.standing.doubt();
     let mut metered = meter(context, job);
     metered.follow(&mut task);
-    let (files, runner) = ready(context, job, &mut task).await?;
-    let output = new_output(job).await?;
-    let mut link = context.node_sets.wait_for(node_set.attempt).await;
-    let ran = node_set::assist(context, &runner, (&task, node_set), output.file(), &mut link).await;
-    notice::require_undisturbed(context, &task, &ran).await?;
-    let (output, bytes) = measure(job, output).await?;
-    let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
-    require_intact_boxes(context, job, task).await?;
-    let stderr = judge(context, job, &files, &runner, seen, ran).await?;
-    bytes.ok_or(ChunkFault::Input)?;
-    standing.confirm();
-    let written = output.file().try_clone().map_err(own_fault)?;
-    // Rank 0's node notices if this breaks off.
-    let _ = gridspan_launcher::node_set::report(&mut link, stderr, Some(written)).await;
-    Ok(())
+    run_assistants(context, job, task, node_set).await
+}
+
+/// Runs this node's ranks but rank 0, and sends their outputs to that. Each is judged as a kernel is.
+async fn run_assistants(
+    context: &Arc<Context>,
+    job: &Arc<NodeJob>,
+    task: Task,
+    node_set: &NodeSet,
+) -> Result<(), ChunkFault> {
+    let run_one = async |rank, mut task: Task| {
+        let standing = task.standing.doubt();
+        let (files, runner) = ready(context, job, &mut task).await?;
+        let output = new_output(job).await?;
+        let mut link = context.node_sets.wait_for((node_set.attempt, rank)).await;
+        let place = (&task, node_set, &*job.work);
+        let ran =
+            Box::pin(node_set::assist(context, &runner, place, rank, output.file(), &mut link))
+                .await;
+        notice::require_undisturbed(context, &task, &ran).await?;
+        let (output, bytes) = measure(job, output).await?;
+        let seen = std::mem::take(&mut *task.sightings.lock().unwrap());
+        require_intact_boxes(context, job, task).await?;
+        let stderr = judge(context, job, &files, &runner, seen, ran).await?;
+        bytes.ok_or(ChunkFault::Input)?;
+        standing.confirm();
+        let written = output.file().try_clone().map_err(own_fault)?;
+        // Rank 0 notices if this breaks off.
+        let _ = gridspan_launcher::node_set::report(&mut link, stderr, Some(written)).await;
+        Ok(())
+    };
+    let ranks = node_set::assistants(node_set, &job.work);
+    let ranks = Vec::from_iter(ranks.map(|rank| Box::pin(run_one(rank, task.for_another_rank()))));
+    // The last rank to end leaves the boxes for the next chunk.
+    drop(task);
+    futures::future::try_join_all(ranks).await.map(drop)
 }
 
 async fn ready(
@@ -493,9 +525,9 @@ fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy, Option<Bou
     context.search_for_a_sandbox();
     context.shows_unpinned(job);
     let covered = context.covered_for(job.owner);
-    let demand = job.work.needs.on(context.slots.capacity());
+    let demand = job.work.demand_of_rank(context.slots.capacity());
     let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };
-    let mut policy = match job.work.needs.nodes.get() {
+    let mut policy = match job.work.ranks() {
         1 => context.policy(job.owner, scratch.to_owned(), demand),
         _ => context.policy_for_ranks(job.owner, scratch.to_owned(), demand),
     };
@@ -535,7 +567,7 @@ fn setup(context: &Context, job: &NodeJob, files: &Unpacked, mut policy: Policy)
         site: context.fabric.peer().site,
         policy,
         slots: context.slots.clone(),
-        demand: job.work.needs.on(context.slots.capacity()),
+        demand: job.work.demand_of_rank(context.slots.capacity()),
         environment_file: context.options.kernel_environment.clone(),
     }
 }

@@ -18,6 +18,7 @@ use gridspan_daemon::{backoff::Backoff, calls};
 use gridspan_executor::{Error, Runner, Task};
 use gridspan_io::transfer::{INTRA_SITE_STALL, within};
 use gridspan_launcher::node_set::{Fault, Link, Member};
+use gridspan_model::{job::Divisible, mpi::Rank};
 use gridspan_protocol::{call::Call, message::NodeSet};
 use gridspan_transport::{Stream, wire};
 use tokio::{
@@ -33,24 +34,24 @@ const LOSS_DELAY: Duration = Duration::from_secs(2);
 /// The other nodes may first have to check the job's software.
 const JOINING_TIME: Duration = Duration::from_secs(120);
 
-/// The attempts for which this node waits to be called by rank 0's.
+/// The ranks, each with its attempt, for which this node waits to be called by rank 0.
 #[derive(Default)]
-pub struct Expected(Mutex<HashMap<u64, oneshot::Sender<Stream>>>);
+pub struct Expected(Mutex<HashMap<(u64, Rank), oneshot::Sender<Stream>>>);
 
 impl Expected {
-    pub async fn answer(&self, attempt: u64, mut stream: Stream) -> io::Result<()> {
-        let waiting = self.0.lock().unwrap().remove(&attempt).ok_or(io::ErrorKind::NotFound)?;
+    pub async fn answer(&self, rank: (u64, Rank), mut stream: Stream) -> io::Result<()> {
+        let waiting = self.0.lock().unwrap().remove(&rank).ok_or(io::ErrorKind::NotFound)?;
         wire::write(&mut stream, &()).await?;
         waiting.send(stream).map_err(|_| io::ErrorKind::NotFound.into())
     }
 
     /// Waits for ever if the call fails: the site's leader then ends the attempt.
-    pub async fn wait_for(&self, attempt: u64) -> Stream {
+    pub async fn wait_for(&self, rank: (u64, Rank)) -> Stream {
         let (sender, call) = oneshot::channel();
         {
             let mut expected = self.0.lock().unwrap();
             expected.retain(|_, waiting| !waiting.is_closed());
-            expected.insert(attempt, sender);
+            expected.insert(rank, sender);
         }
         match call.await {
             Ok(stream) => stream,
@@ -59,15 +60,31 @@ impl Expected {
     }
 }
 
+/// For a chunk that the site's leader has given to this node alone: a node set, if it has several ranks.
+pub fn alone(context: &Context, work: &Divisible) -> Option<NodeSet> {
+    let nodes = [context.hello.address].into();
+    (work.ranks() > 1).then(|| NodeSet { attempt: rand::random(), nodes, rank: 0 })
+}
+
+/// The ranks that this node runs, apart from rank 0.
+pub fn assistants(node_set: &NodeSet, work: &Divisible) -> std::ops::Range<Rank> {
+    let first = node_set.rank * work.ranks_per_node();
+    first.max(1)..first + work.ranks_per_node()
+}
+
 /// Runs rank 0. `None` if another of the node set is gone.
 pub async fn lead(
     context: &Context,
     runner: &Runner,
-    (task, node_set): (&Task, &NodeSet),
+    (task, node_set, work): (&Task, &NodeSet, &Divisible),
     [input, output]: [&File; 2],
 ) -> Option<Result<String, Error>> {
-    let calls = node_set.nodes.iter().skip(1).map(|&node| call(context, node, node_set.attempt));
-    let outcome = match (try_join_all(calls).await, member(context, runner, task, node_set)) {
+    let places =
+        node_set.nodes.iter().flat_map(|&node| (0..work.ranks_per_node()).map(move |_| node));
+    let calls = (0..).zip(places).skip(1);
+    let calls =
+        Vec::from_iter(calls.map(|(rank, node)| call(context, node, node_set.attempt, rank)));
+    let outcome = match (try_join_all(calls).await, member(context, runner, task, node_set, work)) {
         (Ok(links), Ok(member)) => member.lead(input, output, links).await,
         (_, Err(error)) => Err(Fault::Failed(error)),
         (Err(_), _) => Err(Fault::Lost),
@@ -86,12 +103,14 @@ pub async fn lead(
 pub async fn assist(
     context: &Context,
     runner: &Runner,
-    (task, node_set): (&Task, &NodeSet),
+    (task, node_set, work): (&Task, &NodeSet, &Divisible),
+    rank: Rank,
     output: &File,
     link: &mut Stream,
 ) -> Result<String, Error> {
-    let (member, nothing) = (member(context, runner, task, node_set)?, File::open("/dev/null")?);
-    match member.run(node_set.rank, &nothing, output, link).await {
+    let (member, nothing) =
+        (member(context, runner, task, node_set, work)?, File::open("/dev/null")?);
+    match member.run(rank, &nothing, output, link).await {
         Err(error) => held_back(error).await,
         success => success,
     }
@@ -107,6 +126,7 @@ fn member<'a>(
     runner: &'a Runner,
     task: &'a Task,
     node_set: &NodeSet,
+    work: &Divisible,
 ) -> Result<Member<'a>, Error> {
     let IpAddr::V4(address) = context.hello.address.ip() else {
         return Err(io::Error::other("MPI needs IPv4").into());
@@ -115,19 +135,24 @@ fn member<'a>(
         runner,
         task,
         attempt: node_set.attempt,
-        size: node_set.nodes.len() as u32,
+        size: work.ranks(),
         address: context.interconnect.address.unwrap_or(address),
         interconnect: &context.interconnect,
         ports: context.home.config.ports.unwrap_or_default(),
     })
 }
 
-async fn call(context: &Context, node: SocketAddr, attempt: u64) -> io::Result<Box<dyn Link>> {
+async fn call(
+    context: &Context,
+    node: SocketAddr,
+    attempt: u64,
+    rank: Rank,
+) -> io::Result<Box<dyn Link>> {
     let deadline = Instant::now() + JOINING_TIME;
     let mut backoff = Backoff::default();
     loop {
         let mut stream =
-            calls::call_node(&context.fabric, node, &Call::NodeSet { attempt }).await?;
+            calls::call_node(&context.fabric, node, &Call::NodeSet { attempt, rank }).await?;
         match within(INTRA_SITE_STALL, wire::read::<()>(&mut stream)).await {
             Ok(()) => return Ok(Box::new(stream)),
             Err(error) if Instant::now() > deadline => return Err(error),

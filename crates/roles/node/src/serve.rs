@@ -66,7 +66,7 @@ async fn work(
             let download = find_file(&context, job, file).ok_or(io::ErrorKind::NotFound)?;
             prepare::trade(&download, host.address, stream).await
         }
-        Call::NodeSet { attempt } => context.node_sets.answer(attempt, stream).await,
+        Call::NodeSet { attempt, rank } => context.node_sets.answer((attempt, rank), stream).await,
         Call::FolderBlocks(key) => context.folder_readers.serve(key, stream).await,
         Call::GreatestBudget => {
             let size =

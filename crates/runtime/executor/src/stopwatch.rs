@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Adds up laps, one at a time. It can be read while one runs.
+/// Adds up the time during which any lap runs. It can be read while one runs.
 #[derive(Clone, Default)]
 pub struct Stopwatch(Arc<Mutex<Laps>>);
 
@@ -13,6 +13,7 @@ pub struct Stopwatch(Arc<Mutex<Laps>>);
 struct Laps {
     ended: Duration,
     running_since: Option<Instant>,
+    running: usize,
 }
 
 /// Keeps a stopwatch running until it is dropped.
@@ -20,7 +21,9 @@ pub struct Lap(Stopwatch);
 
 impl Stopwatch {
     pub fn start(&self) -> Lap {
-        self.0.lock().unwrap().running_since.get_or_insert_with(Instant::now);
+        let laps = &mut *self.0.lock().unwrap();
+        laps.running += 1;
+        laps.running_since.get_or_insert_with(Instant::now);
         Lap(self.clone())
     }
 
@@ -44,6 +47,9 @@ impl Laps {
 impl Drop for Lap {
     fn drop(&mut self) {
         let mut laps = self.0.0.lock().unwrap();
-        *laps = Laps { ended: laps.total(), running_since: None };
+        laps.running -= 1;
+        if laps.running == 0 {
+            *laps = Laps { ended: laps.total(), ..Laps::default() };
+        }
     }
 }

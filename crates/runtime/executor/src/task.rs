@@ -78,6 +78,17 @@ impl From<u64> for Task {
 }
 
 impl Task {
+    /// For one more rank of the chunk on this node, which has the same boxes and is judged by itself.
+    pub fn for_another_rank(&self) -> Self {
+        Self {
+            variables: self.variables.clone(),
+            printed: self.printed.clone(),
+            stopwatch: self.stopwatch.clone(),
+            boxes: self.boxes.clone(),
+            ..Self::from(self.number)
+        }
+    }
+
     /// Cuts a box out of the tiles that `tile` gives, into a file in the runner's
     /// [`box_folder`](crate::Setup::box_folder). It blocks.
     pub fn add_box<Tile: AsRef<[u8]>>(

@@ -39,6 +39,30 @@ fn a_chunk_is_one_world_under_either_mpi_and_behind_a_script() {
     workstation.fails(&format!("{run} --nodes 2 {shirker}"), 1, &["without calling MPI_Init"]);
 }
 
+#[test]
+fn a_node_runs_several_ranks_of_a_chunk_each_with_its_own_cores() {
+    let workstation = Workstation::on(&THREE_SITES.replace("nodes = 2", "nodes = 2, slots = 4"));
+    workstation.run(&format!("for it in openmpi mpich; do mpicc.$it -o $it {SOURCE}; done"));
+    workstation.expect(&format!("{EIGHT} --nodes 2 --ranks-per-node 2 -- ./mpich"), &expected(4));
+    workstation.expect(&format!("{EIGHT} --ranks-per-node 3 -- ./openmpi"), &expected(3));
+    let run = "gridspan run --tasks 1 --reduce concat -o /dev/stdout --nodes 2 --ranks-per-node";
+    let kernel = "sh -c 'echo $GRIDSPAN_RANK/$GRIDSPAN_RANKS $GRIDSPAN_CPUS $(uname -n)'";
+    let said = workstation.run(&format!("{run} 2 --cpus 2 -- {kernel}"));
+    let (ranks, hosts): (Vec<_>, Vec<_>) =
+        said.lines().flat_map(|line| line.rsplit_once(' ')).unzip();
+    assert_eq!(ranks, ["0/4 2", "1/4 2", "2/4 2", "3/4 2"]);
+    assert!(hosts[0] == hosts[1] && hosts[1] != hosts[2] && hosts[2] == hosts[3], "{said}");
+    workstation.fails(&format!("{run} 3 --cpus 2 -- true"), 2, &["4 of the 6 cores"]);
+    workstation.fails(&format!("{run} 2 --cpus all -- true"), 2, &["not --cpus all"]);
+    // Rank 1 is beside rank 0, and rank 3 is not.
+    for rank in [1, 3] {
+        let failing = format!("{run} 2 -- sh -c 'echo; [ $GRIDSPAN_RANK != {rank} ]'");
+        workstation.fails(&failing, 1, &[&format!("at rank {rank}")]);
+    }
+    let shirker = "-b it=mpich -- sh -c '[ $GRIDSPAN_RANK = 3 ] || {it}'";
+    workstation.fails(&format!("{run} 2 {shirker}"), 1, &["without calling MPI_Init"]);
+}
+
 /// Without the library, MPICH sometimes hangs in `MPI_Finalize`.
 #[test]
 fn a_script_whose_interpreter_is_found_on_the_path_gets_gridspans_library() {

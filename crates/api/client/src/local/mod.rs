@@ -321,8 +321,8 @@ impl LocalJob {
     fn slots(&self, at_once: Option<NonZeroU32>) -> Result<(Arc<Slots>, Capacity, u32), Error> {
         let mut hardware =
             Hardware::discover(&NodeConfig { pin: Some(false), ..Default::default() });
-        let (has, demand) = (hardware.capacity(), self.work.needs.on(hardware.capacity()));
-        let ranks = self.work.needs.nodes.get();
+        let (has, demand) = (hardware.capacity(), self.work.demand_of_rank(hardware.capacity()));
+        let ranks = self.work.ranks();
         let at_once = at_once.map_or((has.fits(demand) / ranks).max(1), NonZeroU32::get);
         let at_once = u64::from(at_once).min(self.chunks()) as u32;
         let gpu_parts = demand.gpu_parts.saturating_mul(at_once).saturating_mul(ranks);
@@ -349,11 +349,7 @@ impl LocalJob {
             box_folder: (!self.crops.is_empty()).then(|| self.scratch.path().join(BOX_FOLDER)),
             chunks: self.work.told_chunks(),
             site: self.file_source.site,
-            policy: Policy {
-                limits,
-                has_ranks: self.work.needs.nodes.get() > 1,
-                ..self.policy.clone()
-            },
+            policy: Policy { limits, has_ranks: self.work.ranks() > 1, ..self.policy.clone() },
             slots,
             demand,
             environment_file: None,
@@ -413,7 +409,7 @@ impl LocalJob {
             label = Label::read(&self.work, &self.locate(chunk).file.path, &input);
             task.variables.extend(label.variables(&self.work));
             let standing = task.standing.doubt();
-            let (size, address) = (self.work.needs.nodes.get(), Ipv4Addr::LOCALHOST);
+            let (size, address) = (self.work.ranks(), Ipv4Addr::LOCALHOST);
             let node_set = Member {
                 runner,
                 task: &task,

@@ -24,8 +24,8 @@ pub(super) fn checkpointing(options: &JobOptions) -> Result<Option<Checkpointing
     if name.is_none() && every.is_none() {
         return Ok(None);
     }
-    if options.nodes.is_some_and(|nodes| nodes.get() > 1) {
-        let why = "--nodes: a kernel on several nodes cannot have --checkpoint-signal or --checkpoint-every";
+    if options.has_ranks() {
+        let why = "--nodes: a kernel with several nodes or ranks cannot have --checkpoint-signal or --checkpoint-every";
         return Err(Error::Invalid(why.into()));
     }
     Ok(Some(Checkpointing {

@@ -33,8 +33,8 @@ pub(super) fn collecting(
         ),
         (options.intermediate, "no later job reads what it leaves, so leave out --intermediate"),
         (
-            options.nodes.is_some_and(|nodes| nodes.get() > 1),
-            "files are not collected from several --nodes: use --reduce, or `gridspan mpirun`",
+            options.has_ranks(),
+            "files are not collected from several --nodes or ranks: use --reduce, or `gridspan mpirun`",
         ),
     ];
     if let Some((_, why)) = conflicts.into_iter().find(|&(is_given, _)| is_given) {

@@ -45,6 +45,7 @@ struct JobFile {
     incremental: Option<String>,
     software: Option<PathBuf>,
     nodes: Option<NonZeroU32>,
+    ranks_per_node: Option<NonZeroU32>,
     reduce: Option<String>,
     regroup: Option<Words>,
     cells: Option<u64>,
@@ -241,6 +242,7 @@ impl JobFile {
                 .software
                 .map(|path| if path == *NO_SOFTWARE { path } else { place(&path) }),
             nodes: self.nodes,
+            ranks_per_node: self.ranks_per_node,
             reduce: self.reduce,
             regroup: self.regroup.map(|words| Words::list(Some(words)).join(",")),
             cells: self.cells,

@@ -137,9 +137,12 @@ impl ValidJob {
         }
         let needs =
             Needs { nodes: options.nodes.unwrap_or(NonZeroU32::MIN), ..options.needs.check()? };
-        if needs.nodes.get() > 1 && (options.long_lived || options.warm) {
+        let needs =
+            super::needs::of_ranks(needs, options.ranks_per_node.unwrap_or(NonZeroU32::MIN))?;
+        if options.has_ranks() && (options.long_lived || options.warm) {
             return Err(Error::Invalid(
-                "--nodes: a kernel on several nodes cannot be --long-lived or --warm".into(),
+                "--nodes: a kernel with several nodes or ranks cannot be --long-lived or --warm"
+                    .into(),
             ));
         }
         let mut files = broadcasts(&options.broadcast)?;
@@ -426,6 +429,7 @@ fn kernel(options: &JobOptions, files: &mut Vec<(String, Location)>) -> Result<K
         array: None,
         collecting: None,
         boxes: None,
+        ranks_per_node: options.ranks_per_node.filter(|ranks| ranks.get() > 1),
         view: None,
         checkpointing: super::checkpointing::checkpointing(options)?,
     })

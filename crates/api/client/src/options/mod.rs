@@ -80,9 +80,12 @@ pub struct JobOptions {
     /// By default, your active environment if the kernel uses it; `none` for what each site has
     #[arg(long, value_name = "PATH")]
     pub software: Option<PathBuf>,
-    /// Run each chunk as an MPI program, with one rank on each of K nodes of one site
+    /// Run each chunk as an MPI program, on K nodes of one site
     #[arg(long, value_name = "K")]
     pub nodes: Option<NonZeroU32>,
+    /// The ranks of such a program on each node. Each takes --cpus, --gpus and --mem [default: 1]
+    #[arg(long, value_name = "R")]
+    pub ranks_per_node: Option<NonZeroU32>,
     /// sum, min or max of f32, f64, i32, i64, u32, u64, su or segy, such as sum:f32; sum of complex
     /// c64 or c128; or concat, or for seismic files concat:su or concat:segy
     #[arg(long, value_name = "OP:TYPE")]
@@ -184,6 +187,11 @@ pub struct JobOptions {
 }
 
 impl JobOptions {
+    /// Whether each chunk is an MPI program.
+    fn has_ranks(&self) -> bool {
+        [self.nodes, self.ranks_per_node].into_iter().flatten().any(|count| count.get() > 1)
+    }
+
     /// From the words that would follow `gridspan submit`.
     pub fn from_words(words: impl IntoIterator<Item = String>) -> Result<Self, Error> {
         from_words(words)
@@ -269,6 +277,7 @@ impl JobOptions {
             incremental: other.incremental.or(self.incremental),
             software: other.software.or(self.software),
             nodes: other.nodes.or(self.nodes),
+            ranks_per_node: other.ranks_per_node.or(self.ranks_per_node),
             reduce: other.reduce.or(self.reduce),
             regroup: other.regroup.or(self.regroup),
             cells: other.cells.or(self.cells),

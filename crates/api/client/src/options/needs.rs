@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, num::NonZeroU32, str::FromStr};
 
-use gridspan_model::{Needs, PARTS_OF_A_GPU, Site};
+use gridspan_model::{Cpus, Needs, PARTS_OF_A_GPU, Site};
 
 use super::job::{each, one};
 use crate::Error;
@@ -66,6 +66,27 @@ impl NeedsOptions {
     }
 }
 
+/// What so many ranks take of a node together, if each has these needs.
+pub(super) fn of_ranks(each: Needs, ranks: NonZeroU32) -> Result<Needs, Error> {
+    let refuse = |why: &str| Error::Invalid(format!("--ranks-per-node {ranks}: {why}"));
+    let too_much = || refuse("no node has so much");
+    let cpus = match each.cpus {
+        _ if ranks.get() == 1 => return Ok(each),
+        Cpus::All => return Err(refuse("give each rank's cores as a number, not --cpus all")),
+        Cpus::Count(cores) => Cpus::Count(cores.checked_mul(ranks).ok_or_else(too_much)?),
+    };
+    let sharers = each.chunks_per_gpu.map_or(1, NonZeroU32::get);
+    let (gpus, chunks_per_gpu) = if ranks.get().is_multiple_of(sharers) {
+        (each.gpus.checked_mul(ranks.get() / sharers).ok_or_else(too_much)?, None)
+    } else if sharers.is_multiple_of(ranks.get()) {
+        (1, NonZeroU32::new(sharers / ranks))
+    } else {
+        return Err(refuse("together they must take whole GPUs, or a part that fills one evenly"));
+    };
+    let memory_bytes = each.memory_bytes.checked_mul(ranks.get().into()).ok_or_else(too_much)?;
+    Ok(Needs { cpus, gpus, chunks_per_gpu, memory_bytes, ..each })
+}
+
 fn name<T: FromStr<Err: Display>>(text: &str) -> Result<T, String> {
     text.parse::<T>().map_err(|error| error.to_string())
 }
@@ -85,4 +106,26 @@ fn gpus(count: f64) -> Result<(u32, Option<NonZeroU32>), Error> {
 fn memory(text: &str) -> Result<u64, String> {
     let bytes = parse_size::parse_size(text).ok().filter(|&bytes| bytes >= LEAST_MEMORY_BYTES);
     bytes.ok_or("give a size with its unit, such as 500MB or 8GiB".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use gridspan_model::Capacity;
+
+    use super::*;
+
+    #[test]
+    fn a_nodes_ranks_together_take_what_each_asks_for_times_their_number() {
+        for (gpus, ranks, fits) in
+            [(0.0, 3, true), (2.0, 3, true), (0.25, 2, true), (0.5, 4, true), (0.5, 3, false)]
+        {
+            let (cpus, mem) = (Some("2".into()), Some("1GB".into()));
+            let options = NeedsOptions { cpus, mem, gpus: Some(gpus), ..NeedsOptions::default() };
+            let each = options.check().unwrap();
+            let one = each.on(Capacity::default());
+            let sum = (0..ranks).fold(Capacity::default(), |sum, _| sum + one);
+            let all = of_ranks(each, ranks.try_into().unwrap()).ok();
+            assert_eq!(all.map(|all| all.on(Capacity::default())), fits.then_some(sum), "{gpus}");
+        }
+    }
 }

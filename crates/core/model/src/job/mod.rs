@@ -231,6 +231,9 @@ pub struct Kernel {
     /// It writes boxes of this array, which its node turns into windows.
     #[serde(default)]
     pub boxes: Option<Boxed>,
+    /// How many ranks it has on each of a chunk's nodes, if several. They divide the chunk's needs evenly.
+    #[serde(default)]
+    pub ranks_per_node: Option<std::num::NonZeroU32>,
 }
 
 /// How a kernel is asked to save its state within a chunk.
@@ -252,6 +255,26 @@ pub struct ViewedExports {
 }
 
 impl Divisible {
+    pub fn ranks_per_node(&self) -> u32 {
+        self.kernel.ranks_per_node.map_or(1, Into::into)
+    }
+
+    /// How many processes run one chunk together. Several are an MPI program.
+    pub fn ranks(&self) -> u32 {
+        self.needs.nodes.get().saturating_mul(self.ranks_per_node())
+    }
+
+    /// What each of those takes of a node whose whole capacity is `node`.
+    pub fn demand_of_rank(&self, node: crate::Capacity) -> crate::Capacity {
+        let whole = self.needs.on(node);
+        let ranks = self.ranks_per_node();
+        crate::Capacity {
+            cores: whole.cores / ranks,
+            gpu_parts: whole.gpu_parts / ranks,
+            memory_bytes: whole.memory_bytes / u64::from(ranks),
+        }
+    }
+
     /// Gives its kernels a view of `site`, unless they have one, or are allowed their own sites' files.
     pub fn choose_view(&mut self, site: crate::Site) {
         let view = self.kernel.view.take().unwrap_or(ViewedExports { site, folders: Vec::new() });
@@ -407,6 +430,7 @@ impl Kernel {
             view: None,
             checkpointing: None,
             boxes: None,
+            ranks_per_node: None,
         }
     }
 }

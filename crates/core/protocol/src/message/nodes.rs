@@ -109,8 +109,9 @@ pub enum ToNode {
 pub struct NodeSet {
     /// Tells this attempt from every other in the site.
     pub attempt: u64,
-    /// By rank.
+    /// In the order of their ranks.
     pub nodes: Arc<[SocketAddr]>,
+    /// This node's place among them.
     pub rank: Rank,
 }
 

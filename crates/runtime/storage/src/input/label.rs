@@ -32,7 +32,7 @@ impl Label {
 
     /// For the kernel. One with several ranks gets none, since only its first node has the chunk.
     pub fn variables(&self, work: &Divisible) -> Vec<(String, String)> {
-        if self.file.is_empty() || work.needs.nodes.get() > 1 {
+        if self.file.is_empty() || work.ranks() > 1 {
             return Vec::new();
         }
         let key = self.key().map(|key| ("GRIDSPAN_KEY".into(), key));
