@@ -40,9 +40,8 @@ impl Bounds {
             if part == Component::ParentDir { _ = end.pop() } else { end.push(part) }
         }
         let is_shown = || match self.host.resolve(&end) {
-            Ok(real) => {
-                !real.starts_with(self.host.temporary()) && !self.host.is_in_own_memory(&real)
-            }
+            _ if self.host.is_in_own_memory(&end) => false,
+            Ok(real) => !real.starts_with(self.host.temporary()),
             Err(error) => error.kind() != ErrorKind::PermissionDenied || end.starts_with("/proc"),
         };
         (!self.is_viewed(&end) && !is_shown()).then(|| {

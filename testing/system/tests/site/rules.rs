@@ -160,7 +160,7 @@ fn a_view_gives_no_key_and_nothing_of_a_closed_export_at_either_site() {
             assert!(!String::from_utf8_lossy(&output.stdout).contains("plain"), "{output:?}");
             // The lab's login host at north can read the table, and so tells him that he has missed it.
             let (code, words) =
-                if submitted_at == "east" { (0, "Done") } else { (1, "has missed") };
+                if [submitted_at, site] == ["north"; 2] { (1, "has missed") } else { (0, "Done") };
             expect(&output, code, words);
         }
     }
