@@ -247,6 +247,8 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [A trial of the mount: can kernels read through it?](a-trial-of-the-mount.md)
 - [A view for kernels](a-view-for-kernels.md)
 - [The view becomes the default](the-view-by-default.md)
+- [Searching the view, and why the tracer stays](searching-the-view.md)
+- [Several ranks on a node](several-ranks-on-a-node.md)
 - [The older scripts that no longer get through their set-up](older-scripts.md)
 
 ## The lab
