@@ -42,7 +42,7 @@ It misses a kernel that uses both a folder's date and a file in it. `[ -d logs ]
 
 ## What could be deleted
 
-The aim was about 6,000 lines. The files that hold the three mechanisms have about 5,500, and nearly all have another user than kernels.
+The aim was about 6,000 lines. The files that hold the three mechanisms have about 6,300, and nearly all have another user than kernels.
 
 | who needs it | what | why |
 | --- | --- | --- |
@@ -62,7 +62,7 @@ So only the last row could go. A node has such software whenever `gridspan up` i
 | Serve it from the user's site | Each `sh` would cost a round trip for each folder on its `PATH`, and wait while that site has no node. Another prefix would still fail. |
 | Keep the tracer, and delete only the closing check | A short job that ran at one other site would count with that site's NumPy. |
 
-None was built. Each breaks plain use or brings back a wrong answer, for a sixth of the lines. `installations_on_the_nodes_search_paths_are_compared_with_no_option` shows what would come back.
+None was built. Each breaks plain use or brings back a wrong answer, for a seventh of the lines. `installations_on_the_nodes_search_paths_are_compared_with_no_option` shows what would come back.
 
 What stands in the way is a decision, and not code: that operators must list each search path as `readable` or `per_site`, and that ranks without a mount go unchecked. The ruling can then go one release later, once every log has had a snapshot.
 
