@@ -157,11 +157,7 @@ fn a_view_gives_no_key_and_nothing_of_a_closed_export_at_either_site() {
         // At east the export is not in his view, and a failure by name would tell him what it holds.
         for submitted_at in ["north", "east"] {
             let output = world.as_bob(submitted_at, &peek(site));
-            assert!(!String::from_utf8_lossy(&output.stdout).contains("plain"), "{output:?}");
-            // The lab's login host at north can read the table, and so tells him that he has missed it.
-            let (code, words) =
-                if [submitted_at, site] == ["north"; 2] { (1, "has missed") } else { (0, "Done") };
-            expect(&output, code, words);
+            assert_eq!(output.stdout, b"end\n", "from {submitted_at}, at {site}: {output:?}");
         }
     }
 }
