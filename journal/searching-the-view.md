@@ -13,7 +13,6 @@ These gave another answer with exit 0.
 | --- | --- | --- |
 | `[ -e archive/gain ]` was false in a folder of 62,000 long names. | A listing above 15 MiB was a refusal, like a closed export. So was a failing disk, or a folder that may be entered and not listed. | `Refusal::Unreadable` fails the job by name. It fails an MPI job too. |
 | `[ a -nt b ]` on two folders was reused after `touch a`. | No pin had a folder's date. | `Aspect::Date`, as below. |
-| An optional file in a folder whose rules allow other sites passed for absent. | The client held only absent names against its own files. | It holds refused ones too, but for keys and for what the rules keep from that user altogether. |
 | A series and an id outlasted the listing of a folder in which kernels had missed a file. | Nothing pins a path outside the view. | Work is not reused once the site's view has grown, and a repair keeps its job's view. |
 | A series outlasted a change to a `readable` that is a file. | It was neither served nor traced. | Such a node traces. |
 | A link to `/dev/shm/gain`, or to a folder above the export, seemed to lead nowhere. | Both passed for shown. | The job fails and names the link. |
@@ -24,6 +23,7 @@ So did a series after a link, a mode, a listing or a file had changed (also with
 
 These are left, and are in the known issues.
 
+- An optional file that the rules or its mode keep from the job passes for absent. The commit before "Take out the client's check of refused files" has the client hold such pins against its own files, unless the rules shut that user out altogether. Without that exception it failed two tests of `site::covers`, and with it it was never run.
 - An export's own folder has the date 0, since a sandbox starts without asking the origin. Named pipes, sockets and set-id bits are not shown.
 - A tree that is replaced under a job gives the old files of the folders that kernels have entered, and the new files of the others. No file is mixed, but the tree is. Only a snapshot of all that kernels might read would prevent that.
 

@@ -21,10 +21,7 @@ use gridspan_protocol::{
     request::{JobStatus, Request, Response},
 };
 use gridspan_software::Stamp;
-use gridspan_storage::{
-    base::is_secret,
-    input::vouchers::{has_settled, stamp_will_show_writes},
-};
+use gridspan_storage::input::vouchers::{has_settled, stamp_will_show_writes};
 
 use crate::{
     Client, Error,
@@ -130,7 +127,6 @@ impl Client {
         let reads = self.reads_of(status).await?;
         let submitted_at = spec.submitted_at;
         let home = spec.owner.site;
-        let own_spec = spec.clone();
         let search = move || {
             // A rank at any site has its job's folder, which may be newer than what was served.
             let counts = |path: &Path| is_for_here || crate::rank_view::is_in_folder(home, path);
@@ -138,7 +134,7 @@ impl Client {
             let differing = first_that_differs_here(&reads, submitted_at, is_for_here)
                 .map(|used| used.to_string())
                 .or_else(served);
-            let missed = is_for_here.then(|| only_here(&reads, &own_spec));
+            let missed = is_for_here.then(|| only_here(&reads, submitted_at));
             (differing, missed.unwrap_or_default())
         };
         let (differing, (unserved, missed)) = blocking(search).await;
@@ -259,29 +255,12 @@ fn was_here(path: &Path, submitted_at: Duration) -> bool {
     })
 }
 
-/// Whether the rules of the job's view keep its owner from this path, whatever job she submits. It blocks.
-fn is_closed_to_owner(spec: &JobSpec, path: &Path) -> bool {
-    let view = spec.work.divisible().and_then(|work| work.kernel.view.as_ref());
-    view.is_some_and(|view| {
-        let rules = gridspan_storage::exports::rules_at(&view.folders, path);
-        rules.ok().flatten().is_some_and(|rules| !rules.admits(spec.owner.user(), view.site))
-    })
-}
-
-/// The files of data that kernels have looked for in vain or been refused, and that this machine has:
-/// the first in a folder of their view, and all on their hosts. It blocks.
-fn only_here(reads: &Reads, spec: &JobSpec) -> (Option<Use>, Vec<Use>) {
-    let submitted_at = spec.submitted_at;
+/// The files of data that kernels have looked for in vain, and that this machine has: the first in a
+/// folder of their view, and all on their hosts. It blocks.
+fn only_here(reads: &Reads, submitted_at: Duration) -> (Option<Use>, Vec<Use>) {
     let is_here = |used: &Use| was_here(used.path(), submitted_at) && !may_be_built(used.path());
     let looked = |path| Use { path: RawPath::new(path), depth: Depth::Looked };
-    let is_open_here = |path: &&Path| {
-        was_here(path, submitted_at)
-            && File::open(path).is_ok()
-            && !is_secret(path)
-            && !is_closed_to_owner(spec, path)
-    };
-    let denied = gridspan_view::denied(&reads.pins).filter(is_open_here);
-    let mut unserved = gridspan_view::absent(&reads.pins).chain(denied).map(looked);
+    let mut unserved = gridspan_view::absent(&reads.pins).map(looked);
     let missed = reads.inputs().into_iter().filter(|used| reads.has_missed(used) && is_here(used));
     (unserved.find(|used| used.may_be_data() && is_here(used)), missed.collect())
 }

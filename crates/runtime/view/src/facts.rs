@@ -17,9 +17,6 @@ use crate::Cache;
 /// Hides a round trip of 250 ms behind the hashing of extents.
 const CHECKS_AT_ONCE: usize = 64;
 
-/// The pin of whatever a kernel has been refused.
-pub const DENIED: Digest = Digest([0; 32]);
-
 /// Something that a kernel can learn.
 pub trait Fact {
     /// All of it that is pinned.
@@ -64,7 +61,7 @@ impl Fact for Arc<Extent> {
 pub fn digest_of(outcome: &Result<impl Fact, Refusal>) -> Result<Digest, Refusal> {
     match outcome {
         Ok(fact) => Ok(Digest(blake3::hash(&fact.pinned_bytes()).into())),
-        Err(Refusal::Denied(_)) => Ok(DENIED),
+        Err(Refusal::Denied(_)) => Ok(Digest([0; 32])),
         Err(other) => Err(other.clone()),
     }
 }

@@ -24,6 +24,6 @@ pub use self::{
     cache::{Cache, Upstream},
     facts::first_broken,
     mounts::Mounts,
-    own::{absent, denied, first_that_differs_here},
+    own::{absent, first_that_differs_here},
     view::View,
 };

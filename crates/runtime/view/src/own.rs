@@ -10,7 +10,7 @@ use gridspan_model::{
 };
 use gridspan_protocol::pins::{Aspect, Pin, Pins};
 
-use crate::facts::{DENIED, digest_of};
+use crate::facts::digest_of;
 
 /// The first served file of which this machine has other bytes. `own` describes this machine's file,
 /// if it has one that counts. One that is the very file that was served is not read. It blocks.
@@ -33,11 +33,6 @@ pub fn first_that_differs_here(
 pub fn absent(pins: &Pins) -> impl Iterator<Item = &Path> {
     let nothing = digest_of(&Ok(None::<Original>)).ok();
     pins.iter().filter(move |&(_, &served)| Some(served) == nothing).map(|(pin, _)| &*pin.path)
-}
-
-/// What kernels have been refused, by an export's rules or by a mode that keeps the site's account out.
-pub fn denied(pins: &Pins) -> impl Iterator<Item = &Path> {
-    pins.iter().filter(|&(_, &served)| served == DENIED).map(|(pin, _)| &*pin.path)
 }
 
 fn extent_of(path: &Path, file_bytes: u64, number: u64) -> Option<Arc<Extent>> {

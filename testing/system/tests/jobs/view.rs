@@ -309,14 +309,6 @@ fn a_job_fails_by_name_rather_than_miss_a_file_that_lies_beyond_its_view() {
     for (link, path) in [("in-memory", "in-memory"), ("above", "above/gain")] {
         workstation.fails(&run("", &workstation.path(path)), 1, &[&format!("{link} is a link to")]);
     }
-
-    workstation
-        .run("mkdir own; echo 4 >own/gain; echo \"sites = ['north']\" >own/gridspan-export.toml");
-    let optional = format!(
-        "gridspan run --tasks 1 --reduce concat -o /dev/stdout -- sh -c 'cd {}; cat own/gain || echo 1'",
-        workstation.path("").display()
-    );
-    workstation.fails(&optional, 1, &["own/gain on the nodes, and this machine has that file"]);
 }
 
 /// No node has to open the script to learn of its interpreter, so no shortage can hide that.
