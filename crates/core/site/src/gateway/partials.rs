@@ -88,6 +88,8 @@ struct Held {
     deliveries: u32,
     /// The last of those went to this site's own replica.
     is_only_here: bool,
+    /// Its last upload is a second copy in the background, which other traffic may starve.
+    is_spare: bool,
     /// How many combines it has come too late for.
     late_combines: usize,
     /// Since when its node has been too late for every upload, by the node table's clock.
@@ -208,6 +210,7 @@ impl Partials {
                 uploads: 0,
                 deliveries: 0,
                 is_only_here: false,
+                is_spare: false,
                 late_combines: 0,
                 late_since: None,
                 state: State::Idle,
@@ -377,7 +380,11 @@ impl Partials {
             let idle = match held.state {
                 State::Idle => true,
                 State::Combining { .. } => false,
-                State::Uploading { to, .. } => !is_target(to),
+                State::Uploading { to, .. } => {
+                    // If the first copy is lost, the job waits for this one, so it begins anew in its rank.
+                    !is_target(to)
+                        || held.is_spare && !self.delivered.covers(&self.tree.span(held.id))
+                }
                 State::Sent { until, .. } if self.delivered.covers(&self.tree.span(held.id)) => {
                     self.needs_second_copy(cx, held) && (held.uploads == 1 || cx.site.now >= until)
                 }
@@ -537,9 +544,9 @@ impl Partials {
         (held.state, held.uploads) = (State::Uploading { from: held.node, to }, held.uploads + 1);
         self.leaving.insert(self.tree.span(held.id));
         // The job waits for none of an idle site's second copies.
-        let is_spare = self.is_out_of_work && self.delivered.covers(&self.tree.span(held.id));
+        held.is_spare = self.is_out_of_work && self.delivered.covers(&self.tree.span(held.id));
         let priority =
-            if is_spare { Priority::Background } else { priority_of_partial(held.bytes) };
+            if held.is_spare { Priority::Background } else { priority_of_partial(held.bytes) };
         let upload = Upload { from: node.hello.address, bytes: held.bytes, priority };
         cx.site.upload(cx.job, held.id, upload, to);
     }
@@ -600,6 +607,37 @@ mod tests {
         assert!(partials.needs_second_copy(cx, &partials.held[&0]));
         cx.site.now = cx.site.now + LONG_WAIT;
         assert!(!partials.needs_second_copy(cx, &partials.held[&0]));
+    }
+
+    #[test]
+    fn a_second_copy_leaves_the_background_when_the_first_is_lost() {
+        let to = examples::peer("east", Role::Replica, "first");
+        let mut site = SiteContext::new(examples::peer("north", Role::Gateway, "first"), 0);
+        site.reducers.needed = vec![to];
+        std::sync::Arc::make_mut(&mut site.network).reachable.insert(to);
+        let mut node_table = NodeTable::default();
+        node_table.admit(hello(1, true), BTreeSet::new());
+        let cx = &mut Context { job: JobId(1), site: &mut site, node_table: &mut node_table };
+        let mut partials = Partials::new(Tree::new(2), None, Growth::UNLIMITED);
+        partials.accept(cx, NodeId(1), PartialId::leaf(0), Extent::default());
+        partials.is_out_of_work = true;
+        partials.delivered.insert(0..1);
+        let is_taken_back = |partials: &mut Partials, cx: &Context| {
+            partials.review(cx, &mut Walk::default(), &mut Budget(1));
+            partials.held[&0].state == State::Idle
+        };
+
+        partials.upload(cx, 0);
+        assert!(!is_taken_back(&mut partials, cx));
+        partials.delivered = ChunkSet::default();
+        assert!(is_taken_back(&mut partials, cx));
+        partials.upload(cx, 0);
+        assert!(!is_taken_back(&mut partials, cx));
+        let priorities = cx.site.effects.iter().filter_map(|effect| match effect {
+            crate::gateway::Effect::Upload { priority, .. } => Some(*priority),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(priorities), [Priority::Background, Priority::Urgent]);
     }
 
     #[test]
