@@ -17,3 +17,16 @@ A question that has waited a second goes out of turn. Otherwise eight reads of a
 
 | `inversion` at full size, later steps, on the same machines | before | after |
 | --- | --- | --- |
+| connections that bergen's leader opened, for each step | about 23,000 | about 5,700 |
+| the model is read in | 11 to 16 s | 10 s |
+| a step takes | 84 to 93 s | 87 and 93 s |
+
+**So the handshakes were real, and were not the cause.** The rest was round trips. Under load one took 15 to 25 ms inside the site, a block of 64 KiB costs three, and a gateway read 2 MB ahead and then waited for the slowest block.
+
+## Larger blocks for long rows
+
+A block is read whole for each tile that has a row in it, which is why blocks are small. But a tile of a long, thin array is one row. So a block now holds four rows, up to 256 KiB, if the array still has 1,024 blocks, and 16 MiB may be under way.
+Blocks of 1 MiB were not tried: each would be read back a dozen times.
+
+On other machines, with both changes, **the model was read in 3.0 to 3.2 s, where the old build took 5.6 to 14.7,** and half of the hosts began after 2.8 to 3.7 s, not 3.9 to 5.2.
+A small array with short rows is read as before. To send several blocks in one request would mend that too.

@@ -41,7 +41,7 @@ Nothing stands out. A box of 32 MB is read from its tiles and written again, and
 
 - The first two loads of each slot still hold it, and so does the last.
 - The 4 s before the first chunk and the 5 s of last chunks are as they were. A chunk takes 1.7 to 5 s, so part of the latter is the workload's.
-- This has not been timed on real processes. On idle cores a load is too short to show it.
+- [At full size](the-fifth-table-at-full-size.md) it gained nothing that can be told from noise: loading took 2.0 to 3.2 s of a step, and 2.3 to 4.7 without it. It costs each slot the memory of one more box.
 
 ## A hub's gateway in the league
 

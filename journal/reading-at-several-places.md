@@ -27,6 +27,9 @@ A front begins at a whole subtree, and costs a few partials.
 
 | `quick` at full size, on the same machines, one run each | before | after |
 | --- | --- | --- |
+| **saved after; over the limit of 490 s** | 642; **1.31** | 578; **1.18** |
+| bergen's chunks a second while it ran; the share of the time in which its kernels ran | 93; 68% | 113; 83% |
+| the result's digest | the same | the same |
 
 The second run also had loading ahead and [the turns for hashes](a-handshake-for-each-hash.md). Simulated, fronts move `salt` and `remigration` by 0.01 at most, and no other night.
 
