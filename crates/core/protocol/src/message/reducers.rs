@@ -33,11 +33,11 @@ pub type Holdings = BTreeMap<JobId, Holding>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holding {
     pub partials: Vec<PartialId>,
-    /// The same, with what tiles need to know of them. Empty unless the job [`is_tiled`].
+    /// The same, with what tiles need to know of them. Empty unless the result is made in tiles.
     pub described: Vec<HeldPartial>,
     /// Large ones that it is being sent, and can already read. They count for nothing else.
     pub arriving: Vec<HeldPartial>,
-    /// `None` unless it shares the making of tiles with the others.
+    /// `None` unless it makes tiles.
     pub tiles: Option<HeldTiles>,
     /// How many slices and tiles it has written, which shows that a save is not stuck.
     pub tile_steps: u64,

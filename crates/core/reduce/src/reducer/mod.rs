@@ -1,8 +1,8 @@
 //! A replica's part in a running job: it collects partials and makes the result.
 //!
 //! A site sends a partial to one replica, where it stays. A large result is made tile by tile while the
-//! job runs, each tile by one replica, and the reducers copy the tiles. Only if partials are small, or
-//! are kept for a series, do the reducers copy them all and each make the result for itself.
+//! job runs, each tile by one replica, and the reducers copy the tiles. Only for a result that is small,
+//! or is not cells, do the reducers copy all the partials and each make it for itself.
 
 mod interface;
 mod nan;

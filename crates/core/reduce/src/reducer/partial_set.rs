@@ -132,11 +132,10 @@ impl PartialSet {
             self.partials.values().map(|(_, extent)| extent).chain(self.arriving.values());
         let own_nan = extents.filter_map(|extent| extent.first_nan).min();
         let combined_nan = self.heard_nan.filter(|_| result.is_some() || self.tiling.steps > 0);
-        // The others deal the tiles once they know all partials, and must know their makers by then.
-        let arriving = self.arriving.iter().filter(|_| self.tiling.is_tiled);
+        let arriving = self.arriving.iter().filter(|_| self.tiling.describes());
         Holding {
             partials: self.ids(),
-            described: if self.tiling.is_tiled { self.described() } else { Vec::new() },
+            described: if self.tiling.describes() { self.described() } else { Vec::new() },
             arriving: arriving.map(|(&id, extent)| self.describe(id, extent)).collect(),
             tiles: self.tiling.held(),
             tile_steps: self.tiling.steps,
@@ -338,7 +337,7 @@ impl PartialSet {
             );
         } else if self.result.is_some() {
             effects.extend(self.adopt_first_result(inventories));
-        } else if self.tiling.is_sharing() || self.tiling.is_under_way() && has_all {
+        } else if self.tiling.is_under_way() {
             effects.extend(self.advance_tiles(context, &held));
         } else if has_all {
             effects.push(self.finish());
@@ -351,7 +350,6 @@ impl PartialSet {
                 .filter(|(peer, other)| reducers.needed.contains(peer) && other.has_room());
             let copying: Vec<_> = copying.map(|(_, inventory)| &inventory.chunks).collect();
             effects.extend(self.combine(held.clone(), &copying, WORTH_COMBINING));
-            effects.extend(self.advance_tiles(context, &held));
         }
         effects
     }

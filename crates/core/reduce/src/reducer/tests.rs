@@ -162,13 +162,13 @@ fn tiles_are_made_while_a_combine_runs_and_a_duplicate_waits_to_be_removed() {
     let reducers = &Reducers { needed: vec![me], ..Reducers::default() };
     let now = Time::default() + gridspan_catalog::tuning::ABSENCE;
     let context = Context { now, network: &Network::default(), reducers, inventories: &[] };
+    set.advance(Context { now: Time::default(), ..context });
+    let own = Inventory::new(Tree::new(8), set.holding());
+    let context = Context { inventories: &[(me, &own)], ..context };
     let pair = |index| PartialId { level: 1, index };
-    let in_tile = |tile| Extent {
-        bytes: 40,
-        cells: 0..10,
-        tiles: [tile].into_iter().collect(),
-        ..Extent::default()
-    };
+    // With no cells, any two are worth combining.
+    let in_tile =
+        |tile| Extent { bytes: 40, tiles: [tile].into_iter().collect(), ..Extent::default() };
     set.store(pair(0), in_tile(0));
     // A tile waits while it lies beside chunks that are still to come.
     set.store(pair(1), in_tile(1));
@@ -181,6 +181,36 @@ fn tiles_are_made_while_a_combine_runs_and_a_duplicate_waits_to_be_removed() {
     let is_made =
         matches!(effects[..], [Effect::Tiles { order: TileOrder::Make { tile: 1, .. }, .. }]);
     assert!(is_made, "{effects:?}");
+}
+
+#[test]
+fn a_replica_whose_save_is_stuck_drops_its_tiles_and_copies_whole_partials() {
+    let layout = ResultTiles::new(Sections::one(Operator::Sum, Cell::F32, 1 << 20));
+    let [me, other] = ["a", "b"].map(replica);
+    let tree = Tree::new(1);
+    let reducers = &Reducers { needed: vec![me, other], ..Reducers::default() };
+    let network = &Network::default();
+    let [mut mine, mut theirs] =
+        [me, other].map(|peer| PartialSet::new(peer, JobId(1), tree, Some(layout.clone())));
+    theirs.store(
+        PartialId::leaf(0),
+        Extent { bytes: 40, tiles: (0..4).collect(), ..Extent::default() },
+    );
+    theirs.advance(Context { now: Time::default(), network, reducers, inventories: &[] });
+    let inventories = &[(other, &Inventory::new(tree, theirs.holding()))];
+    let mut advance = |seconds| {
+        let now = Time::default() + std::time::Duration::from_secs(seconds);
+        mine.advance(Context { now, network, reducers, inventories })
+    };
+    assert!([1, 10, 100].into_iter().all(|seconds| advance(seconds).is_empty()));
+    let effects = advance(101);
+    assert!(
+        matches!(
+            effects[..],
+            [Effect::Tiles { order: TileOrder::DiscardAll, .. }, Effect::Pull { .. }]
+        ),
+        "{effects:?}"
+    );
 }
 
 /// A new scheduler has only the word of the replicas that are left.

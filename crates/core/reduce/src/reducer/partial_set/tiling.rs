@@ -1,8 +1,7 @@
-//! Whether a replica makes a job's tiles, with the others or alone, and how often it looks at them.
+//! A replica's part in a job's tiles, and how often it looks at them.
 //!
-//! One whose save is stuck stops sharing the work for the rest of the job. It then copies whole
-//! partials, which needs nobody's help, and the others still fetch slices from it. One whose disk
-//! fails it also drops its tiles, which could only take the room that partials need.
+//! One whose disk fails it, or whose save is stuck, drops its tiles for the rest of the job. It then
+//! copies whole partials, which needs nobody's help, and the others still fetch slices from it.
 
 use std::collections::BTreeSet;
 
@@ -14,11 +13,11 @@ use gridspan_catalog::{
 };
 use gridspan_model::{
     ChunkSet, Extent, PartialId, Peer, Site, Time,
-    job::{Divisible, Growth},
-    tiles::{BLOCK_BYTES, Ingredient, ResultTiles, Tile},
+    job::Divisible,
+    tiles::{Ingredient, ResultTiles, Tile},
 };
 use gridspan_protocol::message::{
-    HeldPartial, HeldTiles, LARGE_BYTES, is_dense, is_tiled, priority_of_partial,
+    HeldPartial, HeldTiles, LARGE_BYTES, is_tiled, priority_of_partial,
 };
 
 use super::PartialSet;
@@ -36,9 +35,8 @@ const TILES_PER_PARTIAL: usize = 4;
 pub struct Tiling {
     /// `None` unless the result is cells and large, and once tiles have been given up.
     layout: Option<ResultTiles>,
-    /// Some replicas share the work, so this one describes its partials.
+    /// It stays so without the layout, since other replicas' tiles need this one's partials described.
     pub is_tiled: bool,
-    has_stopped_sharing: bool,
     /// The result is so much of the job's traffic that second copies would delay its chunks.
     is_heavy: bool,
     homes: Homes,
@@ -59,7 +57,13 @@ pub struct Tiling {
 impl Tiling {
     pub fn new(layout: Option<ResultTiles>) -> Self {
         let layout = layout.filter(|layout| layout.result_bytes() >= LARGE_BYTES);
-        Self { layout, hosts: 1, ..Self::default() }
+        Self { is_tiled: layout.is_some(), layout, hosts: 1, ..Self::default() }
+    }
+
+    /// Whether its partials are described yet. The others deal the tiles once they know all partials,
+    /// so by then they must know whether this replica makes any.
+    pub fn describes(&self) -> bool {
+        self.is_tiled && (self.tiles.is_some() || self.layout.is_none())
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -71,17 +75,13 @@ impl Tiling {
         self.layout.as_ref().is_none_or(|layout| bytes / (parts as u64) < layout.tile_bytes() / 2)
     }
 
-    pub fn is_sharing(&self) -> bool {
-        self.is_under_way() && self.is_tiled && !self.has_stopped_sharing
-    }
-
     /// Whether all chunks were in at the last review.
     pub fn is_saving(&self) -> bool {
         self.tiles.as_ref().is_some_and(Tiles::is_saving)
     }
 
     pub fn held(&self) -> Option<HeldTiles> {
-        self.tiles.as_ref().filter(|_| self.is_sharing()).map(|tiles| tiles.held().clone())
+        self.tiles.as_ref().map(|tiles| tiles.held().clone())
     }
 
     /// The disk has failed this replica.
@@ -142,15 +142,6 @@ impl PartialSet {
         self
     }
 
-    /// A small partial costs less to copy whole than to fetch in slices. The partials of a series are
-    /// for later jobs, so all reducers keep them unless they are dense.
-    fn is_worth_sharing(&self, partial_bytes: u64) -> bool {
-        if self.growth != Growth::UNLIMITED {
-            return is_dense(partial_bytes, self.result_bytes);
-        }
-        partial_bytes > BLOCK_BYTES && self.result_bytes >= Some(LARGE_BYTES)
-    }
-
     pub fn note_news(&mut self) {
         self.tiling.has_news = true;
     }
@@ -196,8 +187,8 @@ impl PartialSet {
         match outcome {
             Ok(()) => {
                 self.tiling.steps += 1;
-                self.changed |= self.tiling.is_sharing();
-                self.changed |= self.tiling.is_spread && self.disk_trouble.take().is_some();
+                self.changed = true;
+                self.disk_trouble.take_if(|_| self.tiling.is_spread);
                 if self.tiling.tiles.as_ref().is_some_and(Tiles::is_ready_to_seal) {
                     self.tiling.reviewed_at = Time::default();
                 }
@@ -215,22 +206,16 @@ impl PartialSet {
         }
     }
 
-    /// Begins or ends this replica's tiles. A job that has once been tiled stays so.
+    /// Begins or ends this replica's tiles.
     pub(super) fn choose_tiling(&mut self, context: Context) -> Option<Effect> {
-        let mut holdings = context.inventories.iter().map(|(_, inventory)| &inventory.holding);
-        if !self.tiling.is_tiled
-            && (context.least_bytes().is_some_and(|bytes| self.is_worth_sharing(bytes))
-                || holdings.any(|holding| holding.tiles.is_some()))
-        {
-            self.tiling.is_tiled = true;
-            self.tiling.next_telling = context.now;
-            self.changed = true;
-        }
         if self.is_salvaging {
             self.tiling.end();
         }
         if let Some(layout) = &self.tiling.layout {
             self.tiling.tiles.get_or_insert_with(|| {
+                // Until the others know that this replica makes tiles, they take its own for theirs.
+                self.changed = true;
+                self.tiling.next_telling = context.now;
                 let inbound_mbit = context.network.inbound(self.me.site).mbit() as u32;
                 Tiles::new(
                     self.me,
@@ -261,7 +246,6 @@ impl PartialSet {
 
     /// `held` has the chunks of the partials that are here.
     pub(super) fn advance_tiles(&mut self, context: Context, held: &ChunkSet) -> Vec<Effect> {
-        let is_sharing = self.tiling.is_sharing();
         let accounted = held.clone().with(&self.skipped);
         let has_all = accounted.count() == self.tree.chunks();
         let is_reviewed = self.tiling.is_under_way()
@@ -273,20 +257,18 @@ impl PartialSet {
         let Some(tiles) = &mut self.tiling.tiles else { return Vec::new() };
         tiles.is_guard = guard == Some(self.me);
         let mut orders = Vec::new();
-        let standing = own.map(|own| match is_sharing {
-            true => tiles.review(context, &own, &arriving, &self.skipped, &mut orders),
-            false => tiles.review_alone(context.now, &own, &self.skipped, &mut orders),
-        });
+        let standing =
+            own.map(|own| tiles.review(context, &own, &arriving, &self.skipped, &mut orders));
         let priority = priority_of_partial(context.least_bytes().unwrap_or(0));
         tiles.advance(context.network, self.tiling.hosts, priority, &mut orders);
-        if is_reviewed && is_sharing {
+        if is_reviewed {
             let told = context.inventories.iter().find(|&&(peer, _)| peer == self.me);
             self.changed |=
                 told.is_some_and(|(_, own)| own.holding.tiles.as_ref() != Some(tiles.held()));
         }
         let mut effects = Vec::new();
         match standing {
-            Some(Standing::Collecting) if is_sharing => {
+            Some(Standing::Collecting) => {
                 let is_dense = self.result_bytes.is_some_and(|bytes| context.is_dense(bytes));
                 // Further copies of a heavy result would cost every night more than a lost site costs one.
                 let must_yield = self.tiling.is_heavy
@@ -309,11 +291,8 @@ impl PartialSet {
                 }
                 effects.extend(self.combine(held.clone(), &[], WORTH_SLICING_AGAIN));
             }
-            None | Some(Standing::Collecting | Standing::Saving) => {}
-            Some(Standing::Stuck) => {
-                self.tiling.has_stopped_sharing = true;
-                self.changed = true;
-            }
+            None | Some(Standing::Saving) => {}
+            Some(Standing::Stuck) => self.tiling.end(),
             Some(Standing::Whole { names, inputs, left_out }) => {
                 self.finishing = true;
                 self.leaving_out = left_out;

@@ -1,9 +1,8 @@
 //! A replica's part in making a result tile by tile.
 //!
-//! Where replicas share the work, a partial stays on the one that its site sent it to. Each tile has an
-//! owner, which fetches the slices of it from there, and combines them. The reducers copy the combined
-//! tiles. So a partial's bytes cross to one replica only, and all replicas' links share the load.
-//! A replica that works alone makes every tile from the partials that it holds.
+//! A partial stays on the one that its site sent it to. Each tile has an owner, which fetches the
+//! slices of it from there, and combines them. The reducers copy the combined tiles. So a partial's
+//! bytes cross to one replica only, and all replicas' links share the load.
 
 mod owners;
 mod recipe;
@@ -168,24 +167,6 @@ impl Tiles {
     /// Makes no more tiles until the next review, since a partial that they name may have gone.
     pub fn hold_back(&mut self) {
         self.to_make.clear();
-    }
-
-    /// Works out anew what to make from the `own` partials.
-    pub fn review_alone(
-        &mut self,
-        now: Time,
-        own: &[HeldPartial],
-        skipped: &ChunkSet,
-        orders: &mut Vec<TileOrder>,
-    ) -> Standing {
-        let recipe = self.begin_review(now, &[(self.me, own)], &[], skipped, orders);
-        if self.is_ready_to_seal() {
-            return whole(&recipe, skipped);
-        }
-        let mut stale = self.stale_tiles(&recipe);
-        stale.retain(|&tile| self.is_due(&recipe, tile));
-        stale.into_iter().for_each(|tile| self.make(&recipe, tile));
-        if recipe.is_complete { Standing::Saving } else { Standing::Collecting }
     }
 
     /// Works out anew what to fetch and make. [`advance`](Self::advance) then orders it bit by bit.
@@ -416,8 +397,10 @@ mod tests {
         job::{Cell, Operator, Sections},
         tiles::{BLOCK_BYTES, PartialDigest},
     };
+    use gridspan_protocol::message::{Holding, Reducers};
 
     use super::*;
+    use crate::reducer::Inventory;
 
     const CHUNKS: u64 = 256;
     const TILES: u64 = 32;
@@ -440,7 +423,14 @@ mod tests {
                 is_copy: false,
             });
             let mut orders = Vec::new();
-            tiles.review_alone(Time::default(), &own, &ChunkSet::default(), &mut orders);
+            let holding = Holding { tiles: Some(tiles.held().clone()), ..Holding::default() };
+            let context = Context {
+                now: Time::default(),
+                network: &Network::default(),
+                reducers: &Reducers { needed: vec![me], ..Reducers::default() },
+                inventories: &[(me, &Inventory::new(Tree::new(CHUNKS), holding))],
+            };
+            tiles.review(context, &own, &[], &ChunkSet::default(), &mut orders);
             tiles.advance(&Network::default(), usize::MAX, Priority::Normal, &mut orders);
             for order in orders {
                 let TileOrder::Make { tile, .. } = order else { panic!("{order:?}") };
