@@ -181,7 +181,7 @@ impl Placement {
 
     /// Whether the job belongs on the store hosts from its start.
     fn is_large(&self, work: &Divisible) -> bool {
-        let results = if work.chunks() >= MANY_CHUNKS { RESULTS_OF_PARTIALS } else { 1 };
+        let results = if work.chunks() >= MANY_CHUNKS && std::env::var_os("UNSPREAD").is_none() { RESULTS_OF_PARTIALS } else { 1 };
         work.output.sections().is_some_and(|result| {
             result.bytes().saturating_mul(results) >= self.spread_bytes
                 && (LEAST_SPREAD_BYTES..=self.rooms.free_bytes()).contains(&result.bytes())

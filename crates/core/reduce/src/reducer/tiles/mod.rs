@@ -387,7 +387,8 @@ impl Tiles {
             }
             orders.push(TileOrder::Fetch { wanted, from, priority });
         }
-        while self.making.len() < hosts
+        let each = if hosts > 1 && std::env::var_os("MAKINGS").is_some() { 3 } else { 1 };
+        while self.making.len() < hosts * each
             && let Some((tile, name, ingredients)) = self.to_make.pop_front()
         {
             self.held.names[tile] = None;
