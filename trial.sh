@@ -1,5 +1,5 @@
 #!/bin/bash
 export PATH=$PWD/target/release:$PATH
-one() { rm -rf /tmp/l; env $2 timeout 70 gridspan bench workloads/trial-$1.toml --thin 20 --gateways 3 --logs /tmp/l >/tmp/o 2>&1
- echo "$1 $2 rc $? $(grep -h 'final reduce and the save' /tmp/o | tr -s ' ' | cut -d' ' -f8,9) | $(grep -hi 'makespan\|saved after' /tmp/o | tr -s ' ' | head -2 | cut -c1-90| xargs) | $(grep -hE '^ [0-9]+ (replicas|stores)' /tmp/o | tr -s ' ' | cut -d' ' -f3,7,8 | xargs)"; }
-one narrow UNSPREAD=1; one narrow A=1; one narrow MAKINGS=1; one wide UNSPREAD=1; one wide A=1; one wide MAKINGS=1
+one() { env $2 timeout 70 gridspan bench workloads/trial-$1.toml --thin 20 --gateways 3 --seed 1 >/tmp/o 2>&1
+ echo "$1 $2 rc $? save $(grep 'final reduce and the save' /tmp/o | awk '{print $7}') | $(tail -1 /tmp/o | cut -c1-60) | $(grep -E '^[0-9]+ chunks' /tmp/o | cut -d, -f1) | $(grep -E '^ [0-9]+ (replicas|stores)' /tmp/o | awk '{print $2,$3,$6,$7}' | xargs)"; }
+for kind in narrow wide; do for way in UNSPREAD=1 SPREAD=1 MAKINGS=1; do one $kind $way; done; done
