@@ -111,3 +111,8 @@ The log now gives such a job its owner's site. That uncovered a wrong answer: th
 ## One chunk found no room on a full disk
 
 `older_surveys_make_way_on_a_disk_that_is_full_before_its_quota_is` failed on its first run, with the fix that it was written for. The cache evicted nothing when the entries being written lacked more than it could evict. With that mended it still failed 2 runs of 20, so [the fix and the test were withdrawn](what-one-store-came-to.md#why-stage-returned-early).
+
+## A child that counted as a writer
+
+`a_write_through_a_mapping_that_moves_no_stamp_is_noticed` once found the right shots, but scanned its file twice. Another test of that program starts a process, which holds all open descriptors until it executes. So the file still had a writer, and the index rightly remembered nothing.
+The index's tests failed in 1 of 150 runs beside that test, and in none of 150 without it. A lock now keeps them apart, and no assertion has changed.

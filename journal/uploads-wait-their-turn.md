@@ -90,7 +90,7 @@ Real saves took twice as long as these, and the difference is not traced. A log 
 
 ## One way fewer, tried again
 
-The deletion of making tiles alone, which is 230c55c2 [in the history](tiles-from-a-partial-that-is-arriving.md#one-way-fewer-built-and-not-merged), still applies, with two lines changed. **It was again not merged.**
+The deletion of making tiles alone, which is 230c55c2 [in the history](tiles-from-a-partial-that-is-arriving.md#one-way-fewer-built-and-not-merged), still applies, with two lines changed. **It was again not merged,** and is bef4930c in the history.
 This time all simulated ratios were measured. `remigration` and `many-cores` moved by 0.003 at most, and 13 workloads not at all. `racetrack`'s later steps took 1.45 and 1.43 floors for 1.41 and 1.39, but that record was from before a job of many chunks was spread, and the two changes were not told apart.
 It removes 45 lines. The simulator's other tests and the lab's were not run with it. It has two prices: a series' partials get fewer copies, and a save that has stood for 30 s drops its finished tiles, which overload alone can cause.
 

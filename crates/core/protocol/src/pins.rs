@@ -28,7 +28,7 @@ pub enum Aspect {
     Names,
     /// The bytes of a file's extent of this number.
     Extent(u64),
-    /// A folder's own date. It [binds](binds) only while kernels have used nothing in the folder.
+    /// A folder's own date. It [binds] only while kernels have used nothing in the folder.
     Date,
 }
 

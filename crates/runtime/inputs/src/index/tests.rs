@@ -2,6 +2,7 @@
 
 use std::{
     os::{fd::AsRawFd, unix::fs::FileExt},
+    sync::RwLockReadGuard,
     time::Duration,
 };
 
@@ -29,6 +30,7 @@ struct Site {
     index: SurveyIndex,
     /// So late that the file's stamp has settled, unless a test sets it back.
     now: SystemTime,
+    _no_children: RwLockReadGuard<'static, ()>,
 }
 
 impl Site {
@@ -43,6 +45,7 @@ impl Site {
     }
 
     fn new(folder: TempDir) -> Self {
+        let _no_children = crate::NO_CHILDREN.read().unwrap_or_else(|it| it.into_inner());
         let mut bytes = vec![0; TRACES * TRACE_BYTES];
         for (number, trace) in bytes.chunks_mut(TRACE_BYTES).enumerate() {
             trace[0] = number as u8 + 1;
@@ -58,6 +61,7 @@ impl Site {
             now: SystemTime::now() + Duration::from_secs(3600),
             file_source,
             folder,
+            _no_children,
         }
     }
 

@@ -274,6 +274,13 @@ mod tests {
     fn no_lack_of_descriptors_is_fatal_to_a_read() {
         let name = std::thread::current().name().unwrap().to_owned();
         if std::env::var_os("IS_ALONE").is_none() {
+            // To wait in the lock would shut out a test that already shares it, and needs it again.
+            let _turn = loop {
+                match crate::NO_CHILDREN.try_write() {
+                    Ok(turn) => break turn,
+                    Err(_) => std::thread::sleep(std::time::Duration::from_millis(10)),
+                }
+            };
             let mut alone = std::process::Command::new("prlimit");
             alone.arg("--nofile=64").arg(std::env::current_exe().unwrap());
             let output = alone.args(["--exact", &name]).env("IS_ALONE", "1").output().unwrap();
