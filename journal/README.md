@@ -153,6 +153,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [Gateways witness the log](gateways-witness-the-log.md)
 - [Attacking tiles, chains and leases](attacking-tiles-chains-and-leases.md)
 - [Measurements](measurements-of-0.3-and-0.4.md) and [checks](checks-of-0.3-and-0.4.md) of 0.3 and 0.4
+- [Measurements of 0.5 to 0.7](measurements-of-0.5-to-0.7.md), and [timing 0.7 beside the others](beside-the-others.md)
 - [Tests that can be trusted](tests-that-can-be-trusted.md), and [every failure that was seen](tests-that-failed-once.md)
 - [Disks that come back old](disks-that-come-back-old.md)
 - [Raft without its clock](raft-without-its-clock.md)

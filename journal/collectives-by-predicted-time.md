@@ -65,7 +65,7 @@ The changes within a site are in these figures too, but these labs have one to t
 
 ## The sweep
 
-[The results](../docs/results/performance.md#collectives) have halvard and the commands. Of all 140 cells the median is 1.18 times its bound, and one is over 3.
+[The measurements](measurements-of-0.5-to-0.7.md#collectives) have halvard and the commands. Of all 140 cells the median is 1.18 times its bound, and one is over 3.
 
 The ring, as medians of three runs, but one run at 200 MB:
 
