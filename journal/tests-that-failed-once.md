@@ -115,4 +115,4 @@ The log now gives such a job its owner's site. That uncovered a wrong answer: th
 ## A child that counted as a writer
 
 `a_write_through_a_mapping_that_moves_no_stamp_is_noticed` once found the right shots, but scanned its file twice. Another test of that program starts a process, which holds all open descriptors until it executes. So the file still had a writer, and the index rightly remembered nothing.
-The index's tests failed in 1 of 150 runs beside that test, and in none of 150 without it. A lock now keeps them apart, and no assertion has changed.
+The index's tests failed in 1 of 150 runs beside that test, and in none of 150 without it. A lock now keeps them apart, and they then passed 300 runs of 300. No assertion has changed.
