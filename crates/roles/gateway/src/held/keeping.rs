@@ -75,7 +75,8 @@ pub async fn take(context: &Context, put: Put, output: Blob, stream: Stream) -> 
         return put::refuse(stream, &put, fault).await;
     }
     let buffered = context.store.create(Blocks::new(output.bytes, STEP_BYTES), Medium::Any).await?;
-    let mut answer = put::accept(stream, &put).await?;
+    // The sender reads each block from a disk that may stall, and would begin again for ever.
+    let mut answer = put::accept(stream, &put).await?.within(PATIENCE);
     let mut hasher = blake3::Hasher::new();
     answer.fill(&buffered, |bytes| _ = hasher.update(bytes)).await??;
     context.metrics.output_bytes_taken.inc_by(output.bytes);
