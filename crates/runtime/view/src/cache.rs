@@ -107,7 +107,7 @@ impl Cache {
             Question::Extent { stamp, extent: number, wants_bytes } => {
                 let extent = self.extent(path, stamp, number).await?;
                 let bytes = match extent.digests[..] {
-                    [only] if wants_bytes && number == 0 => self.spool.get(only).await,
+                    [only] if wants_bytes && number == 0 => self.spooled(only).await,
                     _ => None,
                 };
                 Ok(Answer::Extent(Extent::clone(&extent), bytes))
@@ -219,17 +219,21 @@ impl Cache {
         self.spool.has(digest) || self.arriving.lock().unwrap().contains_key(&digest)
     }
 
+    /// The spool's own check is only a CRC.
+    async fn spooled(&self, digest: Digest) -> Option<Bytes> {
+        matching(digest, self.spool.get(digest).await?).await
+    }
+
     async fn keep(&self, digest: Digest, bytes: Bytes) -> Outcome<Bytes> {
         // A write through a mapping may leave the file's stamp as it was.
-        let sound = blocking(move || (blake3::hash(&bytes) == digest.0).then_some(bytes)).await;
-        let bytes = sound.ok_or(Refusal::Changed)?;
+        let bytes = matching(digest, bytes).await.ok_or(Refusal::Changed)?;
         self.spool.put(digest, bytes.clone()).await;
         Ok(bytes)
     }
 
     async fn fetch(&self, file: &Path, stamp: u64, block: u64, digest: Digest) -> Outcome<Bytes> {
         let obtain = || async {
-            if let Some(bytes) = self.spool.get(digest).await {
+            if let Some(bytes) = self.spooled(digest).await {
                 return Ok(bytes);
             }
             let query = Query { path: RawPath::new(file), what: Question::Block { stamp, block } };
@@ -242,5 +246,38 @@ impl Cache {
         let outcome = arrival.get_or_try_init(obtain).await.cloned();
         self.arriving.lock().unwrap().remove(&digest);
         outcome
+    }
+}
+
+async fn matching(digest: Digest, bytes: Bytes) -> Option<Bytes> {
+    blocking(move || (blake3::hash(&bytes) == digest.0).then_some(bytes)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// Gives one reply to every question.
+    struct Always(Reply);
+
+    impl Upstream for Always {
+        fn ask(&self, _: Query) -> BoxFuture<'_, Reply> {
+            std::future::ready(self.0.clone()).boxed()
+        }
+    }
+
+    fn store() -> Store {
+        Store::new(&std::env::temp_dir(), 0, 100).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_spooled_block_that_has_its_checksum_but_not_its_digest_is_fetched_again() {
+        let cache = Cache::new(Always(Ok(Answer::Block("right".into()))), &store());
+        let digest = Digest(blake3::hash(b"right").into());
+        cache.spool.put(digest, "wrong".into()).await;
+        assert!(cache.spool.has(digest));
+        assert_eq!(cache.fetch("table".as_ref(), 0, 0, digest).await.unwrap(), "right");
     }
 }
