@@ -40,6 +40,8 @@ pub struct Store {
     folder: Arc<Path>,
     pub memory: Budget,
     pub disk: Budget,
+    /// See [`Self::beside_budget`].
+    spare_disk: Budget,
     threads: Arc<DiskThreads>,
     /// The file to which blobs that do not fit in memory now go, and its length.
     overflow: Arc<tokio::sync::Mutex<(Weak<File>, u64)>>,
@@ -63,9 +65,17 @@ impl Store {
             folder: folder.into(),
             memory: Budget::new(memory_bytes),
             disk: Budget::new(disk_bytes),
+            spare_disk: Budget::new(0),
             threads: Arc::new(DiskThreads::new()?),
             overflow: Arc::default(),
         })
+    }
+
+    /// The same store with a second budget for the disk, half as large, which all callers share. It
+    /// is for what never makes way, since chunks and outputs are admitted against all of the first.
+    pub fn beside_budget(&self) -> Self {
+        self.spare_disk.raise_to(self.disk.total_bytes() / 2);
+        Self { disk: self.spare_disk.clone(), ..self.clone() }
     }
 
     /// An empty blob. On the disk, each block is charged to the budget as it is written. But one that

@@ -22,8 +22,8 @@ use tokio::sync::OnceCell;
 /// Bounds a job's memory here, in names or in digests, at about 100 MB of each.
 const MOST_REMEMBERED: usize = 1_000_000;
 
-/// One job's blocks take at most a quarter of the disk's budget.
-const PARTS_OF_BUDGET: u64 = 4;
+/// One job's blocks take at most half of the room [beside the budget](Store::beside_budget).
+const PARTS_OF_BUDGET: u64 = 2;
 
 /// 24 MiB, which fills 1 Gb/s at 200 ms, and leaves room for other questions on a stream.
 const MOST_BLOCKS_AHEAD: u64 = 96;
@@ -95,7 +95,7 @@ impl Cache {
             listings: Memory::new(),
             extents: Memory::new(),
             arriving: Mutex::default(),
-            spool: Spool::new(store, PARTS_OF_BUDGET),
+            spool: Spool::new(&store.beside_budget(), PARTS_OF_BUDGET),
         })
     }
 
@@ -279,5 +279,21 @@ mod tests {
         cache.spool.put(digest, "wrong".into()).await;
         assert!(cache.spool.has(digest));
         assert_eq!(cache.fetch("table".as_ref(), 0, 0, digest).await.unwrap(), "right");
+    }
+
+    #[tokio::test]
+    async fn views_leave_the_whole_budget_to_an_output_and_share_a_limit_of_their_own() {
+        let store = store();
+        let caches = [(); 8].map(|()| Cache::new(Always(Err(Refusal::Missing)), &store));
+        let mut kept_bytes = 0;
+        for cache in &caches {
+            let digests = Vec::from_iter((0..20).map(|byte| Digest([byte; 32])));
+            for &digest in &digests {
+                cache.spool.put(digest, vec![0; 5].into()).await;
+            }
+            kept_bytes += 5 * digests.iter().filter(|&&digest| cache.spool.has(digest)).count();
+        }
+        assert_eq!(store.disk.free_bytes(), 100);
+        assert!((25..=50).contains(&kept_bytes), "{kept_bytes}");
     }
 }
