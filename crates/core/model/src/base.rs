@@ -79,6 +79,9 @@ pub enum Refusal {
     /// A program on that host could have had what it wants, or would have heard of a failing disk.
     /// So a view must not pass this off as a refusal. With a sentence for the job's log.
     Unreadable(String),
+    /// The folder may be entered but not listed. Whoever asks for its names is denied, as on the disk.
+    /// To whoever looks for one name in it, it is [`Self::Unreadable`].
+    Unlistable(String),
 }
 
 /// What every [`Query`] yields.

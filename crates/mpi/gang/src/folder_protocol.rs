@@ -61,8 +61,12 @@ pub enum Request {
 /// What only the sequencer can do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Submission {
-    /// Puts a listing of one of the user's folders in the log.
-    List(InodeId),
+    /// Puts a listing of one of the user's folders in the log. If a rank only looks for a name in
+    /// it, which it could on the disk, a folder that may only be entered fails the job.
+    List {
+        folder: InodeId,
+        is_for_name: bool,
+    },
     Operate(Operation),
     /// A change that cannot be refused.
     Record(Change),

@@ -133,14 +133,14 @@ impl Session {
         let asking = volumes.into_iter().map(|volume| self.ask_volume(volume, query, is_readable));
         let mut replies = join_all(asking).await;
         replies.sort_by_key(|reply| match reply {
-            Err(Refusal::Unavailable(_) | Refusal::Unreadable(_))
+            Err(Refusal::Unavailable(_) | Refusal::Unreadable(_) | Refusal::Unlistable(_))
                 if matches!(query.what, Question::List) =>
             {
                 0
             }
             Ok(_) => 1,
             Err(Refusal::Unavailable(_)) => 2,
-            Err(Refusal::Denied(_) | Refusal::Unreadable(_)) => 3,
+            Err(Refusal::Denied(_) | Refusal::Unreadable(_) | Refusal::Unlistable(_)) => 3,
             Err(Refusal::Changed | Refusal::Missing) => 4,
         });
         replies.into_iter().reduce(|first, other| match (first, other) {

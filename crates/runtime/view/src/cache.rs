@@ -258,6 +258,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::{View, first_broken, view::Failure};
 
     /// Gives one reply to every question.
     struct Always(Reply);
@@ -295,5 +296,16 @@ mod tests {
         }
         assert_eq!(store.disk.free_bytes(), 100);
         assert!((25..=50).contains(&kept_bytes), "{kept_bytes}");
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_may_only_be_entered_fails_the_job_for_a_lookup_and_not_for_a_walk() {
+        let cache = Cache::new(Always(Err(Refusal::Unlistable("theirs".into()))), &store());
+        let view = View::new(cache.clone());
+        assert!(matches!(view.names("/theirs".as_ref()).await, Err(Failure::Denied)));
+        assert_eq!((view.fault(), view.unsaved_pins().len()), (None, 1));
+        assert_eq!(first_broken(&cache, &view.unsaved_pins()).await, Ok(None));
+        assert!(matches!(view.entry("/theirs/gain".as_ref()).await, Err(Failure::Broken)));
+        assert_eq!(view.fault().unwrap(), "your site cannot serve theirs");
     }
 }

@@ -74,6 +74,14 @@ pub async fn entry(cache: &Cache, path: &Path) -> Result<Option<Original>, Refus
     Ok(place.ok().map(|place| listing[place].1.clone()))
 }
 
+/// What a kernel is told that lists the folder.
+pub async fn names(cache: &Cache, folder: &Path) -> Result<Arc<Listing>, Refusal> {
+    match cache.listing(folder).await {
+        Err(Refusal::Unlistable(why)) => Err(Refusal::Denied(why)),
+        outcome => outcome,
+    }
+}
+
 /// The path of a pin for which the cache now gives something else. The error says who is out of reach.
 pub async fn first_broken(cache: &Cache, pins: &Pins) -> Result<Option<RawPath>, String> {
     let check = async |(pin, &digest): (&Pin, &Digest)| match present(cache, pin).await {
@@ -94,7 +102,7 @@ async fn present(cache: &Cache, Pin { path, aspect }: &Pin) -> Result<Digest, Re
     match *aspect {
         Aspect::Entry => digest_of(&entry(cache, path).await),
         Aspect::Date => digest_of(&Ok(entry(cache, path).await?.ok_or(Refusal::Missing)?.modified)),
-        Aspect::Names => digest_of(&cache.listing(path).await),
+        Aspect::Names => digest_of(&names(cache, path).await),
         Aspect::Extent(number) => {
             let file = entry(cache, path).await?.ok_or(Refusal::Missing)?;
             digest_of(&cache.extent(path, file.stamp, number).await)

@@ -111,7 +111,7 @@ impl View {
 
     /// Only the names and kinds are pinned, so a kernel must be told nothing else from it.
     pub(crate) async fn names(&self, folder: &Path) -> Result<Arc<Listing>, Failure> {
-        self.pin(folder, Aspect::Names, until_answered(|| self.cache.listing(folder)).await)
+        self.pin(folder, Aspect::Names, until_answered(|| facts::names(&self.cache, folder)).await)
     }
 
     /// Short at the end of the file, which is one that [`Self::entry`] has given.
@@ -156,7 +156,9 @@ impl View {
         let digest = facts::digest_of(&outcome);
         let served = &mut *self.served.lock().unwrap();
         let digest = digest.map_err(|refusal| match refusal {
-            Refusal::Unreadable(why) => served.fail(format!("your site cannot serve {why}")),
+            Refusal::Unreadable(why) | Refusal::Unlistable(why) => {
+                served.fail(format!("your site cannot serve {why}"))
+            }
             _ => served.fail(pins::has_changed(path)),
         })?;
         if let Err(Refusal::Denied(why)) = &outcome {

@@ -124,7 +124,7 @@ impl Server {
                 let folder = handle?;
                 folder.list().map(Answer::Listing).map_err(|error| match refusal(path, error) {
                     Refusal::Denied(why) if folder.may_be_entered() => {
-                        Refusal::Unreadable(format!(
+                        Refusal::Unlistable(format!(
                             "{why}. Gridspan must be able to list each folder on the way to a file"
                         ))
                     }

@@ -70,3 +70,29 @@ fn a_file_in_a_folder_whose_name_is_not_utf8_is_served_and_not_cached() {
         assert_eq!((&bytes[..], extent.may_keep), (&b"shot"[..], is_cached));
     }
 }
+
+#[test]
+fn a_folder_that_may_only_be_entered_is_told_from_a_closed_one() {
+    use std::os::unix::fs::PermissionsExt;
+    let folder = tempfile::tempdir().unwrap();
+    let top = folder.path().canonicalize().unwrap();
+    let theirs = top.join("theirs");
+    fs::create_dir(&theirs).unwrap();
+    let set_mode =
+        |path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    set_mode(&top, 0o755);
+    let (roots, exports) = (vec![top.clone()], vec![top.clone()]);
+    let server = Server { site: "a".parse().unwrap(), roots, exports, secrets: Secrets::with([]) };
+    let [entered, closed, open] = [0o111, 0o000, 0o755].map(|mode| {
+        set_mode(&theirs, mode);
+        let list = || {
+            // SAFETY: it takes a number, and changes only this thread. Root then obeys modes too.
+            unsafe { libc::setfsuid(4242) };
+            ask(&server, "ada", &theirs, |_| Question::List)
+        };
+        std::thread::scope(|scope| scope.spawn(list).join().unwrap())
+    });
+    assert!(matches!(entered, Err(Refusal::Unlistable(_))), "{entered:?}");
+    assert!(matches!(closed, Err(Refusal::Denied(_))), "{closed:?}");
+    assert!(open.is_ok(), "{open:?}");
+}

@@ -292,9 +292,13 @@ impl Folder {
     /// it has that listed and asks again.
     async fn ask(&self, request: impl Fn() -> Request) -> Result<Reply, Refusal> {
         loop {
-            match self.proxy.ask(request()).await {
-                Err(Refusal::Unlisted(id)) => {
-                    self.proxy.ask(Request::Submit(0, Submission::List(id))).await?
+            let request = request();
+            let is_for_name = !matches!(request, Request::Entries { .. });
+            match self.proxy.ask(request).await {
+                Err(Refusal::Unlisted(folder)) => {
+                    self.proxy
+                        .ask(Request::Submit(0, Submission::List { folder, is_for_name }))
+                        .await?
                 }
                 answer => return answer,
             };

@@ -260,7 +260,9 @@ impl Base {
 impl Running {
     fn report<T>(&self, path: &Path, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
         match (&outcome, self.proxy.upgrade()) {
-            (Err(Refusal::Denied(why)), _) => self.note(why.clone(), why),
+            (Err(Refusal::Denied(why) | Refusal::Unlistable(why)), _) => {
+                self.note(why.clone(), why)
+            }
             (Err(Refusal::Unreadable(why)), Some(proxy)) => proxy.fail(why.clone()),
             (Err(Refusal::Changed), Some(proxy)) => {
                 let message = format!(

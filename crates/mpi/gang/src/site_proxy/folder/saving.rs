@@ -408,7 +408,7 @@ async fn make_whole(
         }
         for id in moved {
             // A folder that cannot be listed is left out of the result, which fails the job.
-            let _ = sequencer::list(proxy, id).await;
+            let _ = sequencer::list(proxy, id, false).await;
         }
     };
     let inherited = tree.inherited();

@@ -126,9 +126,11 @@ pub fn take(proxy: &Arc<SiteProxy>, site: u16, Ticket { number, rank, time, subm
         Submission::TestLock(lock) => {
             Ok(turn.order.locks.conflict(&lock).map_or(Reply::Done, Reply::Conflict))
         }
-        Submission::List(folder) => {
+        Submission::List { folder, is_for_name } => {
             let own = proxy.clone();
-            return answer_later(proxy, site, number, async move { list(&own, folder).await });
+            return answer_later(proxy, site, number, async move {
+                list(&own, folder, is_for_name).await
+            });
         }
         Submission::Announce(..) | Submission::End { .. } if turn.order.arming.is_none() => {
             Ok(Reply::Done)
@@ -198,7 +200,7 @@ pub fn cut(proxy: &Arc<SiteProxy>, is_called: bool) -> Result<(), PathBuf> {
 }
 
 /// Puts the entries of one of the user's folders in the log, unless they are there.
-pub async fn list(proxy: &Arc<SiteProxy>, id: InodeId) -> Answer {
+pub async fn list(proxy: &Arc<SiteProxy>, id: InodeId, is_for_name: bool) -> Answer {
     let unlisted = {
         let state = Turn::take(proxy).folder.state();
         let tree = state.mirror.head();
@@ -206,7 +208,11 @@ pub async fn list(proxy: &Arc<SiteProxy>, id: InodeId) -> Answer {
     };
     let Some(found) = unlisted else { return Ok(Reply::Done) };
     let entries = proxy.base.list(&found.path).await.map_err(|refusal| match refusal {
-        base::Refusal::Denied(why) => Refusal::Denied(why),
+        base::Refusal::Unlistable(why) if is_for_name => {
+            proxy.fail(why.clone());
+            Refusal::Denied(why)
+        }
+        base::Refusal::Denied(why) | base::Refusal::Unlistable(why) => Refusal::Denied(why),
         _ => Refusal::Missing,
     })?;
     let mut turn = Turn::take(proxy);
