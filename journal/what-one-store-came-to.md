@@ -70,6 +70,18 @@ It is no slower, and no faster. Three sites were network namespaces on one idle 
 
 I expected the small outputs to gain from the handshakes that they no longer need. They did not. Each is also synced three times, which probably sets their pace.
 
+## What a review found
+
+All five were found by reading. No test had failed.
+
+| defect | what was done |
+| --- | --- |
+| A view's spool held up to a quarter of the budget until its job ended, but outputs are admitted against all of it. A larger output than the rest was sent again for ever | All views of a daemon share a second budget, half as large. To clear spools on `StorageFull` would have needed a list of them, and a hook wherever room is taken. The ranks' spool is still within the first |
+| The view's spooled blocks had only a CRC | BLAKE3 at every read again. The table above was measured without it |
+| `Put` gave an output's sender 5 s a block in place of 600, so a stalling disk meant resending without end | 600 s again. It has no test |
+| A walk that passed a folder of mode 0711 failed its job, and an MPI job too | `Refusal::Unlistable`: listing it is denied, as on the disk, and only a lookup in it is fatal. A folder that is too large, or a failing disk, stays fatal for both, since a walk would miss files that it finds on the disk |
+| Reading a link to `/dev/shm`, or to `..` at an export's top, fails the job | **Left.** FUSE cannot tell `ls -l` from following the link, and does not see the rest of the path. With `/dev/shm` exempt, `scratch/gain` would seem absent although the user's site has it |
+
 ## What was not merged, and why
 
 | | |
