@@ -7,6 +7,7 @@ use gridspan_model::Digest;
 /// A job's blocks take at most half of the disk's budget. Chunks need the rest.
 pub const PARTS_OF_BUDGET: u64 = 2;
 
+/// The blocks that a site proxy keeps for its ranks.
 pub type Spool = gridspan_blob::Spool<Key>;
 
 /// Names a block.
