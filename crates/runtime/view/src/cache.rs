@@ -22,8 +22,8 @@ use tokio::sync::OnceCell;
 /// Bounds a job's memory here, in names or in digests, at about 100 MB of each.
 const MOST_REMEMBERED: usize = 1_000_000;
 
-/// One job's blocks take at most a quarter of the disk's budget.
-const PARTS_OF_BUDGET: u64 = 4;
+/// One job's blocks take at most half of the room [beside the budget](Store::beside_budget).
+const PARTS_OF_BUDGET: u64 = 2;
 
 /// 24 MiB, which fills 1 Gb/s at 200 ms, and leaves room for other questions on a stream.
 const MOST_BLOCKS_AHEAD: u64 = 96;
@@ -95,7 +95,7 @@ impl Cache {
             listings: Memory::new(),
             extents: Memory::new(),
             arriving: Mutex::default(),
-            spool: Spool::new(store, PARTS_OF_BUDGET),
+            spool: Spool::new(&store.beside_budget(), PARTS_OF_BUDGET),
         })
     }
 
@@ -107,7 +107,7 @@ impl Cache {
             Question::Extent { stamp, extent: number, wants_bytes } => {
                 let extent = self.extent(path, stamp, number).await?;
                 let bytes = match extent.digests[..] {
-                    [only] if wants_bytes && number == 0 => self.spool.get(only).await,
+                    [only] if wants_bytes && number == 0 => self.spooled(only).await,
                     _ => None,
                 };
                 Ok(Answer::Extent(Extent::clone(&extent), bytes))
@@ -219,17 +219,21 @@ impl Cache {
         self.spool.has(digest) || self.arriving.lock().unwrap().contains_key(&digest)
     }
 
+    /// The spool's own check is only a CRC.
+    async fn spooled(&self, digest: Digest) -> Option<Bytes> {
+        matching(digest, self.spool.get(digest).await?).await
+    }
+
     async fn keep(&self, digest: Digest, bytes: Bytes) -> Outcome<Bytes> {
         // A write through a mapping may leave the file's stamp as it was.
-        let sound = blocking(move || (blake3::hash(&bytes) == digest.0).then_some(bytes)).await;
-        let bytes = sound.ok_or(Refusal::Changed)?;
+        let bytes = matching(digest, bytes).await.ok_or(Refusal::Changed)?;
         self.spool.put(digest, bytes.clone()).await;
         Ok(bytes)
     }
 
     async fn fetch(&self, file: &Path, stamp: u64, block: u64, digest: Digest) -> Outcome<Bytes> {
         let obtain = || async {
-            if let Some(bytes) = self.spool.get(digest).await {
+            if let Some(bytes) = self.spooled(digest).await {
                 return Ok(bytes);
             }
             let query = Query { path: RawPath::new(file), what: Question::Block { stamp, block } };
@@ -242,5 +246,66 @@ impl Cache {
         let outcome = arrival.get_or_try_init(obtain).await.cloned();
         self.arriving.lock().unwrap().remove(&digest);
         outcome
+    }
+}
+
+async fn matching(digest: Digest, bytes: Bytes) -> Option<Bytes> {
+    blocking(move || (blake3::hash(&bytes) == digest.0).then_some(bytes)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::{View, first_broken, view::Failure};
+
+    /// Gives one reply to every question.
+    struct Always(Reply);
+
+    impl Upstream for Always {
+        fn ask(&self, _: Query) -> BoxFuture<'_, Reply> {
+            std::future::ready(self.0.clone()).boxed()
+        }
+    }
+
+    fn store() -> Store {
+        Store::new(&std::env::temp_dir(), 0, 100).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_spooled_block_that_has_its_checksum_but_not_its_digest_is_fetched_again() {
+        let cache = Cache::new(Always(Ok(Answer::Block("right".into()))), &store());
+        let digest = Digest(blake3::hash(b"right").into());
+        cache.spool.put(digest, "wrong".into()).await;
+        assert!(cache.spool.has(digest));
+        assert_eq!(cache.fetch("table".as_ref(), 0, 0, digest).await.unwrap(), "right");
+    }
+
+    #[tokio::test]
+    async fn views_leave_the_whole_budget_to_an_output_and_share_a_limit_of_their_own() {
+        let store = store();
+        let caches = [(); 8].map(|()| Cache::new(Always(Err(Refusal::Missing)), &store));
+        let mut kept_bytes = 0;
+        for cache in &caches {
+            let digests = Vec::from_iter((0..20).map(|byte| Digest([byte; 32])));
+            for &digest in &digests {
+                cache.spool.put(digest, vec![0; 5].into()).await;
+            }
+            kept_bytes += 5 * digests.iter().filter(|&&digest| cache.spool.has(digest)).count();
+        }
+        assert_eq!(store.disk.free_bytes(), 100);
+        assert!((25..=50).contains(&kept_bytes), "{kept_bytes}");
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_may_only_be_entered_fails_the_job_for_a_lookup_and_not_for_a_walk() {
+        let cache = Cache::new(Always(Err(Refusal::Unlistable("theirs".into()))), &store());
+        let view = View::new(cache.clone());
+        assert!(matches!(view.names("/theirs".as_ref()).await, Err(Failure::Denied)));
+        assert_eq!((view.fault(), view.unsaved_pins().len()), (None, 1));
+        assert_eq!(first_broken(&cache, &view.unsaved_pins()).await, Ok(None));
+        assert!(matches!(view.entry("/theirs/gain".as_ref()).await, Err(Failure::Broken)));
+        assert_eq!(view.fault().unwrap(), "your site cannot serve theirs");
     }
 }
