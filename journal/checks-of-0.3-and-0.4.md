@@ -187,7 +187,7 @@ had that breach, and **only the part `upgrade` has been repeated after that fix.
 
 That does not show that no breach is left: see [what is not attacked](../docs/results/audit.md#not-attacked).
 
-- **On the machines,** about half of the jobs are those of [the fault suite's recorder](../docs/results/proof.md#on-separate-machines), and the rest the audit's own.
+- **On the machines,** about half of the jobs are those of [the fault suite's recorder](../testing/faults/README.md#on-separate-machines), and the rest the audit's own.
   In both rounds an unsynced control file had lost its bytes at all 61 starts at which it was looked at. The first round's hosts
   could not start after step 1, so it was begun again with that one file synced by hand. The second had no such help.
   Power cuts spoilt the folders of five of the six MPI jobs that they interrupted in the first round, and of none of four in the second.
