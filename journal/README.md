@@ -152,6 +152,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 
 - [Gateways witness the log](gateways-witness-the-log.md)
 - [Attacking tiles, chains and leases](attacking-tiles-chains-and-leases.md)
+- [Checks of 0.7](checks-of-0.7.md): what the audit found after four releases
 - [Measurements](measurements-of-0.3-and-0.4.md) and [checks](checks-of-0.3-and-0.4.md) of 0.3 and 0.4
 - [Tests that can be trusted](tests-that-can-be-trusted.md), and [every failure that was seen](tests-that-failed-once.md)
 - [Disks that come back old](disks-that-come-back-old.md)
