@@ -9,12 +9,25 @@ Each figure is one run. The kernel is paced, the tunnels run on the machines' ow
 | --- | --- | --- | --- | --- |
 | `league --scale 50 --shrink 4` | c56cb0b7 | 144; 528 | **1.14** | 1.25 |
 | `league-gathers`, the same | c56cb0b7 | 144; 528 | **not finished:** 68% computed at 1.18 | 1.2 |
-| `night` | dad1d184 | 118; 374 | NIGHT | 1.05 |
+| `night` | dad1d184 | 118; 374 | **1.049** | 1.05 |
 | `quick` | the old build; with 5ff677ff | 94; 278 | 1.31; **1.18** | 1.10 |
 | `inversion`, later steps | the old build; with 5ff677ff | 94; 278 | 1.69 to 1.86; 1.74 and 1.86 | 1.5 |
 | the same | the old build; dad1d184 | 118; 374 | 1.28 and 1.39; **1.45, 1.53 and 1.63** | 1.5 |
 
 `offsets` was not run again. `racetrack` has never run at full size: its staged survey of 400 GB needs larger cache disks than these machines have.
+
+## `night`
+
+| | |
+| --- | --- |
+| **saved after; over the limit of 1,333 s** | 1,397; **1.048** |
+| the first chunk starts: half, 90%, the last of 84 machines | 21 / 64 / 68 s |
+| the last chunk ends | 1,387 / 1,390 / 1,393 s |
+| then the save takes | 4.5 s |
+| slots up to the 90%: computing; the links into luanda; waiting for input; the last chunks; loading | 92%; 3.8%; 1.4%; 1.2%; 0.9% |
+| GB that replicas and their store hosts wrote, for a result of 2 | 26, where 0.6 wrote 159 |
+
+No chunk ran twice, and the last machines got chunks of the usual length. 0.6 took 1.09 on 94 machines, and was not run on these.
 
 ## The league is saved
 
@@ -79,6 +92,7 @@ No operator was needed. The machines kept their boot, so this is not a test of a
 
 | aim | measured | in the way |
 | --- | --- | --- |
+| `night` 1.04 | 1.049 | The model's way takes 20 s, or 63 to luanda, and the last round leaves slots idle for 19 s. A perfect schedule takes 1.034. |
 | `quick` 1.10 | 1.18 | No chunk starts until its site has the whole model of 2 GB: 16 to 22 s, and 56 at luanda. bergen's kernels then run 86% of the time, on hosts of two cores that also serve the survey. |
 | `inversion` 1.2 | 1.28 at best | 3 s pass before the first chunk, and 3 in the last ones. Nodes send each other 390 GB of partials in a step, and the slowest host then sets the save. |
 | `offsets` 1.17 | 1.23 in the fourth table | The save takes 23 s, and the links allow 12. |

@@ -13,7 +13,7 @@ CHECK = """
 import gridspan, warnings
 warnings.simplefilter("error")
 # One program's module opens this log in the working folder.
-warnings.filterwarnings("ignore", '.*files that are not kept, such as "run.log"')
+warnings.filterwarnings("ignore", '[^;]*: kernels have left files that are not kept, such as "run.log"')
 job = gridspan.submit(lambda chunk: repr(look()).encode(), tasks=1, dtype="u1", reduce="concat", local=True)
 got, direct = job.result().tobytes().decode(), repr(look())
 assert got == direct, f"the job gave\\n{got}\\nand the call\\n{direct}"
