@@ -122,3 +122,8 @@ The index's tests failed in 1 of 150 runs beside that test, and in none of 150 w
 `test_a_written_program[a package that holds files and streams]` makes every warning an error. Its module opens `run.log` in the working folder, and Python now warns of files that nobody collects. The warning is true, so the test ignores it for that name alone.
 
 `narrow_chunks_do_not_starve_a_node_set_of_all_the_sites_nodes` had done four of its eight chunks at its limit of 100 s, on a machine with a load of 330. At a load of 220 it took 104 and 107 s with its set-up, and 98 and 113 with the build before. On a machine of its own it takes 35. It was not changed.
+
+## A limit that was exactly the fair share
+
+`a_model_is_striped_over_the_gateways_at_both_ends` wanted one of the two gateways that do not lead to take over a third of the model. They once took 28% and 33%. Each rail is asked for blocks as it delivers them, so a third is the mean, and only headers lifted it over the limit.
+It then passed 18 runs of 18 on that build and on the one before. It now wants two fifths through the two together, where a third had been enough.

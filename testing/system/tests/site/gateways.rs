@@ -74,8 +74,8 @@ fn a_model_is_striped_over_the_gateways_at_both_ends() {
             assert_eq!(world.result(&id), b"same\n");
         });
         // The leader is handed all of it, whichever way it comes.
-        let carriers = received.iter().filter(|&&bytes| bytes > MODEL_BYTES / 3);
-        assert!(carriers.count() >= 2, "{received:?}");
+        let through_others = received.iter().sum::<usize>() - received.iter().max().unwrap();
+        assert!(through_others > MODEL_BYTES * 2 / 5, "{received:?}");
     }
 }
 
