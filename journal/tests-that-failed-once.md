@@ -126,4 +126,4 @@ The index's tests failed in 1 of 150 runs beside that test, and in none of 150 w
 ## A limit that was exactly the fair share
 
 `a_model_is_striped_over_the_gateways_at_both_ends` wanted one of the two gateways that do not lead to take over a third of the model. They once took 28% and 33%. Each rail is asked for blocks as it delivers them, so a third is the mean, and only headers lifted it over the limit.
-It then passed 18 runs of 18 on that build and on the one before. It now wants two fifths through the two together, where a third had been enough.
+It then passed 18 runs of 18 on that build and on the one before. It now wants two fifths through the two together, where a third had been enough. A second reader found that stricter if one of them carries, and looser if both do. Neither form measures the sending end.

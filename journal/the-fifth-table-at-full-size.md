@@ -12,7 +12,7 @@ Each figure is one run. The kernel is paced, the tunnels run on the machines' ow
 | `night` | dad1d184 | 118; 374 | **1.049** | 1.05 |
 | `quick` | the old build; with 5ff677ff | 94; 278 | 1.31; **1.18** | 1.10 |
 | `inversion`, later steps | the old build; with 5ff677ff | 94; 278 | 1.69 to 1.86; 1.74 and 1.86 | 1.5 |
-| the same | the old build; dad1d184 | 118; 374 | 1.28 and 1.39; **1.45, 1.53 and 1.63** | 1.5 |
+| the same | the old build; dad1d184 | 118; 374 | 1.28 and 1.39; **1.45, 1.53 and 1.63, and later 1.29 and 1.31** | 1.5 |
 
 `offsets` was not run again. `racetrack` has never run at full size: its staged survey of 400 GB needs larger cache disks than these machines have.
 
@@ -73,6 +73,8 @@ With three quarters more machines for the nodes outside bergen:
 The new build ends its chunks about 4 s sooner, **and its steps were slower.** In each, five sites had uploaded everything 3 to 5 s after the last chunk, and one was still adding: aberdeen once, and halifax twice.
 halifax's nodes logged parts that did not come in time, and in the last step one of its machines reported that it was starved of processor time. That machine had a fifth of its time stolen, twice the site's mean.
 So the likely cause is one slow machine that holds a piece of every block, and not the build. The two builds ran one after the other, and not in turn, so these runs cannot tell.
+
+Half an hour later the same daemons staged the survey again, and ran two more steps. **They took 64.4 and 65.3 s,** with their last chunks at 61 and 59 s and saves of 2.8 and 6.3. So the long saves come and go on one build, though none of its five was as short as the old build's three.
 
 Either way it shows a weakness: **a partial on a slow host is waited for,** though its few chunks could be computed again in 4 s. After six seconds without an upload the scheduler also had two replicas pull 1.7 GB of whole partials, in vain.
 
