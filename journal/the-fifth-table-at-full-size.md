@@ -12,7 +12,7 @@ Each figure is one run. The kernel is paced, the tunnels run on the machines' ow
 | `night` | dad1d184 | 118; 374 | **1.049** | 1.05 |
 | `quick` | the old build; with 5ff677ff | 94; 278 | 1.31; **1.18** | 1.10 |
 | `inversion`, later steps | the old build; with 5ff677ff | 94; 278 | 1.69 to 1.86; 1.74 and 1.86 | 1.5 |
-| the same | the old build; dad1d184 | 118; 374 | 1.28 and 1.39; **1.45, 1.53 and 1.63, and later 1.29 and 1.31** | 1.5 |
+| the same | the old build; dad1d184 | 118; 374 | 1.28 and 1.39; **1.45, 1.53 and 1.63, and later 1.24 to 1.31** | 1.5 |
 
 `offsets` was not run again. `racetrack` has never run at full size: its staged survey of 400 GB needs larger cache disks than these machines have.
 
@@ -74,7 +74,7 @@ The new build ends its chunks about 4 s sooner, **and its steps were slower.** I
 halifax's nodes logged parts that did not come in time, and in the last step one of its machines reported that it was starved of processor time. That machine had a fifth of its time stolen, twice the site's mean.
 So the likely cause is one slow machine that holds a piece of every block, and not the build. The two builds ran one after the other, and not in turn, so these runs cannot tell.
 
-Half an hour later the same daemons staged the survey again, and ran two more steps. **They took 64.4 and 65.3 s,** with their last chunks at 61 and 59 s and saves of 2.8 and 6.3. So the long saves come and go on one build, though none of its five was as short as the old build's three.
+Half an hour later the same daemons staged the survey again, and ran four more steps. **They took 64.4, 65.3, 62.3 and 62.1 s,** with their last chunks at 58 to 61 s and saves of 2.8, 6.3, 4.0 and 2.6. So the long saves come and go on one build, though none of its seven was as short as the old build's three.
 
 Either way it shows a weakness: **a partial on a slow host is waited for,** though its few chunks could be computed again in 4 s. After six seconds without an upload the scheduler also had two replicas pull 1.7 GB of whole partials, in vain.
 
@@ -96,7 +96,7 @@ No operator was needed. The machines kept their boot, so this is not a test of a
 | --- | --- | --- |
 | `night` 1.04 | 1.049 | The model's way takes 20 s, or 63 to luanda, and the last round leaves slots idle for 19 s. A perfect schedule takes 1.034. |
 | `quick` 1.10 | 1.18 | No chunk starts until its site has the whole model of 2 GB: 16 to 22 s, and 56 at luanda. bergen's kernels then run 86% of the time, on hosts of two cores that also serve the survey. |
-| `inversion` 1.2 | 1.28 at best | 3 s pass before the first chunk, and 3 in the last ones. Nodes send each other 390 GB of partials in a step, and the slowest host then sets the save. |
+| `inversion` 1.2 | 1.24 at best | 3 s pass before the first chunk, and 3 in the last ones. Nodes send each other 390 GB of partials in a step, and the slowest host then sets the save. |
 | `offsets` 1.17 | 1.23 in the fourth table | The save takes 23 s, and the links allow 12. |
 | `league` 1.1 | 1.14 | The save, as above. |
 | `league-gathers` 1.2 | not finished | The partials' backlog, as above. |
