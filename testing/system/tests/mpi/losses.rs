@@ -33,6 +33,14 @@ fn files_beside_the_working_directory_or_at_home_fail_the_job_but_caches_and_scr
 }
 
 #[test]
+fn a_folder_of_the_users_in_shared_memory_is_not_taken_for_the_ranks_scratch() {
+    let (user, folder) = (User::at("north"), tempfile::tempdir_in("/dev/shm").unwrap());
+    let start = format!("cd {}; echo shots | tee survey >as-long", folder.path().display());
+    let job = "timeout 100 gridspan mpirun -n 1 sh -c 'cat survey; rm survey'";
+    assert_eq!(user.run(&format!("{start}; {job} && ls -A")), "shots\nas-long\n");
+}
+
+#[test]
 fn a_file_whose_only_copy_may_be_in_scratch_is_kept() {
     let user = User::at("north");
     for place in ["$TMPDIR", "~/.solver-cache", "$GRIDSPAN_CHECKPOINT", "/dev/shm"] {

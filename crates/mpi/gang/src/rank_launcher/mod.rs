@@ -24,6 +24,7 @@ mod scratch;
 mod service;
 mod snapshots;
 mod unflushed;
+mod walk;
 mod workspace;
 
 use std::{

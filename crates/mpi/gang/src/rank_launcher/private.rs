@@ -18,7 +18,7 @@ use gridspan_executor::sandbox::{Sandbox, View};
 use gridspan_protocol::gang::{Contents, Loss};
 use walkdir::{DirEntry, WalkDir};
 
-use super::RankLauncher;
+use super::{RankLauncher, walk::walk};
 use crate::lock;
 
 /// A rank launcher names no more of the files that it would drop, since the list goes into the log.
@@ -142,10 +142,7 @@ impl PrivateFolders {
 
     /// For each name in a folder, its size if it is a file with any bytes. A restored one counts too.
     fn sizes_in(&self, folder: &Path) -> impl Iterator<Item = Option<u64>> {
-        WalkDir::new(folder).follow_root_links(false).into_iter().map(|entry| {
-            let found = entry.ok()?.metadata().ok()?;
-            (found.is_file() && found.len() > 0).then_some(found.len())
-        })
+        walk(folder).map(|(_, found)| (found.is_file() && found.len() > 0).then_some(found.len()))
     }
 
     /// Each file's name and path. Any link counts, and so does a folder that is unreadable.

@@ -14,11 +14,10 @@ use std::{
 use anyhow::{Context, Result};
 use gridspan_executor::sandbox::{Sandbox, View};
 use rustix::fs::{Mode, OFlags, ResolveFlags, SeekFrom, fsync, mkdirat, openat, openat2, seek};
-use walkdir::WalkDir;
 
 use super::{
     RankLauncher, originals::Originals, private::PrivateFolders, scratch::Scratch,
-    snapshots::print_note,
+    snapshots::print_note, walk::walk,
 };
 use crate::{lock, tasks::blocking};
 
@@ -102,9 +101,8 @@ impl Rescue {
     /// The name to keep it under, and the path, of everything in those folders.
     fn scratch_files(&self) -> impl Iterator<Item = (PathBuf, PathBuf)> {
         self.folders.iter().flat_map(|(name, folder)| {
-            let entries = WalkDir::new(folder).follow_root_links(false).into_iter().flatten();
-            entries.filter(|entry| entry.file_type().is_file()).filter_map(move |entry| {
-                Some((name.join(entry.path().strip_prefix(folder).ok()?), entry.into_path()))
+            walk(folder).filter(|(_, about)| about.is_file()).filter_map(move |(path, _)| {
+                Some((name.join(path.strip_prefix(folder).ok()?), path))
             })
         })
     }

@@ -89,7 +89,7 @@ pub use self::{
         BYTECODE_FOLDER, Found, Reach, Sight, Sighted, Sightings, Stamp, Trace, is_owners_trouble,
         is_software, is_systems,
     },
-    usage::Excess,
+    usage::{Excess, is_mount},
     view::{TEMPORARY_FOLDERS, View},
 };
 

@@ -253,8 +253,8 @@ fn count_blocks(top: &Path, device: u64, files: &mut BTreeMap<u64, u64>) -> bool
     }
 }
 
-/// What the sandbox was given to read may lie within its `/tmp`.
-fn is_mount(path: &Path) -> bool {
+/// What a sandbox was given may lie within its `/tmp` or its `/dev/shm`.
+pub fn is_mount(path: &Path) -> bool {
     use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statvfs, statx};
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
     match statx(CWD, path, flags, StatxFlags::empty()) {
