@@ -122,7 +122,11 @@ The index's tests failed in 1 of 150 runs beside that test, and in none of 150 w
 `test_a_written_program[a package that holds files and streams]` makes every warning an error. Its module opens `run.log` in the working folder, and Python now warns of files that nobody collects. The warning is true, so the test ignores it for that name alone.
 
 `narrow_chunks_do_not_starve_a_node_set_of_all_the_sites_nodes` had done four of its eight chunks at its limit of 100 s, on a machine with a load of 330. At a load of 220 it took 104 and 107 s with its set-up, and 98 and 113 with the build before. An earlier whole run had it at 35 s.
-It then failed in a whole run with nothing beside it, while the new test of several ranks on a node ran, and its neighbours took up to 122 s. MPICH's ranks spin as they wait, which is the likely reason, and was not shown. The test presumes free cores, so it is now in the quiet lane, with its limit and its work unchanged.
+It then failed in a whole run with nothing beside it, while the new test of several ranks on a node ran, and its neighbours took up to 122 s. The first guess, that MPICH's ranks spin and want free cores, **was wrong:** the job took 16 s on two cores of a machine with a load of 125.
+
+They wait for Linux's one lock on network devices. A rank of MPICH makes 137 calls about interfaces as it starts, 43 of them for `ethtool`, and every lab that starts or stops holds that lock. In a whole run, up to 16 ranks at once were seen asleep in `dev_ethtool`.
+Beside 24 loops that only make and remove network devices, eight such chunks took 9.2 and 10.3 s where they had taken 0.9 and 0.8, with a third of the cores idle. The test's own job went from 4 s to 15, so the whole 100 s was not reproduced.
+Few labs start at once in the quiet lane. The test is now there, with its limit and its work unchanged, and takes 11 s.
 
 ## A limit that was exactly the fair share
 
