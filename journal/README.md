@@ -39,6 +39,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [Tracing ranks](tracing-ranks.md)
 - [Which number is the step](which-number-is-the-step.md)
 - [Six wrong answers that stay](six-wrong-answers-that-stay.md)
+- [Small losses that stay](small-losses-that-stay.md)
 
 ## The night
 

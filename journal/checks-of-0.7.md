@@ -39,6 +39,9 @@ One folder job ended with 5 and kept two of the user's files that its ranks had 
 The message is that of the guard for files that may have gone to scratch, and none had. Seven small cases of moving, reading and removing did not show it, so the cause is not known. Nothing is lost.
 To see it, run `turns.c` for nine steps of `shuffle` with the seed `north-2ae7e48-c072962df8`. It makes a folder job of the audit fail now and then.
 
+The folder turned out to have no part in it. That seed cuts one of the user's files to two bytes, and `turns.c`'s restart file, a step's number and a newline, has two as well. The guard knows a copy by its length.
+`testing/known-bugs/folder/removed-file-as-long-as-one-in-scratch-gives-exit-5.sh` shows it in one line. To compare the bytes would end it, but would drop a file that a rank has copied to scratch, changed there, and then removed. So it stays.
+
 ## Checks that had rotted
 
 Each was compared with the manual before it was changed. Nobody else has reviewed these.

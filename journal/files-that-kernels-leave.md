@@ -69,4 +69,4 @@ A long-lived kernel that has outputs is looked at after chunks 1, 2, 4 and so on
 It is still no refusal: the guide has always let a kernel keep scratch files there, and they look the same as results.
 
 An archive now says who may read a file. A node's `umask` would then have changed the result's bytes, so kernels that collect start with 022. The right to write still comes from the user's `umask`.
-A file at the top that only its dot keeps from a glob is named as uncollected. Such a folder is not, since that is where libraries keep their caches. To collect dot files under `*` would differ from the shell, and make every chunk's `.python_history` clash.
+A file at the top that only its dot keeps from a glob is named as uncollected. Such a folder was not, since that is where libraries keep their caches, [until the well-known ones were listed](bugs/collect-passes-over-hidden-folders-in-silence.partly.md). To collect dot files under `*` would differ from the shell, and make every chunk's `.python_history` clash.

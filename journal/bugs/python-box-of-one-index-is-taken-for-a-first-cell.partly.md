@@ -9,9 +9,11 @@
 **Fix.** A window of a row's shape that would straddle two rows is refused, if its first cell could be a row's number.
 A row's number that is a multiple of its length is also the first cell of another whole row. The two are the same value, so the source decides: it is refused if the user's code has `s_[...]` with one index.
 
-**What is left.** Code that gives `numpy.s_` another name. Code that has no source, as at Python's own prompt, is now taken to have such a box, so it must give that row as `s_[N, :]`.
+Later, any use of `s_` came to count unless it plainly makes a box, so another name for it does. And the kernel now looks at its own modules too: the program never imports that of a function which is submitted by its name, so there even a plain `numpy.s_[2]` was misplaced.
 
-**Test.** `test_boxes_and_windows_mix_and_an_index_is_not_taken_for_a_first_cell` and `test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that` in `crates/api/python/tests/test_cells.py`.
+**What is left.** An installed package that uses `numpy.s_`, or gives it another name. Code that has no source, as at Python's own prompt, is now taken to have such a box, so it must give that row as `s_[N, :]`.
+
+**Test.** `test_boxes_and_windows_mix_and_an_index_is_not_taken_for_a_first_cell` and `test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that` in `crates/api/python/tests/test_cells.py`, and the two after those.
 
 **Cost.** A window that is meant so must be cut in two.
 
