@@ -12,4 +12,4 @@
 
 **Test.** `a_file_that_only_its_folders_dot_keeps_from_a_glob_is_named_last` in `crates/runtime/collect/src/tests.rs`.
 
-**Cost.** A library's folder that is not on the list gets the warning.
+**Cost.** A library's folder that is not on the list gets the warning. If the job has brought no file, it also gives exit 5, even with `--allow-empty`.

@@ -8,6 +8,6 @@
 
 **Fix.** The call itself is noted.
 
-**Test.** `test_a_script_cannot_take_a_chunk_before_it_has_used_the_last` in `crates/api/python/tests/test_cells.py`.
+**Test.** `test_a_script_cannot_take_a_chunk_before_it_has_written_the_last` in `crates/api/python/tests/test_cells.py`.
 
 **Cost.** None.

@@ -37,6 +37,12 @@ def may_have_lone_index() -> bool:
 
 def has_loaded_lone_index() -> bool:
     """In a kernel, which may have imported modules that the program has not."""
+    return _has_lone_index_among(len(sys.modules))
+
+
+@functools.lru_cache(1)
+def _has_lone_index_among(module_count: int) -> bool:
+    """It may be asked for each row of a result, so the answer is kept until the next import."""
     return any(LONE_INDEX in _in_text(text) for text in _loaded_sources())
 
 

@@ -164,6 +164,18 @@ def test_a_row_s_number_is_not_taken_for_a_first_cell_under_another_name_or_in_a
     assert "may be a first cell or a row" in done.stderr, done.stdout + done.stderr
 
 
+def test_a_kernel_looks_through_its_modules_once_for_many_rows_and_again_after_an_import(tmp_path):
+    (tmp_path / "rows.py").write_text("import numpy\nLAST = numpy.s_[2]")
+    script = """from gridspan import _words
+looks, look = [], _words._loaded_sources
+_words._loaded_sources = lambda: looks.append(1) or look()
+print({_words.has_loaded_lone_index() for _ in range(100)}, len(looks))
+import rows
+print(_words.has_loaded_lone_index())"""
+    done = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert done.stdout == "{False} 1\nTrue\n", done.stderr
+
+
 def test_a_row_s_number_is_not_taken_for_a_first_cell_in_code_that_has_no_source():
     job = "gridspan.submit(lambda _: [(s_[2], [1, 1])], tasks=1, dtype='i8', shape=(3, 2), windows=True, local=True)"
     typed = f"import gridspan; from numpy import s_; print({job}.result())"
