@@ -16,7 +16,7 @@ use gridspan_model::{
     ChunkSet, InputDigest, Network, PartialId, Peer, Priority, Rate, Site, Time, Tree,
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName, TileSet},
 };
-use gridspan_protocol::message::{HeldPartial, HeldTiles};
+use gridspan_protocol::message::{HeldPartial, HeldTiles, priority_of_partial};
 
 pub use self::transfers::Wanted;
 use self::{
@@ -282,6 +282,12 @@ impl Tiles {
             && earlier.is_none_or(|&earlier| self.missing * FEWER_MISSING <= earlier)
     }
 
+    /// Of the transfers for tiles, if no partial has fewer than `least_bytes`. A large tile does not
+    /// overtake chunks, however small its parts are.
+    pub fn priority(&self, least_bytes: u64) -> Priority {
+        priority_of_partial(least_bytes.max(self.layout.tile_bytes()))
+    }
+
     /// Whether chunks are still to come, and the links out of some site of the survey are busy.
     pub fn has_busy_source(&self, network: &Network) -> bool {
         self.busy_sources(network).next().is_some()
@@ -450,6 +456,17 @@ mod tests {
         }
         assert!(tiles.is_ready_to_seal());
         makings.into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn a_large_tile_ranks_with_chunks_even_if_a_partial_is_small() {
+        let priority = |result_bytes: u64| {
+            let layout =
+                ResultTiles::new(Sections::one(Operator::Sum, Cell::F32, result_bytes / 4));
+            let me = peer("a", Role::Replica, "r");
+            Tiles::new(me, Tree::new(CHUNKS), layout, vec![], 1000).priority(2 << 20)
+        };
+        assert_eq!([64 << 20, 20 << 30].map(priority), [Priority::Urgent, Priority::Normal]);
     }
 
     #[test]
