@@ -1,9 +1,9 @@
 //! A night whose partials have homes: what the replicas write, and what each loss costs.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
-use gridspan_model::workload::Event;
-use gridspan_simulator::{Night, Trace, load_workload};
+use gridspan_model::workload::{Event, Workload};
+use gridspan_simulator::{Caching, Night, Trace, load_workload};
 use rayon::prelude::*;
 
 /// Its outputs take 2 MB, since smaller ones have no homes. Its floor is 133 s.
@@ -83,4 +83,24 @@ fn a_site_that_is_lost_late_in_a_heavy_job_has_a_third_of_its_chunks_repeated_at
         )]);
         assert!(repeated(&night) < night.sites[place].chunks / 3, "{night}");
     });
+}
+
+/// `league-gathers` in small. Two stretches of this survey share six outputs' worth of the result.
+#[test]
+fn lines_that_lie_side_by_side_leave_in_few_partials_and_are_saved_soon_after_the_last_chunk() {
+    let text = r#"
+        topology = "halvard.toml"
+        survey  = { gb = 48, chunk_mb = 2, at = [{ site = "bergen", share = 1.0 }] }
+        model   = { gb = 0.01, at = "bergen" }
+        image   = { gb = 8, dtype = "f32" }
+        map     = { rows = 120, columns = 290, box = [20, 35], lines = 80, order = "lines", offsets = 8 }
+        compute = { node_seconds_per_gb = 14000, spread = 0.3 }
+    "#;
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let read = |file: &str| fs::read_to_string(folder.join(file));
+    let workload = Workload::parse("gathers", text, read).unwrap().thin(4);
+    let caching = Caching { has_rough_floor: true, ..Caching::default() };
+    let night = Night::simulate_with(&workload, 0, Trace::Off, false, caching).unwrap().remove(0);
+    assert!(night.uploads.count < 150 && night.uploads.bytes < 24_000_000_000, "{night}");
+    assert!(night.makespan_s - night.last_chunk_s() < 10.0 && night.ratio() < 1.2, "{night}");
 }
