@@ -74,6 +74,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [A survey's geometry, and the smallest output](a-surveys-geometry.md)
 - [Leaves in the order of their places](leaves-in-the-order-of-their-places.md)
 - [The end of the league](the-end-of-the-league.md)
+- [What a cut costs](what-a-cut-costs.md)
 - [Handing over a chunk that moves](handing-over-a-chunk.md)
 - [Partials behind thin links, and costs that spread](partials-behind-thin-links.md)
 - [Dense results behind thin links](dense-results-behind-thin-links.md)
