@@ -244,6 +244,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [A site's own transports](a-sites-own-transports.md)
 - [Collectives are planned from agreed measurements](collectives-by-predicted-time.md)
 - [A leader's cable carries about two copies](a-leaders-cable.md)
+- [Several ranks speak for a site, and a root's blocks take turns](several-speakers-a-site.md)
 - [Floating-point reductions within a site](reductions-within-a-site.md)
 - [`-N`, and the options that people type by habit](mpirun-options.md)
 - [A job's folder: FUSE, interposition, or somebody else's file system](fuse-or-interposition.md)

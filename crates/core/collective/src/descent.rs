@@ -22,16 +22,16 @@ pub struct Descent {
 impl Descent {
     /// The quickest for so many bytes in all.
     pub fn new(ranks: usize, bytes: usize) -> Self {
-        Self::quickest(ranks, bytes, |fan_out| {
+        let trees = FAN_OUTS.map(|fan_out| {
             let copies = fan_out * depth(ranks, fan_out).max(1);
             let balanced = (bytes / copies).isqrt() * MESSAGE_COST_BYTES.isqrt();
-            balanced.clamp(MESSAGE_COST_BYTES / 2, MOST_BATCH_BYTES)
-        })
-    }
-
-    /// The same, where the messages have a size of their own.
-    pub fn in_batches(ranks: usize, bytes: usize, batch_bytes: usize) -> Self {
-        Self::quickest(ranks, bytes, |_| batch_bytes.max(1))
+            Self { fan_out, batch_bytes: balanced.clamp(MESSAGE_COST_BYTES / 2, MOST_BATCH_BYTES) }
+        });
+        let cost_bytes = |tree: &Self| {
+            let steps = bytes.div_ceil(tree.batch_bytes).max(1) + depth(ranks, tree.fan_out);
+            (steps - 1).max(1) * (tree.fan_out * tree.batch_bytes.min(bytes) + MESSAGE_COST_BYTES)
+        };
+        trees.into_iter().min_by_key(cost_bytes).expect("there are trees")
     }
 
     /// By their indices at the site, where the leader is 0.
@@ -42,15 +42,6 @@ impl Descent {
     /// The leader has none.
     pub fn parent(self, index: usize) -> usize {
         (index - 1) / self.fan_out
-    }
-
-    fn quickest(ranks: usize, bytes: usize, batch_bytes: impl Fn(usize) -> usize) -> Self {
-        let trees = FAN_OUTS.map(|fan_out| Self { fan_out, batch_bytes: batch_bytes(fan_out) });
-        let cost_bytes = |tree: &Self| {
-            let steps = bytes.div_ceil(tree.batch_bytes).max(1) + depth(ranks, tree.fan_out);
-            (steps - 1).max(1) * (tree.fan_out * tree.batch_bytes.min(bytes) + MESSAGE_COST_BYTES)
-        };
-        trees.into_iter().min_by_key(cost_bytes).expect("there are trees")
     }
 }
 

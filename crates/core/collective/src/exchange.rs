@@ -17,6 +17,23 @@ const FRAGMENT_BYTES: usize = 128 << 10;
 const LABEL_BYTES: usize = 64;
 pub const MAX_BUNDLE_BYTES: usize = BUNDLE_BYTES + FRAGMENT_BYTES + LABEL_BYTES;
 
+/// What the blocks under way may put in the queue of a root's cable. It fills 10 Gb/s over 0.3 ms.
+pub const BURST_BYTES: usize = 384 << 10;
+/// A longer block is held back by its own connection's window.
+const MOST_BURST_BYTES: usize = 128 << 10;
+/// A shorter block costs no more than the message that would give it its turn.
+const LEAST_TURN_BYTES: usize = 8 << 10;
+
+/// How much of a block may be in a queue at once.
+pub fn burst_bytes(block_bytes: usize) -> usize {
+    block_bytes.min(MOST_BURST_BYTES)
+}
+
+/// Whether a block between a root and one of its site's `ranks` waits for its turn. Both ends can tell.
+pub fn takes_turns(block_bytes: usize, ranks: usize) -> bool {
+    block_bytes >= LEAST_TURN_BYTES && burst_bytes(block_bytes) * (ranks - 1) > BURST_BYTES
+}
+
 /// A stretch of a block. The fragments of one block stay in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fragment<'a> {

@@ -3,18 +3,22 @@
 //!
 //! A background thread may not send through the vendor, and uses `streams` instead.
 
+mod blocks;
 mod streams;
 mod typed;
 
-use std::{ffi::c_int, ops::Range};
+use std::{ffi::c_int, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use gridspan_collective::descent::Descent;
 
+pub use self::blocks::{Block, Blocks, Role};
 use self::streams::Streams;
 use crate::{buffer::MAX_MESSAGE_BYTES, call::Claim, communicator::Communicator, vendor::*};
 
 pub const LEADER: usize = 0;
+/// The vendor moves a message only while it is being called.
+pub const POLL_WHILE_SENDING: Duration = Duration::from_micros(200);
 
 /// This rank's messages to and from a communicator's other ranks at its site.
 #[derive(Clone, Copy)]
@@ -94,6 +98,15 @@ impl<'a> IntraSite<'a> {
         }
     }
 
+    /// Whether a message has begun to come. It does not wait.
+    pub fn has_message(&self, from: usize) -> bool {
+        if let Some(streams) = self.streams {
+            return streams.has_message(from);
+        }
+        // SAFETY: the site's communicator lasts as long as the process.
+        unsafe { probe(self.in_site(from), self.tag, self.communicator.process.site) }
+    }
+
     /// Starts a message from the leader on its way to all, or passes one on.
     pub fn pass_down(&self, descent: Descent, bytes: Bytes) -> Sending<'a> {
         self.start(descent.children(self.me, self.size), bytes)
@@ -104,33 +117,6 @@ impl<'a> IntraSite<'a> {
         let bytes = Bytes::from(self.receive(descent.parent(self.me)));
         self.pass_down(descent, bytes.clone()).finish();
         bytes
-    }
-
-    /// Starts the vendor's messages for all these blocks, runs `meanwhile`, and waits for them.
-    pub fn swap_blocks<'b>(
-        &self,
-        outgoing: impl Iterator<Item = (usize, &'b [u8])>,
-        incoming: impl Iterator<Item = (usize, &'b mut [u8])>,
-        meanwhile: impl FnOnce(),
-    ) {
-        let apart = Self { tag: self.tag + 1, ..*self };
-        let site = self.communicator.process.site;
-        let mut requests = Vec::new();
-        for (from, room) in incoming {
-            let from = self.in_site(from);
-            // SAFETY: the room is borrowed until the wait below, and a batch's length fits.
-            requests.extend(room.chunks_mut(MAX_MESSAGE_BYTES).map(|batch| unsafe {
-                let (start, bytes) = (batch.as_mut_ptr(), batch.len() as c_int);
-                output(|request| PMPI_Irecv(start, bytes, MPI.byte, from, apart.tag, site, request))
-            }));
-        }
-        for (to, block) in outgoing {
-            // SAFETY: the block is borrowed until the wait below.
-            let start = |batch| unsafe { apart.start_batch(to, batch) };
-            requests.extend(block.chunks(MAX_MESSAGE_BYTES).map(start));
-        }
-        meanwhile();
-        Sending { _bytes: Bytes::new(), requests, untaken: Vec::new() }.finish();
     }
 
     /// Sends `outgoing` to the leader while it takes messages from it, each of `most_bytes` at most,

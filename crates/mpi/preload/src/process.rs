@@ -65,7 +65,7 @@ impl Process {
         PROCESS.get()
     }
 
-    /// Starts its threads on first use, which is a site leader's or a non-blocking collective's.
+    /// Starts its threads on first use, which is to deal with another site or for a non-blocking call.
     pub fn transport(&self) -> &Transport {
         self.transport.get_or_init(|| {
             Transport::start(self.node.clone(), &self.world)

@@ -1,5 +1,7 @@
 //! The replaced collectives, under `gridspan mpirun` on a lab. The programs are in this folder.
 
+mod wide_sites;
+
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use gridspan_lab::testing::{TestLab, site, wait_until};

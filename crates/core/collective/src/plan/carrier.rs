@@ -15,6 +15,12 @@ pub struct Label {
     step: usize,
 }
 
+impl Label {
+    pub fn stripe(self) -> usize {
+        self.stripe
+    }
+}
+
 /// What a reduction does with values.
 pub trait Arithmetic {
     /// The value of two runs of sites together. `split` is the first site of the right one, or

@@ -1,10 +1,11 @@
-//! The way of a reduction's values from a site's ranks to its leader.
+//! The way of a reduction's values up the combine tree over a site's ranks. The rank at which a stripe
+//! ends speaks for the site about that stripe, and a result for all comes down the same way.
 //!
 //! Cost: if each run of ranks is merged at its first, the leader's cable carries one copy for each
-//! level of the combine tree. If stripes take turns, as in recursive halving, it carries two in all,
-//! and a stripe takes one more step.
+//! level of the tree, and all that crosses the wide area. If stripes take turns, as in recursive
+//! halving, a cable carries about one copy, and up to eight speakers share the wide area's bytes.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use super::split_of;
 
@@ -21,11 +22,11 @@ pub struct Ascent {
 
 impl Ascent {
     pub fn new(ranks: usize, stripes: usize) -> Self {
-        Self { ranks, takes_turns: ranks > 2 && stripes >= BATCH_STRIPES }
+        Self { ranks, takes_turns: stripes >= BATCH_STRIPES }
     }
 
     /// The two halves of each node above a rank, from the lowest up.
-    pub fn levels(self, rank: usize) -> impl Iterator<Item = [Range<usize>; 2]> {
+    pub fn levels(self, rank: usize) -> impl DoubleEndedIterator<Item = [Range<usize>; 2]> {
         let halves = move |level: u32| {
             let start = rank >> (level + 1) << (level + 1);
             let split = start + (1 << level);
@@ -34,6 +35,16 @@ impl Ascent {
         (0..self.ranks.next_power_of_two().ilog2())
             .map(halves)
             .filter(|[_, right]| !right.is_empty())
+    }
+
+    /// The rank that has the whole site's value for a stripe, and deals with the other sites.
+    pub fn speaker(self, stripe: usize) -> usize {
+        self.holder(0..self.ranks, stripe)
+    }
+
+    /// The ranks that speak for any stripe.
+    pub fn speakers(self) -> BTreeSet<usize> {
+        (0..BATCH_STRIPES).map(|stripe| self.speaker(stripe)).collect()
     }
 
     /// The rank that has the value of a node, for one stripe.
@@ -51,7 +62,7 @@ impl Ascent {
 mod tests {
     use super::*;
 
-    /// The stripes of one batch that each rank receives.
+    /// The stripes of one batch that each rank receives: from its site, and one from another site.
     fn received(ranks: usize, stripes: usize) -> Vec<usize> {
         let ascent = Ascent::new(ranks, stripes);
         let of_rank = |rank| {
@@ -59,8 +70,8 @@ mod tests {
                 let holds = |[left, right]: &[Range<usize>; 2]| {
                     ascent.holder(left.start..right.end, stripe) == rank
                 };
-                let is_collected = rank == 0 && ascent.holder(0..ranks, stripe) != 0;
-                ascent.levels(rank).filter(holds).count() + usize::from(is_collected)
+                ascent.levels(rank).filter(holds).count()
+                    + usize::from(ascent.speaker(stripe) == rank)
             };
             (0..BATCH_STRIPES).map(of_stripe).sum()
         };
@@ -68,12 +79,21 @@ mod tests {
     }
 
     #[test]
-    fn no_cable_carries_much_more_than_two_copies_of_a_long_value() {
-        assert_eq!(received(16, 1)[0], 4 * BATCH_STRIPES);
-        assert_eq!(received(16, 100)[0], 15);
+    fn no_cable_carries_over_two_copies_of_a_long_value_with_what_another_site_sends() {
+        let most = |ranks, stripes| received(ranks, stripes).into_iter().max().unwrap();
+        assert_eq!(most(16, 1), 5 * BATCH_STRIPES);
+        assert_eq!([2, 4, 8, 16].map(|ranks| most(ranks, 100)), [8, 8, 8, 9]);
         for ranks in 1..600 {
-            let most = received(ranks, 100).into_iter().max().unwrap();
-            assert!(most <= 2 * BATCH_STRIPES + 2, "{most} stripes among {ranks} ranks");
+            assert!(most(ranks, 100) <= 2 * BATCH_STRIPES, "among {ranks} ranks");
+        }
+    }
+
+    #[test]
+    fn every_stripe_has_one_of_the_speakers_and_a_short_value_has_the_leader() {
+        for ranks in 1..600 {
+            assert_eq!(Ascent::new(ranks, BATCH_STRIPES - 1).speakers(), [0].into());
+            let ascent = Ascent::new(ranks, 100);
+            assert_eq!(ascent.speakers(), (0..100).map(|stripe| ascent.speaker(stripe)).collect());
         }
     }
 }

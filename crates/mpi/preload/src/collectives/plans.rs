@@ -10,7 +10,7 @@ use gridspan_collective::plan::{Algorithm, Allowed, Hops, Measurements, Traffic,
 use super::reduce::Groups;
 use crate::{
     call::{Call, Signature},
-    inter_site::{InterSite, Lane},
+    inter_site::Lane,
 };
 
 /// The shapes of call that one communicator remembers.
@@ -38,20 +38,20 @@ pub struct Plan {
 pub struct Plans(Mutex<VecDeque<Arc<Plan>>>);
 
 impl Plan {
-    /// `None` for a call that simply goes at once. `bytes` is the most that a site sends for it, and
-    /// `groups` are a reduction's.
+    /// Otherwise the call simply goes at once. `bytes` is the most that a site sends for it.
+    pub fn is_needed(call: &Call, bytes: usize) -> bool {
+        bytes > PACKET_BYTES && call.communicator.spans_sites()
+    }
+
+    /// `measurements` are those that the sites have agreed on, and `groups` are a reduction's.
     pub fn of(
         call: &Call,
-        inter_site: &InterSite,
-        bytes: usize,
+        measurements: Arc<Measurements>,
         groups: Option<Groups>,
         describe: impl FnOnce() -> (Traffic, Allowed),
-    ) -> Option<Arc<Self>> {
-        let communicator = call.communicator;
-        (bytes > PACKET_BYTES && communicator.spans_sites()).then_some(())?;
-        let measurements = inter_site.agreed_measurements(bytes);
+    ) -> Arc<Self> {
         let shape = Shape { signature: call.claim.signature, groups, measurements };
-        let mut plans = communicator.plans.0.lock().expect("a panic aborts");
+        let mut plans = call.communicator.plans.0.lock().expect("a panic aborts");
         let known = plans.iter().position(|plan| plan.shape == shape);
         let plan = known.and_then(|place| plans.remove(place)).unwrap_or_else(|| {
             let alike = plans.iter().find(|plan| plan.shape.measurements == shape.measurements);
@@ -63,7 +63,7 @@ impl Plan {
         });
         plans.truncate(MOST_PLANS - 1);
         plans.push_front(plan.clone());
-        Some(plan)
+        plan
     }
 
     /// The lane for a broadcast's stripes to each site. It is the direct link, so that they enter no

@@ -1,4 +1,4 @@
-//! What passes between leaders.
+//! What passes between the ranks that speak for their sites.
 
 use std::io;
 
@@ -14,7 +14,7 @@ const TRUSTED_BYTES: u64 = 4 << 20;
 /// The most that may overtake bulk: 2.6 ms of the slowest links.
 const INTERACTIVE_BYTES: usize = 16 << 10;
 
-/// A stream between two leaders. Frames keep their order only within one.
+/// A stream between two ranks. Frames keep their order only within one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     /// The route of least delay.
@@ -87,7 +87,7 @@ pub struct Header {
     pub topic: Topic,
 }
 
-/// One message between leaders.
+/// One message on a stream.
 #[derive(Debug)]
 pub struct Frame {
     pub header: Header,

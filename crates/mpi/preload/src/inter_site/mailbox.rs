@@ -15,7 +15,7 @@ use crate::{
     communicator::CommunicatorId,
 };
 
-/// The frames that have arrived at a leader and have not been taken, by call.
+/// The frames that have arrived at a rank and have not been taken, by call.
 #[derive(Default)]
 pub struct Mailbox {
     calls: HashMap<CallId, CallState>,
@@ -68,6 +68,10 @@ impl Mailbox {
         frames.remove(frames.iter().position(|frame| wanted(&frame.header))?)
     }
 
+    pub fn has_local(&self, call: CallId, wanted: impl Fn(&Header) -> bool) -> bool {
+        self.local.get(&call).into_iter().flatten().any(|frame| wanted(&frame.header))
+    }
+
     pub fn take_local(&mut self, call: CallId, wanted: impl Fn(&Header) -> bool) -> Option<Frame> {
         let frames = self.local.get_mut(&call)?;
         let frame = frames.remove(frames.iter().position(|frame| wanted(&frame.header))?);
@@ -94,6 +98,11 @@ impl Mailbox {
         self.agreement(call.communicator).forget_before(oldest_open.saturating_sub(CALLS_AHEAD));
         self.calls.entry(call).and_modify(|state| state.frames = VecDeque::new());
         self.remove_if_done(call);
+    }
+
+    /// At a rank that does not lead. It gets no openings, so nothing more can come.
+    pub fn forget(&mut self, call: CallId) {
+        self.calls.remove(&call);
     }
 
     fn state(&mut self, claim: Claim) -> &mut CallState {

@@ -1,4 +1,4 @@
-//! The wide-area tier: frames between a communicator's leading ranks at each site, over the fabric.
+//! The wide-area tier: frames between the ranks that speak for a communicator's sites, over the fabric.
 
 mod direct;
 mod frame;
@@ -22,7 +22,8 @@ pub use self::{
 };
 use crate::{
     call::{CallId, Claim},
-    communicator::Communicator,
+    communicator::{Communicator, Position},
+    intra_site::LEADER,
 };
 
 /// How many calls a site that only sends may be ahead. Enough for a run of small broadcasts to
@@ -41,7 +42,7 @@ pub fn nap(start: Instant) -> Duration {
     (start.elapsed() / 8).clamp(SHORTEST_SLEEP, LONGEST_SLEEP)
 }
 
-/// A leader's part in one call.
+/// A leader's part in one call, or that of another rank that speaks for its site.
 pub struct InterSite<'a> {
     communicator: &'a Communicator,
     claim: Claim,
@@ -62,6 +63,15 @@ impl<'a> InterSite<'a> {
             if let Some(number) = claim.call.number.checked_sub(CALLS_AHEAD) {
                 inter_site.wait_for_all_in(CallId { number, ..claim.call });
             }
+        }
+        inter_site
+    }
+
+    /// At a rank that does not lead. It must take every frame that is sent to it.
+    pub fn join(communicator: &'a Communicator, claim: Claim) -> Self {
+        let inter_site = Self { communicator, claim, me: communicator.position().site_index };
+        if communicator.spans_sites() {
+            inter_site.transport().inbox.open(claim, 0);
         }
         inter_site
     }
@@ -100,12 +110,16 @@ impl<'a> InterSite<'a> {
         (0..self.communicator.sites.len()).filter(move |&site_index| site_index != me)
     }
 
-    /// Returns at once.
+    /// To a site's leader. Returns at once.
     pub fn send(&self, site_index: usize, lane: Lane, topic: Topic, body: Bytes) {
-        let leader =
-            self.communicator.in_world[self.communicator.sites[site_index].ranks[0] as usize];
+        self.send_to(Position { site_index, index: LEADER }, lane, topic, body);
+    }
+
+    /// Returns at once.
+    pub fn send_to(&self, to: Position, lane: Lane, topic: Topic, body: Bytes) {
+        let rank = self.communicator.sites[to.site_index].ranks[to.index];
         self.transport().send(
-            leader,
+            self.communicator.in_world[rank as usize],
             lane,
             Header { claim: self.claim, site_index: self.me, topic },
             body,
@@ -162,7 +176,11 @@ impl<'a> InterSite<'a> {
 impl Drop for InterSite<'_> {
     fn drop(&mut self) {
         if self.communicator.spans_sites() {
-            self.transport().inbox.mailbox().close(self.claim.call);
+            let mut mailbox = self.transport().inbox.mailbox();
+            match self.communicator.position().index {
+                LEADER => mailbox.close(self.claim.call),
+                _ => mailbox.forget(self.claim.call),
+            }
         }
     }
 }

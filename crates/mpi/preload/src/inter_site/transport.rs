@@ -1,4 +1,4 @@
-//! A leader's streams. They are served in the background, so that the wide area stays busy while
+//! A rank's streams. They are served in the background, so that the wide area stays busy while
 //! the rank works within its site, and a sender need not wait for its bytes to leave.
 //!
 //! No queue here has a bound of its own: each collective keeps to a window, and a site runs only a
@@ -37,8 +37,8 @@ use crate::{
 
 type Message = (Header, Bytes);
 
-/// A leader's streams to and from the leaders at other sites, and in a non-blocking call any
-/// rank's to its neighbours at this site.
+/// A rank's streams to and from ranks at other sites, and in a non-blocking call those
+/// to its neighbours at this site.
 pub struct Transport {
     node: Node,
     runtime: runtime::Handle,

@@ -36,6 +36,11 @@ impl Streams<'_> {
         self.wait(from, |topic| topic == Topic::Local).body
     }
 
+    pub fn has_message(&self, from: usize) -> bool {
+        let wanted = |header: &Header| (header.site_index, header.topic) == (from, Topic::Local);
+        self.communicator.process.transport().inbox.mailbox().has_local(self.claim.call, wanted)
+    }
+
     pub fn is_taken(&self, by: usize) -> bool {
         self.take(by, Duration::ZERO, |topic| topic == Topic::LocalTaken).is_some()
     }

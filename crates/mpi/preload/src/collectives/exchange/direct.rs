@@ -13,6 +13,7 @@ use crate::{
     buffer::{Buffer, Target},
     call::{Call, Kind},
     inter_site::{Header, Lane, Topic},
+    intra_site::{Block, Blocks, Role},
     requests::background,
 };
 
@@ -77,7 +78,7 @@ impl<'a> Ways<'a> {
         &self,
         sends: &[(Rank, &[u8])],
         receives: &[(Rank, Buffer)],
-        bundled: impl FnOnce(),
+        bundled: impl FnOnce(&mut Blocks),
     ) {
         let index = |rank: Rank| self.call.communicator.positions[rank as usize].index;
         let (mut from_vendor, mut from_streams) = (Vec::new(), BTreeMap::new());
@@ -94,11 +95,16 @@ impl<'a> Ways<'a> {
         }
         self.send_on_streams(sends);
         let by_vendor = sends.iter().filter(|(to, block)| self.of(*to, block.len()) == Way::Vendor);
-        self.call.intra_site.swap_blocks(
-            by_vendor.map(|&(to, block)| (index(to), block)),
-            from_vendor.iter_mut().map(|(from, target)| (*from, target.bytes())),
-            bundled,
-        );
+        let incoming = from_vendor.iter_mut().map(|(from, room)| Block::From(*from, room.bytes()));
+        let outgoing = by_vendor.map(|&(to, block)| Block::To(index(to), block));
+        let role = match self.call.claim.signature.root {
+            None => Role::Peer,
+            Some(root) if root == self.call.communicator.me => Role::Root,
+            Some(_) => Role::Leaf,
+        };
+        let mut blocks = Blocks::start(self.call.intra_site, role, incoming.chain(outgoing));
+        bundled(&mut blocks);
+        blocks.finish();
         from_vendor.into_iter().for_each(|(_, target)| target.finish());
         self.receive_on_streams(from_streams);
     }

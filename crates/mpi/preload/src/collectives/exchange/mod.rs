@@ -18,7 +18,7 @@ use crate::{
     buffer::{Buffer, Target},
     call::{Call, Kind},
     inter_site::{Frame, InterSite, Lane, Topic},
-    intra_site::LEADER,
+    intra_site::{Blocks, LEADER, POLL_WHILE_SENDING},
 };
 
 /// Bundles under way from one site to another: about 32 MB, which fills 1.5 Gb/s over 150 ms.
@@ -49,16 +49,22 @@ impl Exchange {
         let own = sends.extract_if(.., |(to, _)| *to == me).next();
         let own_room = receives.extract_if(.., |(from, _)| *from == me).next();
         let ways = Ways::new(call);
-        ways.exchange(&sends, &receives, || {
+        ways.exchange(&sends, &receives, |by_vendor| {
             if let Some(((_, block), (_, room))) = own.zip(own_room) {
                 call.check_length(me, block.len() as u64, room.bytes());
                 room.write(block);
             }
-            Self::run_bundled(call, &ways, &sends, &receives);
+            Self::run_bundled(call, &ways, &sends, &receives, by_vendor);
         });
     }
 
-    fn run_bundled(call: &Call, ways: &Ways, blocks: &[(Rank, &[u8])], rooms: &[(Rank, Buffer)]) {
+    fn run_bundled(
+        call: &Call,
+        ways: &Ways,
+        blocks: &[(Rank, &[u8])],
+        rooms: &[(Rank, Buffer)],
+        by_vendor: &mut Blocks,
+    ) {
         let me = call.communicator.me;
         let (bundled, direct): (Vec<_>, Vec<_>) = blocks
             .iter()
@@ -73,7 +79,9 @@ impl Exchange {
         let outgoing = bundles(direct.into_iter().map(length_only).chain(fragments(me, bundled)));
         let mut inbox = Inbox::new(call, ways, rooms);
         match &call.inter_site {
-            Some(inter_site) => Forwarder::new(call, inter_site, &mut inbox).run(outgoing),
+            Some(inter_site) => {
+                Forwarder::new(call, inter_site, &mut inbox).run(outgoing, by_vendor)
+            }
             None => {
                 let take = |bytes: &[u8]| {
                     let bundle = open(call, bytes);
@@ -203,7 +211,7 @@ impl<'a, 'b> Forwarder<'a, 'b> {
         }
     }
 
-    fn run(mut self, mut own: impl Iterator<Item = Vec<u8>>) {
+    fn run(mut self, mut own: impl Iterator<Item = Vec<u8>>, by_vendor: &mut Blocks) {
         let (call, inter_site) = (self.call, self.inter_site);
         let ranks = call.communicator.site_communicator().ranks.iter().enumerate();
         for (index, _) in ranks.filter(|&(_, &rank)| sends(call, rank)) {
@@ -220,6 +228,9 @@ impl<'a, 'b> Forwarder<'a, 'b> {
             let bundle = std::mem::take(&mut flow.bundler).finish();
             let lane = if flow.sent == 0 { Lane::for_bytes(bundle.len()) } else { Lane::Wide };
             inter_site.send(site_index, lane, Topic::Bundle, bundle.into());
+        }
+        while self.inflows > 0 && by_vendor.advance() {
+            inter_site.receive_within(POLL_WHILE_SENDING).into_iter().for_each(|it| self.take(it));
         }
         while self.inflows > 0 {
             self.take(inter_site.receive(|_| true));

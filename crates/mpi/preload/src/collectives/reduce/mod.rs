@@ -2,20 +2,21 @@
 //!
 //! Cost: the less predicted of two. Each site's value may go to every site that takes the result, in
 //! one wide-area step, or stripes are added up on the trees of [`gridspan_collective::plan`]. They go
-//! up the site's combine tree, between sites, and down again, all three at the same time.
+//! up the site's combine tree to a speaker, between sites, and down again, all three at the same time.
 
+mod down;
 mod on_trees;
 mod one_site;
 mod order;
 mod scalars;
 mod scan;
+mod speaker;
 mod stripes;
 
 use std::{collections::BTreeMap, mem::take, ops::Range};
 
 use bytes::Bytes;
 use gridspan_collective::{
-    descent::Descent,
     plan::{self, Arithmetic, Traffic},
     reduce::{Ascent, Stage},
 };
@@ -25,6 +26,7 @@ pub use self::order::{Groups, Orders};
 use self::{
     order::CombineOrder,
     scan::Scan,
+    speaker::Speaker,
     stripes::{Striped, Stripes},
 };
 use crate::{
@@ -32,7 +34,6 @@ use crate::{
     call::Call,
     communicator::Communicator,
     inter_site::Stripe,
-    intra_site::{IntraSite, LEADER},
     operator::{Operator, order_matters},
 };
 
@@ -73,8 +74,20 @@ impl Reduction {
         match self.recipients {
             _ if self.input.bytes() == 0 => {}
             Recipients::Prefixes { inclusive } => stripes::run(&Scan::new(call, self, inclusive)),
+            // Interleaved stripes would overwrite input that has yet to go up.
+            Recipients::Blocks(_) if let Some(output) = self.output_in_place() => {
+                let mut result = vec![0; output.bytes()];
+                // SAFETY: the memory outlives the buffer, and nothing else touches it meanwhile.
+                let apart = unsafe { output.packed_in(&mut result) };
+                stripes::run(&Work::new(call, &Self { output: Some(apart), ..self.clone() }));
+                output.write(&result);
+            }
             _ => stripes::run(&Work::new(call, self)),
         }
+    }
+
+    fn output_in_place(&self) -> Option<Buffer> {
+        self.output.filter(|output| output.typed().0 == self.input.typed().0)
     }
 
     /// Combines all ranks' values, which lie end to end, in the combine order over ranks.
@@ -119,7 +132,6 @@ struct Work<'a> {
     groups: Groups,
     order: &'a CombineOrder,
     stripes: Stripes,
-    descent: Descent,
 }
 
 impl<'a> Work<'a> {
@@ -127,9 +139,9 @@ impl<'a> Work<'a> {
         let groups = task.groups(call.communicator);
         let order = call.communicator.orders.of_reduction(call, groups);
         let stripes = Stripes::new(task.input, order.inter_site.widths());
-        let stripe_bytes = stripes.bytes(Stripe(0));
-        let descent = Descent::in_batches(call.intra_site.size, task.input.bytes(), stripe_bytes);
-        Self { call, task, groups, order, stripes, descent }
+        let is_scattered = matches!(task.recipients, Recipients::Blocks(_));
+        let stripes = if is_scattered { stripes.interleaved() } else { stripes };
+        Self { call, task, groups, order, stripes }
     }
 
     fn elements(&self, stripe: Stripe) -> Range<usize> {
@@ -153,7 +165,7 @@ impl<'a> Work<'a> {
     }
 
     /// The elements of a stripe that each of a site's ranks receives, by the rank's index at the
-    /// site. If all receive the whole result, only the leader is listed.
+    /// site. If all receive the whole result, only the first is listed.
     fn portions(
         &self,
         stripe: Stripe,
@@ -181,6 +193,10 @@ impl<'a> Work<'a> {
         let first = self.task.taken_by(self.call.communicator.me).start;
         let output = self.task.output.expect("a recipient has an output");
         output.slice(elements.start - first..elements.end - first).write(bytes);
+    }
+
+    fn own_ascent(&self) -> Ascent {
+        self.ascent(self.call.communicator.position().site_index)
     }
 }
 
@@ -242,9 +258,13 @@ impl Striped for Work<'_> {
         self.portions(stripe, site_index).next().is_some()
     }
 
-    fn go_up(&self, batch: &[Stripe], mut offer: impl FnMut(Stripe, Vec<u8>)) {
-        let intra_site @ IntraSite { me, size, .. } = self.call.intra_site;
-        let ascent = Ascent::new(size, self.stripes.count());
+    fn ascent(&self, site_index: usize) -> Ascent {
+        Ascent::new(self.call.communicator.sites[site_index].ranks.len(), self.stripes.count())
+    }
+
+    fn go_up(&self, batch: &[Stripe], speaker: &mut Speaker<Self>) {
+        let (intra_site, ascent) = (&self.call.intra_site, self.own_ascent());
+        let me = intra_site.me;
         let own = |&stripe: &Stripe| {
             (stripe, self.task.input.slice(self.elements(stripe)).read().into_owned())
         };
@@ -255,23 +275,18 @@ impl Striped for Work<'_> {
             let send = |(stripe, value): (_, Vec<u8>)| {
                 intra_site.start_sending(holder(stripe), value.into())
             };
-            let _under_way = Vec::from_iter(given.map(send));
+            let under_way = Vec::from_iter(given.map(send));
             let is_left = left.contains(&me);
             let other_half = if is_left { &right } else { &left };
             for (&stripe, value) in &mut held {
-                let theirs = intra_site.receive(ascent.holder(other_half.clone(), stripe.0));
+                let theirs = speaker.receive(ascent.holder(other_half.clone(), stripe.0));
                 let both =
                     if is_left { vec![take(value), theirs] } else { vec![theirs, take(value)] };
                 *value = self.combine(self.order.intra_site.stage(right.start), stripe, both);
             }
+            speaker.finish(under_way);
         }
-        if me != LEADER {
-            return held.values().for_each(|value| intra_site.send(LEADER, value));
-        }
-        for &stripe in batch {
-            let receive = || intra_site.receive(ascent.holder(0..size, stripe.0));
-            offer(stripe, held.remove(&stripe).unwrap_or_else(receive));
-        }
+        held.into_iter().for_each(|(stripe, value)| speaker.offer(stripe, value));
     }
 
     fn share(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> Bytes {
@@ -279,31 +294,12 @@ impl Striped for Work<'_> {
         self.share_of(stripe, self.call.communicator.position().site_index, &result)
     }
 
-    fn go_down(&self, stripe: Stripe, share: Option<Bytes>) {
-        let (intra_site, all) = (&self.call.intra_site, self.is_for_all());
-        let Some(mut share) = share else {
-            if let Some(elements) = self.overlap(stripe, self.call.communicator.me) {
-                let bytes = if all {
-                    intra_site.receive_down(self.descent)
-                } else {
-                    intra_site.receive(LEADER).into()
-                };
-                self.keep(elements, &bytes);
-            }
-            return;
-        };
-        let _descending = all.then(|| intra_site.pass_down(self.descent, share.clone()));
-        for (index, elements) in self.portions(stripe, self.call.communicator.position().site_index)
-        {
-            if share.len() < self.bytes(elements.len()) {
-                self.call.claim.garbled();
-            }
-            let portion = share.split_to(self.bytes(elements.len()));
-            if index == LEADER {
-                self.keep(elements, &portion)
-            } else {
-                intra_site.send(index, &portion)
-            }
+    fn go_down(&self, batch: &[Stripe], speaker: &mut Speaker<Self>) {
+        let share = |&stripe: &Stripe| Some((stripe, speaker.share(stripe)?));
+        let held = batch.iter().filter_map(share).collect();
+        match self.is_for_all() {
+            true => self.spread(batch, held, speaker),
+            false => self.deliver(batch, held, speaker),
         }
     }
 }

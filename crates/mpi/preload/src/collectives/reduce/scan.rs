@@ -8,12 +8,13 @@ use std::{cell::RefCell, collections::VecDeque, ops::Range};
 use bytes::Bytes;
 use gridspan_collective::{
     plan::{self, Arithmetic, Traffic},
-    reduce::{Prefixes, Segments},
+    reduce::{Ascent, Prefixes, Segments},
 };
 
 use super::{
     Groups, Reduction,
     order::ScanOrder,
+    speaker::Speaker,
     stripes::{Striped, Stripes},
 };
 use crate::{call::Call, inter_site::Stripe};
@@ -77,6 +78,29 @@ impl<'a> Scan<'a> {
         None
     }
 
+    /// `share` is the site's, at its leader.
+    fn pass_down(&self, stripe: Stripe, share: Option<Bytes>) {
+        let intra_site = &self.call.intra_site;
+        let mut known = self.under_way.borrow_mut().pop_front().expect("the stripe has gone up");
+        let from_parent =
+            || intra_site.receive(intra_site.parent().expect("it does not lead")).into();
+        self.learn(
+            &mut known,
+            stripe,
+            &self.order.subtree.takes,
+            share.unwrap_or_else(from_parent),
+        );
+        for (child, segments) in self.children() {
+            intra_site.send(child, &self.work_out(&mut known, &segments.takes));
+        }
+        if let Some(output) = self.task.output {
+            let prefix = 0..u64::from(self.call.communicator.me) + u64::from(self.inclusive);
+            output
+                .slice(self.stripes.elements(stripe))
+                .write(&self.work_out(&mut known, &[prefix]));
+        }
+    }
+
     /// Each by its index at the site.
     fn children(&self) -> impl Iterator<Item = (usize, &Segments)> {
         self.call.intra_site.subtrees().map(|indices| indices.start).zip(&self.order.children)
@@ -131,9 +155,14 @@ impl Striped for Scan<'_> {
             .is_some_and(|longest| from == site_index || longest.end > sites[from].ranks[0].into())
     }
 
-    fn go_up(&self, batch: &[Stripe], mut offer: impl FnMut(Stripe, Vec<u8>)) {
+    /// Stripes take no turns, so the leader speaks for all.
+    fn ascent(&self, site_index: usize) -> Ascent {
+        Ascent::new(self.call.communicator.sites[site_index].ranks.len(), 1)
+    }
+
+    fn go_up(&self, batch: &[Stripe], speaker: &mut Speaker<Self>) {
         for &stripe in batch {
-            self.site_value(stripe).into_iter().for_each(|value| offer(stripe, value));
+            self.site_value(stripe).into_iter().for_each(|value| speaker.offer(stripe, value));
         }
     }
 
@@ -146,25 +175,7 @@ impl Striped for Scan<'_> {
         self.work_out(&mut known, &self.order.sites[here].takes)
     }
 
-    fn go_down(&self, stripe: Stripe, share: Option<Bytes>) {
-        let intra_site = &self.call.intra_site;
-        let mut known = self.under_way.borrow_mut().pop_front().expect("the stripe has gone up");
-        let from_parent =
-            || intra_site.receive(intra_site.parent().expect("it does not lead")).into();
-        self.learn(
-            &mut known,
-            stripe,
-            &self.order.subtree.takes,
-            share.unwrap_or_else(from_parent),
-        );
-        for (child, segments) in self.children() {
-            intra_site.send(child, &self.work_out(&mut known, &segments.takes));
-        }
-        if let Some(output) = self.task.output {
-            let prefix = 0..u64::from(self.call.communicator.me) + u64::from(self.inclusive);
-            output
-                .slice(self.stripes.elements(stripe))
-                .write(&self.work_out(&mut known, &[prefix]));
-        }
+    fn go_down(&self, batch: &[Stripe], speaker: &mut Speaker<Self>) {
+        batch.iter().for_each(|&stripe| self.pass_down(stripe, speaker.share(stripe)));
     }
 }

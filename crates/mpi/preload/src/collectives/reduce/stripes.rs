@@ -1,19 +1,21 @@
 //! The pipeline of reductions and scans: stripes go up the site's tree, between sites, and down.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use gridspan_collective::{
-    plan::{self, Algorithm, Allowed, Arithmetic, Flow, Traffic, stripe_bytes},
-    reduce::BATCH_STRIPES,
+    plan::{self, Allowed, Arithmetic, Flow, Measurements, Traffic, stripe_bytes},
+    reduce::{Ascent, BATCH_STRIPES, interleaving_stride},
 };
 
-use super::{Groups, on_trees::OnTrees};
+use super::{Groups, speaker::Speaker};
 use crate::{
     buffer::Buffer,
     call::Call,
     collectives::plans::Plan,
-    inter_site::{InterSite, Lane, Stripe, Topic},
+    communicator::Position,
+    inter_site::{InterSite, Stripe},
+    intra_site::LEADER,
 };
 
 /// What a site sends up before the first result must come down. It bounds memory, and covers a
@@ -27,6 +29,8 @@ pub struct Stripes {
     element_bytes: usize,
     /// The most values for each element that a site sends or receives.
     widest: usize,
+    /// How many stripes' lengths each lies beyond the one before, round the buffer.
+    stride: usize,
 }
 
 impl Stripes {
@@ -35,7 +39,13 @@ impl Stripes {
         let widest = widths.fold(1, usize::max);
         let element_bytes = input.datatype.bytes;
         let bytes = stripe_bytes(input.bytes().saturating_mul(widest)) / widest;
-        Self { elements: input.count, each: (bytes / element_bytes).max(1), element_bytes, widest }
+        let each = (bytes / element_bytes).max(1);
+        Self { elements: input.count, each, element_bytes, widest, stride: 1 }
+    }
+
+    /// Any few stripes in a row then come from all over the buffer.
+    pub fn interleaved(self) -> Self {
+        Self { stride: interleaving_stride(self.count()), ..self }
     }
 
     pub fn count(&self) -> usize {
@@ -43,7 +53,13 @@ impl Stripes {
     }
 
     pub fn elements(&self, stripe: Stripe) -> Range<usize> {
-        stripe.0 * self.each..self.elements.min((stripe.0 + 1) * self.each)
+        let first = stripe.0 * self.stride % self.count() * self.each;
+        first..self.elements.min(first + self.each)
+    }
+
+    /// The most that a site sends or receives for all of them.
+    pub fn most_bytes(&self) -> usize {
+        (self.elements * self.element_bytes).saturating_mul(self.widest)
     }
 
     /// Of one value.
@@ -64,7 +80,7 @@ impl Stripes {
 }
 
 /// What a reduction or a scan does to each stripe.
-pub trait Striped: Arithmetic {
+pub trait Striped: Arithmetic + Sized {
     fn call(&self) -> &Call<'_>;
 
     fn stripes(&self) -> &Stripes;
@@ -83,36 +99,66 @@ pub trait Striped: Arithmetic {
     /// Whether a site's share depends on the value of the site `from`.
     fn needs(&self, stripe: Stripe, site_index: usize, from: usize) -> bool;
 
-    /// At the site's leader, `offer` gets the site's value for each stripe in turn.
-    fn go_up(&self, batch: &[Stripe], offer: impl FnMut(Stripe, Vec<u8>));
+    /// Where a site's values go on their way up.
+    fn ascent(&self, site_index: usize) -> Ascent;
+
+    /// The rank that offers a site's value, and gets its share.
+    fn speaker(&self, stripe: Stripe, site_index: usize) -> Position {
+        Position { site_index, index: self.ascent(site_index).speaker(stripe.0) }
+    }
+
+    /// Ends with each stripe's speaker having offered the site's value.
+    fn go_up(&self, batch: &[Stripe], speaker: &mut Speaker<Self>);
 
     /// From the sites' values to this site's share. A value that is not needed may be empty.
     fn share(&self, stripe: Stripe, values: Vec<Vec<u8>>) -> Bytes;
 
-    /// `share` is the site's, at its leader.
-    fn go_down(&self, stripe: Stripe, share: Option<Bytes>);
+    /// Begins with each stripe's speaker taking the site's share.
+    fn go_down(&self, batch: &[Stripe], speaker: &mut Speaker<Self>);
 }
 
 pub fn run(work: &impl Striped) {
-    let (stripes, lag) = (work.stripes().count(), work.stripes().lag());
-    let inter_site = work.call().inter_site.as_ref();
-    let plan = inter_site.and_then(|inter_site| plan(work, inter_site));
-    let mut step =
-        inter_site.map(|inter_site| InterSiteStep::new(work, inter_site, plan.as_deref()));
-    let batch = |first: usize| (first..stripes.min(first + BATCH_STRIPES)).map(Stripe);
+    let (call, stripes, lag) = (work.call(), work.stripes().count(), work.stripes().lag());
+    let speakers = work.ascent(call.communicator.position().site_index).speakers();
+    let speaks = speakers.contains(&call.intra_site.me);
+    let joined = (speaks && call.inter_site.is_none())
+        .then(|| InterSite::join(call.communicator, call.claim));
+    let inter_site = call.inter_site.as_ref().or(joined.as_ref());
+    let bytes = work.stripes().most_bytes();
+    let measurements = (inter_site.is_some() && Plan::is_needed(call, bytes))
+        .then(|| agreed_measurements(call, bytes, speakers));
+    let plan = measurements.filter(|_| speaks).map(|measurements| plan(work, measurements));
+    let mut speaker = Speaker::new(work, inter_site.filter(|_| speaks), plan.as_deref());
+    let batch =
+        |first: usize| Vec::from_iter((first..stripes.min(first + BATCH_STRIPES)).map(Stripe));
     for first in (0..stripes + lag).step_by(BATCH_STRIPES) {
-        work.go_up(&Vec::from_iter(batch(first)), |stripe, value| {
-            step.as_mut().expect("only a leader offers").offer(stripe, value);
-        });
-        for stripe in first.checked_sub(lag).into_iter().flat_map(batch) {
-            work.go_down(stripe, step.as_mut().map(|step| step.result(stripe)));
+        work.go_up(&batch(first), &mut speaker);
+        if let Some(first) = first.checked_sub(lag) {
+            work.go_down(&batch(first), &mut speaker);
         }
     }
 }
 
-fn plan(work: &impl Striped, inter_site: &InterSite) -> Option<Arc<Plan>> {
+/// Only the leader hears of them, and it tells the site's other speakers. So those too send nothing
+/// while their site is too far ahead of another.
+fn agreed_measurements(
+    call: &Call,
+    bytes: usize,
+    speakers: impl IntoIterator<Item = usize>,
+) -> Arc<Measurements> {
+    let Some(inter_site) = &call.inter_site else {
+        let told = Measurements::decode(&call.intra_site.receive(LEADER));
+        return told.unwrap_or_else(|| call.claim.garbled()).into();
+    };
+    let measurements = inter_site.agreed_measurements(bytes);
+    for index in speakers.into_iter().filter(|&index| index != LEADER) {
+        call.intra_site.send(index, &measurements.encode());
+    }
+    measurements
+}
+
+fn plan(work: &impl Striped, measurements: Arc<Measurements>) -> Arc<Plan> {
     let (call, stripes) = (work.call(), work.stripes());
-    let bytes = (stripes.elements * stripes.element_bytes).saturating_mul(stripes.widest);
     let stripe = |stripe: Stripe| {
         let bytes = stripes.bytes(stripe);
         let width = |site_index| (site_index, work.taken(stripe, site_index) as f64 / bytes as f64);
@@ -122,66 +168,9 @@ fn plan(work: &impl Striped, inter_site: &InterSite) -> Option<Arc<Plan>> {
         plan::Stripe { bytes, flow }
     };
     // At once, a site that takes nothing has no window.
-    let allowed = Allowed { at_once: bytes <= WINDOW_BYTES, on_trees: true, pulled: false };
-    Plan::of(call, inter_site, bytes, Some(work.groups()), || {
+    let at_once = stripes.most_bytes() <= WINDOW_BYTES;
+    let allowed = Allowed { at_once, on_trees: true, pulled: false };
+    Plan::of(call, measurements, Some(work.groups()), || {
         (work.traffic((0..stripes.count()).map(Stripe).map(stripe).collect()), allowed)
     })
-}
-
-/// The step in which the sites' values are combined.
-enum InterSiteStep<'a, W> {
-    /// Every site that takes a stripe combines it for itself.
-    AtOnce {
-        work: &'a W,
-        inter_site: &'a InterSite<'a>,
-        mine: VecDeque<Vec<u8>>,
-    },
-    OnTrees(OnTrees<'a, W>),
-}
-
-impl<'a, W: Striped> InterSiteStep<'a, W> {
-    fn new(work: &'a W, inter_site: &'a InterSite, plan: Option<&'a Plan>) -> Self {
-        match plan {
-            Some(Plan { algorithm: Algorithm::OnTrees(trees), .. }) => {
-                Self::OnTrees(OnTrees::new(work, inter_site, trees))
-            }
-            _ => Self::AtOnce { work, inter_site, mine: VecDeque::new() },
-        }
-    }
-
-    fn offer(&mut self, stripe: Stripe, value: Vec<u8>) {
-        match self {
-            Self::OnTrees(on_trees) => on_trees.offer(stripe, value),
-            Self::AtOnce { work, inter_site, mine } => {
-                // All stripes take one lane, and so keep their order.
-                let stripes = work.stripes();
-                let lane =
-                    Lane::for_bytes(stripes.elements * stripes.element_bytes * stripes.widest);
-                for to in inter_site.others().filter(|&to| work.needs(stripe, to, inter_site.me)) {
-                    inter_site.send(to, lane, Topic::Value(stripe), value.clone().into());
-                }
-                mine.push_back(value);
-            }
-        }
-    }
-
-    /// This site's share of a stripe that it has offered.
-    fn result(&mut self, stripe: Stripe) -> Bytes {
-        match self {
-            Self::OnTrees(on_trees) => on_trees.result(stripe),
-            Self::AtOnce { work, inter_site, mine } => {
-                let (me, mine) = (inter_site.me, mine.pop_front().expect("the stripe was offered"));
-                if !work.needs(stripe, me, me) {
-                    return Bytes::new();
-                }
-                let value = |from| match work.needs(stripe, me, from) {
-                    true => inter_site.receive(|header| header.site_index == from).body,
-                    false => Vec::new(),
-                };
-                let mut values: Vec<_> = inter_site.others().map(value).collect();
-                values.insert(me, mine);
-                work.share(stripe, values)
-            }
-        }
-    }
 }

@@ -5,12 +5,13 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use gridspan_collective::descent::Descent;
 
 use super::{Part, Payload};
-use crate::{call::Call, intra_site::Sending};
+use crate::{
+    call::Call,
+    intra_site::{POLL_WHILE_SENDING, Sending},
+};
 
 /// Two would keep the tree busy, if ranks were never descheduled.
 const BATCHES_UNDER_WAY: usize = 4;
-/// The vendor moves a message only while it is being called.
-const POLL_WHILE_SENDING: Duration = Duration::from_micros(200);
 
 /// What a leader has yet to give to its site's other ranks.
 pub struct Descending<'a> {

@@ -80,7 +80,10 @@ pub fn share(call: &Call, mut payload: Payload, parts: &[Part], mut ring: Ring) 
         on_trees: bytes <= MOST_PUSHED_BYTES,
         pulled: true,
     };
-    let plan = Plan::of(call, inter_site, bytes, None, || (pushed::traffic(&stripes), allowed));
+    let plan = Plan::is_needed(call, bytes).then(|| {
+        let measurements = inter_site.agreed_measurements(bytes);
+        Plan::of(call, measurements, None, || (pushed::traffic(&stripes), allowed))
+    });
     let descending = Descending::new(call, &payload, parts, ring.range());
     let algorithm = plan.as_deref().map(|plan| (plan, &plan.algorithm));
     if let Some((plan, Algorithm::OnTrees(trees))) = algorithm {
