@@ -5,7 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridspan_model::{JobId, Site, job::JobSpec};
+use gridspan_model::{
+    JobId, Site,
+    job::{Divisible, JobSpec, Kernel},
+};
 use gridspan_protocol::{reads::Report, recovery::Record};
 
 use super::{Catalog, Class, Entry, Reopening};
@@ -21,13 +24,17 @@ impl Catalog {
     /// Whether the last of its owner's jobs to end had the same kernel, and was short.
     pub fn expects_short(&self, spec: &JobSpec) -> bool {
         let Some(work) = spec.work.divisible() else { return false };
+        // The log has filled in the earlier job's view, and has yet to fill in this one's.
+        let has_same_kernel = |earlier: &Arc<Divisible>| {
+            earlier.kernel == Kernel { view: earlier.kernel.view.clone(), ..work.kernel.clone() }
+        };
         let mut latest = self.of_class(Class::Of(spec.owner)).rev().take(MOST_OPEN_BETWEEN);
         let was_short = |(_, last): (_, &Entry)| {
             let took_s = last.ending.as_ref().map(|ending| ending.job_record.progress.elapsed_s);
             last.is_whole()
                 && took_s < Some(DRAFT_TIME.as_secs_f64())
                 && !last.kept.reads.sites.is_empty()
-                && last.divisible().is_some_and(|earlier| earlier.kernel == work.kernel)
+                && last.divisible().is_some_and(has_same_kernel)
         };
         !spec.is_lease
             && spec.parent.is_none()
