@@ -10,7 +10,7 @@ use std::{
 use gridspan_daemon::health;
 use gridspan_executor::sandbox::{Limits, Policy};
 use gridspan_model::{Capacity, User, destination::Destination, export};
-use gridspan_storage::{base::CREDENTIALS, exports};
+use gridspan_storage::{base::CREDENTIALS, exports, real_paths::real_path};
 
 use super::Context;
 
@@ -91,7 +91,7 @@ impl Context {
     /// The files of rules that lie above an export and in a `writable` folder. Those that are missing
     /// are made, since a sandbox can guard only a name that exists.
     fn rules_within_reach(&self) -> Vec<PathBuf> {
-        let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(fs::canonicalize));
+        let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(real_path));
         let writable = real(&self.home.config.node.writable);
         if writable.is_empty() {
             return Vec::new();
@@ -156,9 +156,9 @@ impl Context {
         }
         // A path may name a folder that holds far more than software.
         let homes = Vec::from_iter(env::home_dir().into_iter().chain([self.options.home.clone()]));
-        let homes = Vec::from_iter(homes.iter().flat_map(fs::canonicalize));
+        let homes = Vec::from_iter(homes.iter().flat_map(real_path));
         let holds_no_home = |real: PathBuf| !homes.iter().any(|home| home.starts_with(&real));
-        found.retain(|path| path.is_absolute() && path.canonicalize().is_ok_and(holds_no_home));
+        found.retain(|path| path.is_absolute() && real_path(path).is_ok_and(holds_no_home));
         found.sort();
         found.dedup();
         found

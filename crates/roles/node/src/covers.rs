@@ -14,6 +14,7 @@ use gridspan_model::{User, export::Rules};
 use gridspan_storage::{
     base::{CREDENTIALS, Finds},
     exports,
+    real_paths::real_or_named,
 };
 use tokio::{sync::Notify, time::sleep};
 
@@ -164,7 +165,7 @@ impl Context {
         let listed = &self.home.config.exports;
         let here = self.home.credentials.peer().site;
         let admit = |rules: Option<Rules>| rules.is_none_or(|rules| rules.admits(user, here));
-        let real = |export: &PathBuf| export.canonicalize().unwrap_or_else(|_| export.clone());
+        let real = |export: &PathBuf| real_or_named(export);
         let is_closed =
             |export: &&PathBuf| !exports::rules_at(listed, &real(export)).is_ok_and(admit);
         let mut closed = Vec::from_iter(listed.iter().filter(is_closed).cloned());

@@ -19,6 +19,7 @@ use gridspan_model::{
     job::{Kernel, Program},
 };
 use gridspan_protocol::reads::{Listing, Rule};
+use gridspan_storage::real_paths::real_path;
 use lddtree::DependencyAnalyzer;
 
 use super::{
@@ -118,7 +119,7 @@ impl Scope {
             referrers: Referrers::default(),
             program_folders,
             library_folders: folders(variable("LD_LIBRARY_PATH")),
-            per_site: listed.iter().flat_map(fs::canonicalize).chain(listed.clone()).collect(),
+            per_site: listed.iter().flat_map(real_path).chain(listed.clone()).collect(),
             allows_site_builds,
         }
     }

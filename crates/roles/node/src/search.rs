@@ -1,14 +1,16 @@
 //! When the node searches its listed folders for keys and for rules.
 
 use std::{
-    fs,
     path::PathBuf,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use gridspan_io::tasks::blocking;
-use gridspan_storage::base::{Finds, Search};
+use gridspan_storage::{
+    base::{Finds, Search},
+    real_paths::real_path,
+};
 use tokio::time::{sleep, timeout};
 
 use super::Context;
@@ -69,7 +71,7 @@ impl Context {
     fn search(&self, search: &mut Search) -> Finds {
         let config = &self.home.config;
         let skipped = self.secrets().into_iter().chain(config.node.unsearched.clone());
-        let skipped = Vec::from_iter(skipped.flat_map(fs::canonicalize));
+        let skipped = Vec::from_iter(skipped.flat_map(real_path));
         let mut found = Finds::default();
         for top in config.exports.iter().chain(&config.node.readable) {
             let Finds { secrets, ruled } = search.run(top, &skipped);
@@ -77,7 +79,7 @@ impl Context {
             found.ruled.extend(ruled);
         }
         // Rules that any job may have written must not close a folder to the others.
-        let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(fs::canonicalize));
+        let real = |paths: &[PathBuf]| Vec::from_iter(paths.iter().flat_map(real_path));
         let read_only = [real(&config.exports), real(&config.node.readable)].concat();
         let writable = real(&config.node.writable);
         found.ruled.retain(|folder| {

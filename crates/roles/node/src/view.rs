@@ -19,7 +19,7 @@ use gridspan_protocol::{
     pins::{Pin, Pins},
     reads::{MOST_REPORT_BYTES, Report, Verdict},
 };
-use gridspan_storage::exports::lies_in;
+use gridspan_storage::real_paths::{RealFolders, real_or_named, real_path};
 use gridspan_view::{Bounds, Cache, Mounts, Upstream, View};
 use tokio::sync::OnceCell;
 
@@ -142,15 +142,16 @@ impl Context {
         let host = policy.view();
         let config = &self.home.config;
         let per_site = &config.node.per_site;
-        let real = |path: &PathBuf| path.canonicalize().unwrap_or_else(|_| path.clone());
+        let real_per_site = RealFolders::new(per_site);
+        let writable = Vec::from_iter(config.node.writable.iter().map(|own| real_or_named(own)));
         let is_own = |folder: &PathBuf| {
-            lies_in(per_site, folder)
-                || config.node.writable.iter().any(|own| real(own) == real(folder))
+            real_per_site.hold(folder) || writable.contains(&real_or_named(folder))
         };
         let viewed = Vec::from_iter(viewed.iter().filter(|folder| !is_own(folder)).cloned());
         let listed = config.exports.iter().chain(&config.node.readable);
         let listed = Vec::from_iter(listed.filter(|path| path.is_dir() && !is_own(path)).cloned());
-        let is_shown = |path: &&PathBuf| lies_in(&listed, path) && host.resolve(path).is_ok();
+        let real_listed = RealFolders::new(&listed);
+        let is_shown = |path: &&PathBuf| real_listed.hold(path) && host.resolve(path).is_ok();
         let own = Vec::from_iter(per_site.iter().filter(is_shown).cloned());
         let mut covered = Vec::new();
         for folder in &listed {
@@ -159,7 +160,7 @@ impl Context {
             }
             // One that is also on the operator's search paths is named twice, and stays.
             if !policy.readable.contains(folder) {
-                covered.extend([folder.clone(), real(folder)]);
+                covered.extend([folder.clone(), real_or_named(folder)]);
             }
         }
         policy.readable.extend(own);
@@ -171,11 +172,12 @@ impl Context {
     /// rightly the host's own. All their paths must then be traced. It blocks.
     pub fn shows_unpinned(&self, job: &NodeJob) -> bool {
         let config = &self.home.config.node;
-        let is_unpinned = |folder: &PathBuf| !lies_in(&config.per_site, folder);
         let is_installed = |folder: &PathBuf| {
-            folder.canonicalize().is_ok_and(|real| !is_systems(&real) && !real.starts_with("/usr"))
+            real_path(folder).is_ok_and(|real| !is_systems(&real) && !real.starts_with("/usr"))
         };
         *job.shows_unpinned.get_or_init(|| {
+            let per_site = RealFolders::new(&config.per_site);
+            let is_unpinned = |folder: &PathBuf| !per_site.hold(folder);
             job.work.acceptance.allowed.site_files
                 || config.writable.iter().any(is_unpinned)
                 // A view has only folders.

@@ -31,6 +31,7 @@ use gridspan_storage::{
     exports,
     input::{FileSource, first_folder, may_lead_into},
     passing::is_passing,
+    real_paths::RealFolders,
     volumes,
 };
 use gridspan_transport::{Fabric, Home, heartbeat};
@@ -67,9 +68,11 @@ impl FileLister {
         let listening = fabric.local_address();
         let address = listening.rsplit_once(':').map_or("", |(address, _port)| address).into();
         let NodeConfig { readable, per_site, .. } = &home.config.node;
-        let is_shared = |folder: &&PathBuf| !exports::lies_in(per_site, folder);
+        let real_per_site = RealFolders::new(per_site);
+        let is_shared = |folder: &&PathBuf| !real_per_site.hold(folder);
         let readable = Vec::from_iter(readable.iter().filter(is_shared).cloned());
-        let own = per_site.iter().filter(|path| exports::lies_in(&readable, path)).cloned();
+        let real_readable = RealFolders::new(&readable);
+        let own = per_site.iter().filter(|path| real_readable.hold(path)).cloned();
         let exports = [&home.config.exports[..], &readable].concat();
         let roots =
             exports.iter().cloned().chain(exports.iter().flat_map(fs::canonicalize)).collect();

@@ -16,7 +16,7 @@ use gridspan_model::{
     job::SiteFile,
 };
 
-use crate::{base::is_secret, hidden::Hidden, rules_file::rules_in};
+use crate::{base::is_secret, hidden::Hidden, real_paths::real_path, rules_file::rules_in};
 
 /// Room for tens of thousands of users' names.
 const MAX_SETTINGS_BYTES: u64 = 1 << 20;
@@ -39,16 +39,9 @@ pub fn open_input(exports: &[PathBuf], hidden: &[PathBuf], path: &Path) -> io::R
 
 /// Whether the path, or a folder on its way, is in an export, wherever it leads from there.
 pub fn names(exports: &[PathBuf], path: &Path) -> bool {
-    let real = Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
-    let mut way = path.ancestors().flat_map(fs::canonicalize);
+    let real = Vec::from_iter(exports.iter().flat_map(real_path));
+    let mut way = path.ancestors().flat_map(real_path);
     !real.is_empty() && way.any(|step| real.iter().any(|export| step.starts_with(export)))
-}
-
-/// Whether the path really leads to one of the folders, or into one. A missing one counts by its name.
-pub fn lies_in(folders: &[PathBuf], path: &Path) -> bool {
-    let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.into());
-    let path = real(path);
-    folders.iter().any(|folder| path.starts_with(real(folder)))
 }
 
 /// As [`open`], given the exports' real paths. Also returns the file's.
@@ -96,7 +89,7 @@ pub fn rules_for(exports: &[PathBuf], file: &File) -> io::Result<Rules> {
 
 /// The rules of all the exports above this real path. `None` if there is no such export.
 pub fn rules_at(exports: &[PathBuf], real: &Path) -> io::Result<Option<Rules>> {
-    let exports = Vec::from_iter(exports.iter().flat_map(fs::canonicalize));
+    let exports = Vec::from_iter(exports.iter().flat_map(real_path));
     let above = exports.iter().filter(|it| real.starts_with(it));
     let each: Vec<_> = above.map(|export| rules_of(export)).collect::<Result<_, _>>()?;
     if each.is_empty() {

@@ -8,6 +8,7 @@ pub mod input;
 pub mod moved;
 pub mod partial;
 pub mod passing;
+pub mod real_paths;
 pub mod room;
 pub mod rules_file;
 pub mod volumes;

@@ -9,6 +9,7 @@ use std::{
     sync::OnceLock,
 };
 
+use gridspan_storage::real_paths::{real_path, without_links};
 use rustix::fs::{Access as Right, FileType, Mode, OFlags, fstat, open};
 
 use super::{Folder, Isolation, Policy, mounts::path_of};
@@ -89,7 +90,7 @@ impl View {
             isolation: policy.isolation,
             has_server: policy.folder_server.is_some(),
             temporary: folder.temporary(),
-            common: policy.common.iter().flat_map(fs::canonicalize).collect(),
+            common: policy.common.iter().flat_map(real_path).collect(),
         };
         let is_as_listed = |(_, links): &(_, Vec<PathBuf>)| !view.has_common_link(links);
         let common = policy.common.iter().filter_map(|it| way_to(it)).filter(is_as_listed);
@@ -99,7 +100,7 @@ impl View {
         view.add_listed(policy, &policy.readable, Access::Readable);
         // A root of the user's own does without what the site lists, but must not leave it writable.
         let listed = policy.anchored.iter().filter(|_| policy.root.is_some());
-        for real in listed.flat_map(fs::canonicalize) {
+        for real in listed.flat_map(real_path) {
             if view.is_shown_anyway(policy, &real) {
                 view.rules.push((real, Access::Readable));
             }
@@ -130,10 +131,10 @@ impl View {
         view.rules.push((folder.home(), Access::Writable));
         let private = private_settings().iter().filter(|_| policy.root.is_none());
         view.rules.extend(private.map(|path| (path.clone(), Access::Hidden)));
-        let hidden = policy.hidden.iter().flat_map(fs::canonicalize);
+        let hidden = policy.hidden.iter().flat_map(real_path);
         view.rules.extend(hidden.map(|path| (path, Access::Hidden)));
         // A link that a user puts in a key's place must not hide what it leads to from other jobs.
-        let keys = policy.keys.iter().filter(|key| key.canonicalize().is_ok_and(|it| it == **key));
+        let keys = policy.keys.iter().filter(|key| real_path(key).is_ok_and(|it| it == **key));
         view.rules.extend(keys.map(|key| (key.clone(), Access::Hidden)));
         view.rules.extend(policy.served.iter().map(|path| (path.clone(), Access::Served)));
         view.rules.iter_mut().for_each(|(path, _)| *path = path.components().collect());
@@ -150,17 +151,22 @@ impl View {
         }
         let mut ends = Vec::new();
         for path in policy.hidden.iter().chain(&policy.anchored).flat_map(std::path::absolute) {
+            if let Some(Ok(plain)) = without_links(&path) {
+                ends.push(plain);
+                continue;
+            }
             let (mut found, mut links) = (PathBuf::new(), Vec::new());
             let _ = follow(&path, &mut found, &mut links, &|it| it.read_link(), &|_| true);
             ends.extend(links.into_iter().chain([found]));
         }
-        let hidden = Vec::from_iter(policy.hidden.iter().flat_map(fs::canonicalize));
+        let hidden = Vec::from_iter(policy.hidden.iter().flat_map(real_path));
         let is_within_reach = |path: &&Path| {
             let mut above = path.ancestors().skip(1).map(Path::to_owned);
             let nearest = above.find(|it| common.contains(it) || hidden.contains(it));
             nearest.is_some_and(|it| !hidden.contains(&it)) && path.symlink_metadata().is_ok()
         };
-        ends.iter().flat_map(|it| it.ancestors()).filter(is_within_reach).map(Into::into).collect()
+        let ways = BTreeSet::from_iter(ends.iter().flat_map(|end| end.ancestors()));
+        ways.into_iter().filter(is_within_reach).map(Into::into).collect()
     }
 
     /// Adds a rule for each path that exists, and for each link on the way to it.
@@ -190,7 +196,7 @@ impl View {
     }
 
     fn is_shown_anyway(&self, policy: &Policy, real: &Path) -> bool {
-        let mut hidden = policy.hidden.iter().flat_map(fs::canonicalize);
+        let mut hidden = policy.hidden.iter().flat_map(real_path);
         self.is_common(real) && !hidden.any(|it| real.starts_with(it))
     }
 
@@ -384,6 +390,9 @@ impl View {
 fn way_to(path: &Path) -> Option<(PathBuf, Vec<PathBuf>)> {
     let (mut found, mut links) = (PathBuf::new(), Vec::new());
     let path = std::path::absolute(path).ok()?;
+    if let Some(plain) = without_links(&path) {
+        return Some((plain.ok()?, links));
+    }
     follow(&path, &mut found, &mut links, &|it| it.read_link(), &|_| true).ok()?;
     found.exists().then_some((found, links))
 }
