@@ -5,7 +5,7 @@
 //! would otherwise run its own program of the same name without a word.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     env,
     fs::{self, File},
     io::Read,
@@ -40,6 +40,8 @@ pub struct Mentions {
     pub certain: BTreeSet<PathBuf>,
     /// Those, and every other word. Any may be the name of a program.
     pub words: BTreeSet<PathBuf>,
+    /// The file that the shell would run, for each word that has one.
+    pub programs: BTreeMap<PathBuf, PathBuf>,
 }
 
 impl SearchPath {
@@ -85,9 +87,10 @@ impl SearchPath {
             if word.as_os_str().is_empty() || !found.words.insert(word.clone()) {
                 continue;
             }
+            found.programs.extend(self.find(&word).map(|file| (word.clone(), file)));
             // A shell is often given its script as an argument.
-            let file = self.find(&word).unwrap_or_else(|| word.clone());
-            let Some(script) = read_script(&file) else { continue };
+            let file = found.programs.get(&word).unwrap_or(&word);
+            let Some(script) = read_script(file) else { continue };
             let interpreter = interpreter_of(&script);
             if interpreter.is_none_or(|name| SHELLS.iter().any(|shell| name.ends_with(shell))) {
                 let code = script.lines().filter(|line| !line.trim_start().starts_with('#'));

@@ -173,15 +173,14 @@ pub(crate) async fn own_programs(work: &Divisible, own_files: &[(String, PathBuf
     let named = work.kernel.arguments.iter().flat_map(|word| parts(word));
     let named = BTreeSet::from_iter(named.filter_map(as_nodes_name_it));
     let hash_all = move || {
-        let words = search_path.mentions(&program, words.iter().map(String::as_str)).words;
-        let is_key = |word: &&PathBuf| {
+        let programs = search_path.mentions(&program, words.iter().map(String::as_str)).programs;
+        let is_key = |(word, _): &(PathBuf, PathBuf)| {
             !allows_site_builds && (word.is_absolute() || word.iter().count() == 1)
         };
-        let hash =
-            |word: &PathBuf| Some((RawPath::new(word), digest_of(&search_path.find(word)?)?));
+        let hash = |(word, file): (PathBuf, PathBuf)| Some((RawPath::new(word), digest_of(&file)?));
         let data = named.iter().filter(|path| !allows_site_builds || !may_be_built(path));
         let data = data.filter_map(|path| Some((RawPath::new(path), digest_of_data(path)?)));
-        words.iter().filter(is_key).filter_map(hash).chain(data).collect()
+        programs.into_iter().filter(is_key).filter_map(hash).chain(data).collect()
     };
     tokio::task::spawn_blocking(hash_all).await.expect("hashing does not panic")
 }

@@ -57,7 +57,7 @@ impl ValidJob {
         let mentions = search_path.mentions(&program, self.kernel.arguments.iter().map(|it| &**it));
         let mut own = BTreeSet::new();
         for word in mentions.certain.iter().chain(&mentions.words) {
-            let Some(found) = search_path.find(word) else { continue };
+            let Some(found) = mentions.programs.get(word).cloned() else { continue };
             let bin = found.parent().unwrap_or(&found);
             let is_name = word.components().count() == 1;
             let is_certain = mentions.certain.contains(word);
