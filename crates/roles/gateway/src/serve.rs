@@ -14,7 +14,7 @@ use gridspan_protocol::{
     reads::Present,
     request::Request,
 };
-use gridspan_transport::{Stream, wire};
+use gridspan_transport::{Stream, heartbeat, wire};
 use tokio::io::AsyncWriteExt;
 
 use super::{
@@ -49,6 +49,13 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
             Call::KeepLog { job, chunk, log } => {
                 chunk_logs::keep(&context, (job, chunk), log).await;
                 within(INTRA_SITE_STALL, wire::write(&mut stream, &())).await?
+            }
+            Call::Read(job, report) if is_step(job) => {
+                let admitting = async { context.steps.admit(job, me.site, report) };
+                heartbeat::answer(&mut stream, admitting).await?
+            }
+            Call::Read(job, report) => {
+                heartbeat::answer(&mut stream, programs::admit(&context, job, report)).await?
             }
             Call::Get(get) => give(&context, caller, get, &mut stream).await?,
             Call::Put(put) => stream = take(&context, put, stream).await?,
@@ -113,12 +120,6 @@ pub async fn answer(context: Arc<Context>, caller: Peer, mut stream: Stream) -> 
         }
         Call::Checkpoint(request) => checkpoints::serve(&context, caller, request, stream).await,
         Call::Step(part) => steps::serve(&context, part, stream).await,
-        Call::Read(job, report) if is_step(job) => {
-            calls::reply_after(stream, async { context.steps.admit(job, me.site, report) }).await
-        }
-        Call::Read(job, report) => {
-            calls::reply_after(stream, programs::admit(&context, job, report)).await
-        }
         call @ Call::Present(..) => {
             calls::reply_after(stream, programs::ask_nodes::<Present>(&context, &call)).await
         }

@@ -7,7 +7,7 @@ use std::{
     time::Instant,
 };
 
-use futures::future::Either;
+use futures::future::{Either, OptionFuture};
 use gridspan_executor::{
     Error, Harvest, Printed, Runner, Setup, Task, is_disk_full,
     sandbox::{Policy, Sightings, can_follow_calls},
@@ -469,10 +469,21 @@ async fn runner(
     if let Some(runner) = in_use(&job.runner.lock().unwrap()) {
         return Ok(runner);
     }
-    let (covered, mut policy, bounds) = {
+    let shows_unpinned = {
         let (context, job) = (context.clone(), job.clone());
-        blocking(move || confinement(&context, &job)).await
+        blocking(move || {
+            context.search_for_a_sandbox();
+            context.shows_unpinned(&job)
+        })
+        .await
     };
+    let confining = {
+        let (context, job) = (context.clone(), job.clone());
+        blocking(move || confinement(&context, &job))
+    };
+    // No untraced kernel starts without this, which takes as long.
+    let scoping = OptionFuture::from((!shows_unpinned).then(|| job.reads.scope(context)));
+    let ((covered, mut policy, bounds), _) = tokio::join!(confining, scoping);
     let find_key = || {
         let setup = setup(context, job, files, policy.clone());
         let (job, files) = (job.clone(), files.clone());
@@ -483,7 +494,7 @@ async fn runner(
         false => None,
     };
     let mut mounts = None;
-    if let Some(key) = key.as_mut().filter(|_| !context.shows_unpinned(job)) {
+    if let Some(key) = key.as_mut().filter(|_| !shows_unpinned) {
         // A waiting kernel may have loaded a program that has since been replaced.
         let programs = job.reads.named(context, files.contents.files.clone()).await.paths;
         *key = blake3::keyed_hash(key.as_bytes(), format!("{programs:?}").as_bytes());
@@ -520,10 +531,8 @@ fn stays_warm(context: &Context, job: &NodeJob) -> bool {
         && (is_traced || is_all_pinned(context, job, false))
 }
 
-/// It blocks.
+/// It goes by the node's last search, and blocks.
 fn confinement(context: &Context, job: &NodeJob) -> (Covered, Policy, Option<Bounds>) {
-    context.search_for_a_sandbox();
-    context.shows_unpinned(job);
     let covered = context.covered_for(job.owner);
     let demand = job.work.demand_of_rank(context.slots.capacity());
     let scratch = if stays_warm(context, job) { &context.scratch } else { job.folder.path() };

@@ -25,14 +25,13 @@ use gridspan_gang::rank_launcher::Misread;
 use gridspan_io::tasks::blocking;
 use gridspan_model::{Digest, JobId, Peer, User, job::Kernel};
 use gridspan_protocol::{
-    call::Call,
+    call::{Call, Machine},
     message::ChunkFault,
     reads::{
         Comparison, Differences, Expected, FEW_USES, Listing, MOST_REPORT_BYTES, Present, Report,
         Rule, State, UNTRACED_REMEDY, Use, Verdict,
     },
 };
-use gridspan_transport::heartbeat;
 use tokio::sync::OnceCell;
 
 use super::{
@@ -79,7 +78,8 @@ pub struct Watcher {
     /// The stamps that have moved under attempts since one last counted.
     upsets: Mutex<Vec<Found>>,
     exclusion: Mutex<Option<Exclusion>>,
-    /// Held while much news is hashed and reported, since other slots usually have the same.
+    /// Held while news is hashed and reported that other slots probably have too: much of it, or only
+    /// what the command names.
     reporting: tokio::sync::Mutex<()>,
 }
 
@@ -177,7 +177,8 @@ impl Watcher {
         Sightings::untraced(blocking(stamp).await)
     }
 
-    async fn scope(self: &Arc<Self>, context: &Arc<Context>) -> Arc<Scope> {
+    /// It goes by the node's last search, and is made only once.
+    pub async fn scope(self: &Arc<Self>, context: &Arc<Context>) -> Arc<Scope> {
         let (context, own) = (context.clone(), self.clone());
         let make = move || {
             let Reader { owner, kernel, allows_site_builds, ranks_view, .. } = &own.reader;
@@ -221,7 +222,7 @@ impl Watcher {
         if variables != self.site_variables && self.reader.ranks_view.is_none() {
             return Err(self.report_other_variables(context, variables).await);
         }
-        let _reporting = match doubtful.len() > FEW_USES {
+        let _reporting = match doubtful.len() > FEW_USES || self.are_named(&doubtful) {
             true => Some(self.reporting.lock().await),
             false => None,
         };
@@ -264,6 +265,11 @@ impl Watcher {
         ask(context, &self.reader, Report { uses, changed: [used].into(), ..Report::default() })
             .await;
         Misread::Unsteady(why)
+    }
+
+    /// Whether they stand for the reads of an untraced kernel, and so are the same in every slot.
+    fn are_named(&self, paths: &[(Sighted, Found)]) -> bool {
+        self.named.get().is_some_and(|named| paths.iter().all(|(path, _)| named.contains(path)))
     }
 
     /// Those that are new, or have moved. It blocks.
@@ -494,8 +500,10 @@ async fn ask_gateways(context: &Context, call: &Call) -> Option<Verdict> {
             if leader.is_some_and(|leader| leader != gateway) {
                 tokio::time::sleep(HEAD_START).await;
             }
-            let mut stream = context.call_gateway(gateway, call).await.map_err(drop)?;
-            heartbeat::listen::<Option<Verdict>>(&mut stream).await.ok().flatten().ok_or(())
+            let asking = context
+                .connections
+                .ask_patiently::<Option<Verdict>>(Machine::Gateway(gateway), call);
+            asking.await.ok().flatten().ok_or(())
         })
     };
     Some(futures::future::select_ok(Vec::from_iter(gateways.map(ask))).await.ok()?.0)

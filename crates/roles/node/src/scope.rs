@@ -337,7 +337,8 @@ impl Scope {
         let locate = |word: &str| match Path::new(word) {
             path if path.is_absolute() => Some(path.to_owned()),
             // Software that the job brings may have any program.
-            name => self.locate(name).filter(|_| kernel.software.is_none()),
+            _ if kernel.software.is_some() => None,
+            name => self.locate(name),
         };
         let installed = match &kernel.program {
             Program::Installed(name) => Some(&**name),
