@@ -124,6 +124,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [A short job repeats nothing](a-short-job-repeats-nothing.md)
 - [A warm job's timeline](a-warm-jobs-timeline.md)
 - [Two writes a job, and why unsaved steps keep their own path](two-writes-a-job.md)
+- [What a short job did eight times](what-a-short-job-did-eight-times.md)
 - [A round too many](a-round-too-many.md)
 - [A survey's index](a-surveys-index.md)
 - [A lease is a job that computes nothing](a-lease-is-a-job-that-computes-nothing.md)

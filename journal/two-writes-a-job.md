@@ -89,3 +89,4 @@ The 4 s that an inversion's step waits for its first chunk at full size were not
 
 An independent reading found that `expects_short` compares the new job's kernel with the last one's, into which the log has since written the view's folders. So the two never agree at a site that has an export or a `readable` folder, and the figures above predate the view.
 To compare after `take_view_of` would mend that. It is left, because drafts have then never run with pins, and that needs a test of a change of leader first.
+It has since been [mended](what-a-short-job-did-eight-times.md).
