@@ -128,6 +128,13 @@ They wait for Linux's one lock on network devices. A rank of MPICH makes 137 cal
 Beside 24 loops that only make and remove network devices, eight such chunks took 9.2 and 10.3 s where they had taken 0.9 and 0.8, with a third of the cores idle. The test's own job went from 4 s to 15, so the whole 100 s was not reproduced.
 Few labs start at once in the quiet lane. The test is now there, with its limit and its work unchanged, and takes 11 s.
 
+## A full disk, and a thousand handshakes
+
+Both failed on a machine with a load of 200 to 300, in a lightly optimised build with [the changes for short jobs](what-a-short-job-did-eight-times.md).
+
+`a_cancelled_repair_fails_no_later_reader_of_a_longer_chain` found no room in any cache, since builds had filled the disk. It passed once room was made.
+In `nodes_that_may_open_only_1024_files…` the client gave up on a gateway's handshake while it described 1,020 files, before there was a job. It passed in the next run. Overload is the likely cause, and was not shown to be.
+
 ## A limit that was exactly the fair share
 
 `a_model_is_striped_over_the_gateways_at_both_ends` wanted one of the two gateways that do not lead to take over a third of the model. They once took 28% and 33%. Each rail is asked for blocks as it delivers them, so a third is the mean, and only headers lifted it over the limit.
