@@ -113,6 +113,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [Uploads wait their turn](uploads-wait-their-turn.md)
 - [Copies of stragglers leave pieces](copies-of-stragglers-leave-pieces.md)
 - [Store hosts](store-hosts.md)
+- [New copies are reread first](new-copies-are-reread-first.md)
 - [Fetching in stripes](fetching-in-stripes.md)
 - [Reserving room](reserving-room.md)
 - [Huge pages for a kernel's output](huge-pages-for-outputs.md)
@@ -125,6 +126,7 @@ The rest of this page lists every entry, by subject. Bugs that have been fixed s
 - [A warm job's timeline](a-warm-jobs-timeline.md)
 - [Two writes a job, and why unsaved steps keep their own path](two-writes-a-job.md)
 - [What a short job did eight times](what-a-short-job-did-eight-times.md)
+- [A saved step's timeline](a-saved-steps-timeline.md)
 - [A round too many](a-round-too-many.md)
 - [A survey's index](a-surveys-index.md)
 - [A lease is a job that computes nothing](a-lease-is-a-job-that-computes-nothing.md)
