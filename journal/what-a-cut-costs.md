@@ -29,6 +29,7 @@ The run of the table, with `--scale 50 --shrink 4` and unthinned, took 1.436 flo
 ## What was built
 
 A site leader notes the most that the parts of any combine have shared, and reports it. That is the cost of a cut, in the plan's prices, its budget of moves and the rule for the end.
+An output counts as 512 KiB at least here. A second reader found that outputs of 1 kB, scattered over 10 MB, would otherwise have priced a cut at 10,000 delays of a link. No figure on this page has outputs that small.
 Along a line it is under one output, so nothing changes there. Jobs that are ordered by place keep their own prices in the plan.
 
 **The unthinned run then took 1.332 floors, with 576 partials of 36.3 GB and a save of 138 s.** That build also had the guard's change below. Nearly all of the gain is at the end: until then it sent and held about as much as before.

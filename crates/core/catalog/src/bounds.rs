@@ -53,7 +53,7 @@ impl Bounded for JobReport {
         }
         self.busy.truncate(MAX_GROUPS);
         cap(LONGEST, self.busy.iter_mut().map(|(_, time)| time));
-        cap(MAX_BYTES, [&mut self.output_bytes]);
+        cap(MAX_BYTES, [&mut self.output_bytes, &mut self.overlap_bytes]);
         self.compression_ratio.take_if(|part| !(*part > 0.0 && *part <= 1.0));
         cap(LONGEST, [&mut self.stalled, &mut self.running_for]);
         cap(LONGEST, &mut self.since_computed);

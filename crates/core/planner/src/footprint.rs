@@ -11,6 +11,10 @@ use gridspan_model::job::Divisible;
 /// On a map, a block that moves between sites is about such a part of the job.
 const MOVED_BLOCKS: f64 = 64.0;
 
+/// A link carries about this much within its delay. That delay is most of a smaller output's price,
+/// and a cut pays it once however many such outputs it repeats.
+const BYTES_OF_A_DELAY: f64 = 512.0 * 1024.0;
+
 /// And the partials that leave the sites are about as large as so many equal ones would be.
 const RETURNED_BLOCKS: f64 = 16.0;
 
@@ -40,8 +44,8 @@ impl Footprint {
 
     /// Neighbouring sums have been seen to share so many bytes. A map's prices allow for that already.
     pub fn with_overlap(self, bytes: u64) -> Self {
-        let margin = if self.is_on_map { 1.0 } else { (bytes as f64 / self.output_bytes).max(1.0) };
-        Self { margin, ..self }
+        let outputs = bytes as f64 / self.output_bytes.max(BYTES_OF_A_DELAY);
+        Self { margin: if self.is_on_map { 1.0 } else { outputs.max(1.0) }, ..self }
     }
 
     /// How many times as much as one output a cut between two stretches of the survey has been seen to cost.
@@ -95,12 +99,28 @@ mod tests {
         let line = Footprint { is_on_map: false, ..map };
         assert_eq!(cells(line, 1024.0), 1424.0);
         assert_eq!((line.returned_bytes(), line.outputs_a_split()), (1, 1.0));
+    }
 
-        // Lines of 128 shots lie side by side, so eight of them write 27 rows and share 19 with the next.
-        let lines = line.with_overlap(19 * 128);
-        assert_eq!([1.0, 1024.0].map(|n| cells(lines, n)), [401.0, 27.0 * 128.0]);
+    /// Lines of 128 shots lie side by side, so eight of them write 27 rows and share 19 with the next.
+    #[test]
+    fn lines_side_by_side_share_a_margin_which_tiny_outputs_do_not_inflate() {
+        const CELL: u64 = 10_000;
+        let line = Footprint {
+            output_bytes: 400.0 * CELL as f64,
+            own_bytes: CELL,
+            chunks: 16_384.0,
+            is_on_map: false,
+            margin: 1.0,
+        };
+        let lines = line.with_overlap(19 * 128 * CELL);
+        let cells = [1.0, 1024.0].map(|chunks| (400.0 * lines.growth(chunks)).round());
+        assert_eq!(cells, [401.0, 27.0 * 128.0]);
         assert_eq!(lines.outputs_a_split(), 19.0 * 128.0 / 400.0);
-        assert_eq!(line.with_overlap(399).outputs_a_split(), 1.0);
-        assert_eq!(map.with_overlap(19 * 128).outputs_a_split(), map.outputs_a_split());
+        assert_eq!(line.with_overlap(399 * CELL).outputs_a_split(), 1.0);
+        let map = Footprint { is_on_map: true, ..line };
+        assert_eq!(map.with_overlap(19 * 128 * CELL).outputs_a_split(), map.outputs_a_split());
+
+        let scattered = Footprint { output_bytes: 1000.0, ..line };
+        assert_eq!(scattered.with_overlap(10 << 20).outputs_a_split(), 20.0);
     }
 }
