@@ -269,7 +269,8 @@ impl Watcher {
 
     /// Whether they stand for the reads of an untraced kernel, and so are the same in every slot.
     fn are_named(&self, paths: &[(Sighted, Found)]) -> bool {
-        self.named.get().is_some_and(|named| paths.iter().all(|(path, _)| named.contains(path)))
+        let named = self.named.get().filter(|_| !paths.is_empty());
+        named.is_some_and(|named| paths.iter().all(|(path, _)| named.contains(path)))
     }
 
     /// Those that are new, or have moved. It blocks.
