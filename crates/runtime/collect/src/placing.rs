@@ -1,6 +1,7 @@
 //! Moves a job's unpacked files into the user's folder. It follows no link, and destroys no file.
 
 use std::{
+    collections::HashMap,
     ffi::OsStr,
     fs::{self, File},
     io::{self, BufRead, BufReader},
@@ -30,18 +31,27 @@ pub struct Replaced {
     pub kept_in: PathBuf,
 }
 
+/// By the paths of files, the rights that their kernels have withheld from the group or from all others.
+pub type Withheld = HashMap<PathBuf, u32>;
+
 struct Placing<'a> {
     folder: &'a Path,
+    withheld: &'a Withheld,
     syncs_singly: bool,
     replaced: Option<Replaced>,
 }
 
-pub fn place(draft: &File, folder: &Path, syncs_singly: bool) -> Result<Option<Replaced>, Error> {
+pub fn place(
+    draft: &File,
+    folder: &Path,
+    withheld: &Withheld,
+    syncs_singly: bool,
+) -> Result<Option<Replaced>, Error> {
     let target = File::open(folder).map_err(at(folder))?;
     require_free(draft, &target, folder)?;
     let sync_all = || syncfs(draft).map_err(at(folder));
     if syncs_singly { sync_tree(draft).map_err(at(folder)) } else { sync_all() }?;
-    let mut placing = Placing { folder, syncs_singly, replaced: None };
+    let mut placing = Placing { folder, withheld, syncs_singly, replaced: None };
     placing.merge(draft, &target, Path::new(""))?;
     if !syncs_singly || placing.replaced.is_some() {
         sync_all()?;
@@ -143,8 +153,9 @@ impl Placing<'_> {
             Ok((FileType::RegularFile, old)) => {
                 let new = open_file(draft, name)?;
                 let is_same = open_file(target, name).is_ok_and(|old| are_same(&old, &new));
-                // A private file stays private, and a program can still be run.
-                let mode = old.st_mode & 0o777 | new.metadata()?.mode() & 0o100;
+                // It is private if either was, and a program can still be run.
+                let withheld = self.withheld.get(path).copied().unwrap_or(0);
+                let mode = old.st_mode & 0o777 & !withheld | new.metadata()?.mode() & 0o100;
                 let _ = chmodat(draft, name, Mode::from_raw_mode(mode), AtFlags::empty());
                 if !is_same {
                     self.keep_aside(target, name, path)?;

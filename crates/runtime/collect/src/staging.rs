@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use crate::{
     Error, Globs, MOST_PATH_BYTES, PRINTED_EXTENSION, RESERVED, UNCOLLECTED_EXTENSION, at,
     is_plain,
-    placing::{self, Replaced},
+    placing::{self, Replaced, Withheld},
 };
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -31,6 +31,8 @@ pub struct Staged {
     /// In the user's folder. It has no link in it, so no path leads out of it.
     draft: TempDir,
     folder: PathBuf,
+    /// Only of the files that will replace one. A draft's mode cannot tell this from the user's `umask`.
+    withheld: Withheld,
     pub files: u64,
     pub uncollected: Option<Uncollected>,
 }
@@ -54,8 +56,8 @@ enum Part {
 }
 
 impl Staged {
-    /// What the chunks have printed goes to `printed`, in their order. Memory does not grow with the
-    /// files: it is the file system that notices a name which comes twice.
+    /// What the chunks have printed goes to `printed`, in their order. No table of all names is
+    /// kept: it is the file system that notices one which comes twice.
     pub fn unpack(
         archive: &File,
         globs: &Globs,
@@ -63,7 +65,13 @@ impl Staged {
         printed: &mut dyn Write,
     ) -> Result<Self, Error> {
         let draft = TempDir::with_prefix_in(format!("{RESERVED}-"), folder).map_err(at(folder))?;
-        let mut staged = Self { draft, folder: folder.into(), files: 0, uncollected: None };
+        let mut staged = Self {
+            draft,
+            folder: folder.into(),
+            withheld: Withheld::new(),
+            files: 0,
+            uncollected: None,
+        };
         let mut chunk = 0;
         for entry in open(archive)?.entries()? {
             let mut entry = entry?;
@@ -111,8 +119,12 @@ impl Staged {
     }
 
     fn write(&mut self, path: &Path, entry: &mut tar::Entry<impl Read>) -> io::Result<()> {
-        let path = self.draft.path().join(path);
         let mode = mode_for(entry.header().mode()?);
+        let withheld = [0o070, 0o007].into_iter().filter(|rights| mode & rights == 0).sum();
+        if withheld != 0 && self.folder.join(path).exists() {
+            self.withheld.insert(path.into(), withheld);
+        }
+        let path = self.draft.path().join(path);
         let create = || File::options().write(true).create_new(true).mode(mode).open(&path);
         let mut file = match create() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -134,7 +146,7 @@ impl Staged {
     pub fn place(self) -> Result<Option<Replaced>, Error> {
         let draft = File::open(self.draft.path())?;
         let syncs_singly = self.files <= MOST_SYNCED_SINGLY;
-        placing::place(&draft, &self.folder, syncs_singly)
+        placing::place(&draft, &self.folder, &self.withheld, syncs_singly)
     }
 }
 

@@ -97,6 +97,27 @@ fn what_a_kernel_has_made_private_comes_home_private() {
 }
 
 #[test]
+fn a_file_that_replaces_another_is_private_if_either_was() {
+    let globs = globs(&["*"]);
+    let cases = [
+        (0o664, 0o600, 0o600),
+        (0o775, 0o640, 0o770),
+        (0o600, 0o644, 0o600),
+        (0o666, 0o644, 0o666),
+    ];
+    for (old, left, expected) in cases {
+        let folder = tempdir().unwrap();
+        let key = folder.path().join("results/key");
+        fs::create_dir(folder.path().join("results")).unwrap();
+        fs::write(&key, "old").unwrap();
+        fs::set_permissions(&key, fs::Permissions::from_mode(old)).unwrap();
+        let script = format!("mkdir results; echo new >results/key; chmod {left:o} results/key");
+        deliver(&archive_of(&globs, &[&script]), &globs, &folder).unwrap();
+        assert_eq!(key.metadata().unwrap().mode() & 0o777, expected, "{left:o} over {old:o}");
+    }
+}
+
+#[test]
 fn a_file_that_only_its_dot_keeps_from_a_glob_is_named_and_a_cache_is_not() {
     let left_by = |texts: &[&str]| {
         let globs = globs(texts);
