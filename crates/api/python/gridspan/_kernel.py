@@ -8,7 +8,6 @@ import os
 import pickle
 import struct
 import sys
-import threading
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
@@ -111,11 +110,7 @@ class Chunk:
 
 
 class _WatchedChunk(Chunk):
-    """Notes the threads that use it, and whether one has written its output."""
-
-    def __getattribute__(self, name: str) -> Any:
-        object.__getattribute__(self, "__dict__").setdefault("_users", set()).add(threading.get_ident())
-        return object.__getattribute__(self, name)
+    """Notes whether its output has been written."""
 
     def write(self, cells: ArrayLike, dtype: DTypeLike) -> None:
         super().write(cells, dtype)
@@ -148,21 +143,22 @@ def chunks(
 ) -> Iterator[Chunk]:
     """For a script that is a kernel of `gridspan run --long-lived`: each chunk that it is given.
 
-    To ask for a chunk declares that the last one's output is complete.
+    To ask for a chunk declares that the last one's output is complete, so each must be written to before that.
+    For one that has no output, call `chunk.write([], dtype)`.
     """
     for chunk in _chunks(_WatchedChunk, files, arrays):
-        state = object.__getattribute__(chunk, "__dict__")
         yield chunk
-        if "_is_written" in state:
+        if "_is_written" in vars(chunk):
             _source().declare_empty()
+        elif _LONG_LIVED in os.environ:
+            # Nothing tells a script that drops this chunk from one that means to write it later.
+            raise RuntimeError(
+                f"chunk {chunk.number} has not been written, and asking for the next would save its output as empty: "
+                "finish each chunk within the loop, with `chunk.write([], dtype)` if it has no output"
+            )
         # The node must see a result that has gone there by mistake.
         with suppress(AttributeError, ValueError):
             sys.stdout.flush()
-        if threading.get_ident() not in state.get("_users", ()) and "_is_written" not in state:
-            raise RuntimeError(
-                f"chunk {chunk.number} has not been used, and asking for the next would save its output as empty: "
-                "finish each chunk within the loop, with `chunk.write([], dtype)` if it has no output"
-            )
 
 
 def _chunks(

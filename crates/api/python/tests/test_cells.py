@@ -104,16 +104,18 @@ def test_traces_are_summed():
 @pytest.mark.parametrize(
     "loop, code",
     [
-        ("chunks(): chunk.number and chunk.write([7], 'u1')", 0),
+        ("chunks(): chunk.write([7] * chunk.number, 'u1')", 0),
+        ("chunks(): chunk.number and chunk.write([7], 'u1')", 1),
+        ("[(chunk, chunk.number) for chunk in chunks()]: chunk[0].write([chunk[1]], 'u1')", 1),
         ("chunks(): ThreadPoolExecutor().submit(lambda: chunk.write([], 'u1')).result()", 0),
         ("list(chunks()): chunk.write([7], 'u1')", 1),
     ],
 )
-def test_a_script_cannot_take_a_chunk_before_it_has_used_the_last(loop, code):
+def test_a_script_cannot_take_a_chunk_before_it_has_written_the_last(loop, code):
     script = f"from concurrent.futures import *\nfrom gridspan import chunks\nfor chunk in {loop}"
     command = "gridspan run --local --software none --long-lived --tasks 2 --reduce concat -- env"
     done = subprocess.run([*command.split(), sys.executable, "-c", script], capture_output=True, text=True, check=False)
-    assert (done.returncode, "has not been used" in done.stderr) == (code, bool(code)), done.stderr
+    assert (done.returncode, "has not been written" in done.stderr) == (code, bool(code)), done.stderr
 
 
 def test_a_future_reads_its_own_result_whatever_takes_its_output_s_name(tmp_path):
