@@ -17,7 +17,7 @@ from typing import Any, BinaryIO, Literal
 import numpy
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _absent, _boxes, _cells, _chunk_file, _crop, _environ, _native, _restore, _subclasses, _warm
+from . import _absent, _boxes, _cells, _chunk_file, _crop, _environ, _native, _restore, _subclasses, _warm, _words
 from ._modes import Modes
 
 # The names under which `submit` broadcasts the function and the user's own modules.
@@ -342,10 +342,11 @@ def _check_window(first: int, given: tuple[int, ...], shape: tuple[int, ...], ha
             f"a window at cell {first} would straddle two rows of {shape}: for the row write `numpy.s_[{first}, :]`, "
             "and otherwise return two windows"
         )
-    if has_lone_index and _axes(shape) > 1 and given == shape[1:] and 0 < first < shape[0]:
+    may_be_row = _axes(shape) > 1 and given == shape[1:] and 0 < first < shape[0]
+    if may_be_row and (has_lone_index or _words.has_loaded_lone_index()):
         raise ValueError(
-            f"{first} may be a first cell or a row of {shape}, since `numpy.s_[N]` is the number N, and your code has "
-            "it or lies in no file: give the row as `numpy.s_[N, :]`"
+            f"{first} may be a first cell or a row of {shape}, since `numpy.s_[N]` is the number N, and your code may "
+            "have it or lies in no file: give the row as `numpy.s_[N, :]`"
         )
     is_cut = _is_part_with_gaps(given, shape)
     if _axes(given) > 1 and _axes(shape) > 1:

@@ -147,6 +147,23 @@ def test_a_row_s_number_that_is_another_row_s_first_cell_is_not_taken_for_that(p
     assert done.stdout == f"{rows}\n" if rows else "may be a first cell or a row" in done.stderr, done.stderr
 
 
+@pytest.mark.parametrize(
+    ("lines", "function"),
+    [
+        ("from numpy import s_ as box", "lambda _: [(box[2], [1, 1])]"),
+        ("import numpy; box = numpy.s_", "lambda _: [(box[2], [1, 1])]"),
+        ("", "'rows:last'"),
+        ("", "lambda _: __import__('rows').last(_), modules=['rows']"),
+    ],
+)
+def test_a_row_s_number_is_not_taken_for_a_first_cell_under_another_name_or_in_a_later_import(lines, function, tmp_path):
+    (tmp_path / "rows.py").write_text("import numpy\ndef last(chunk): return [(numpy.s_[2], [1, 1])]")
+    job = f"gridspan.submit({function}, tasks=1, dtype='i8', shape=(3, 2), windows=True, local=True)"
+    script = f"import gridspan\n{lines}\nprint({job}.result())"
+    done = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert "may be a first cell or a row" in done.stderr, done.stdout + done.stderr
+
+
 def test_a_row_s_number_is_not_taken_for_a_first_cell_in_code_that_has_no_source():
     job = "gridspan.submit(lambda _: [(s_[2], [1, 1])], tasks=1, dtype='i8', shape=(3, 2), windows=True, local=True)"
     typed = f"import gridspan; from numpy import s_; print({job}.result())"
