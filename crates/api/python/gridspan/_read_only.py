@@ -108,11 +108,18 @@ def while_importing(copies: str, endangers_files: bool) -> Iterator[None]:
 
         return restricted
 
-    for holder, name in (os, "system"), (os, "posix_spawn"), (os, "posix_spawnp"), (subprocess.Popen, "_execute_child"):
-        setattr(holder, name, restricting(getattr(holder, name)))
+    for name in "system", "posix_spawn", "posix_spawnp":
+        replace_in_os(name, restricting(getattr(os, name)))
+    setattr(subprocess.Popen, "_execute_child", restricting(getattr(subprocess.Popen, "_execute_child")))
     _watch(folders, copies, applies)
     yield
     is_importing = False
+
+
+def replace_in_os(name: str, function: Callable[..., Any]) -> None:
+    """A pool of processes pickles a function by its module and name, which must lead back to it."""
+    function.__module__, function.__qualname__ = "os", name
+    setattr(os, name, function)
 
 
 def is_asked_by_the_user(copies: str) -> bool:

@@ -12,6 +12,7 @@ from types import FrameType
 from typing import Any
 
 from . import _absent
+from ._read_only import replace_in_os
 
 # These parts of the standard library look only for code, all of which is sent.
 _SEEKERS_OF_CODE = "importlib._", "_frozen_importlib", "importlib.metadata", "inspect", "linecache", "pkgutil"
@@ -101,10 +102,10 @@ def guard(copies: Path, unsent: Collection[str], nonexistent: Collection[str], o
 
     sys.addaudithook(audit)
     for call in "stat", "lstat", "access":
-        setattr(os, call, watched(getattr(os, call)))
+        replace_in_os(call, watched(getattr(os, call)))
     # `fsencode` looks this up in its module. Packages may hold `fsencode` itself already.
     plain_fspath = os.fspath
-    setattr(os, "fspath", fspath)
+    replace_in_os("fspath", fspath)
     # Python 3.10's own has taken the function already.
     setattr(Path, "stat", lambda path, **options: os.stat(path, **options))
 

@@ -617,3 +617,13 @@ def test_a_method_named_eval_does_not_tie_a_job_to_the_script_s_names(tmp_path):
     submit = "gridspan.submit(shot, tasks=1, dtype='i8', shape=1, id='method', software=False).result()"
     done = run(tmp_path, f"{script}first = {submit}\n{submit}", {})
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize(("function", "argument"), [("fspath", "a"), ("stat", "."), ("system", "true")])
+def test_a_kernel_can_hand_a_function_of_os_that_is_watched_to_a_pool_of_processes(function, argument, tmp_path):
+    survey = (
+        "import multiprocessing, os\nNAME = os.path.basename(__file__)\ndef look():\n"
+        f"    with multiprocessing.Pool(1) as pool: return len(pool.map(os.{function}, [{argument!r}]))"
+    )
+    done = run(tmp_path, "from survey import look", {"survey.py": survey})
+    assert done.returncode == 0, done.stderr
