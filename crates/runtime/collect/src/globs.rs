@@ -40,19 +40,25 @@ impl Globs {
 
     /// Whether a glob matches this relative path, or a folder that it lies in.
     pub(crate) fn take(&self, path: &Path) -> bool {
+        self.reach(path, AS_IN_A_SHELL)
+    }
+
+    /// Whether a glob would match this path, or a folder that it lies in, if no name began with a dot.
+    pub(crate) fn pass_over(&self, path: &Path) -> bool {
+        self.reach(path, MatchOptions { require_literal_leading_dot: false, ..AS_IN_A_SHELL })
+    }
+
+    fn reach(&self, path: &Path, options: MatchOptions) -> bool {
         let matches = |path: &Path| {
             let text = path.to_string_lossy();
-            !text.is_empty() && self.0.iter().any(|glob| glob.matches_with(&text, AS_IN_A_SHELL))
+            !text.is_empty() && self.0.iter().any(|glob| glob.matches_with(&text, options))
         };
         !path.as_os_str().as_encoded_bytes().starts_with(RESERVED.as_bytes())
             && path.ancestors().any(matches)
     }
 
-    /// Whether a glob would match this name if it did not begin with a dot.
-    pub(crate) fn pass_over(&self, name: &Path) -> bool {
-        let options = MatchOptions { require_literal_leading_dot: false, ..AS_IN_A_SHELL };
-        let text = name.to_string_lossy();
-        !text.starts_with(RESERVED) && self.0.iter().any(|glob| glob.matches_with(&text, options))
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub(crate) fn name_hidden_files(&self) -> bool {

@@ -17,6 +17,7 @@ use crate::{
     Error, Globs, MOST_LEVELS, MOST_PATH_BYTES, PRINTED_EXTENSION, RESERVED, UNCOLLECTED_EXTENSION,
     at,
     folders::{describe, names_in, open_file, open_folder},
+    is_cache, is_plain,
 };
 
 /// Their names are held in memory until the piece is written.
@@ -41,6 +42,9 @@ pub struct Harvest {
     entries: Vec<Entry>,
     /// The first file that is not collected.
     pub uncollected: Option<PathBuf>,
+    /// The first that only the dot of a folder at the top keeps from a glob, and that is in no well-known
+    /// cache. It may still be a library's, so it is named if no other is, and fails no attempt.
+    pub passed_over: Option<PathBuf>,
     /// Has each file under its place among the entries.
     stash: Option<(TempDir, File)>,
 }
@@ -77,10 +81,10 @@ impl Walk<'_> {
         for name in names {
             let path = path.join(&name);
             // The working folder is also the kernel's home, in which libraries keep their caches.
-            let is_cache = path.as_os_str().as_bytes().starts_with(b".");
-            // Caches are folders. A file at the top that only its dot keeps from a glob may be a result.
+            let is_hidden = path.as_os_str().as_bytes().starts_with(b".");
+            // A file at the top that only its dot keeps from a glob may be a result.
             if level == 0
-                && is_cache
+                && is_hidden
                 && self.globs.pass_over(&path)
                 && !self.globs.take(&path)
                 && let Ok((FileType::RegularFile, about)) = describe(folder, &name)
@@ -88,7 +92,14 @@ impl Walk<'_> {
                 self.note_uncollected(path, &about);
                 continue;
             }
-            if is_cache && !self.globs.name_hidden_files() {
+            if level == 0
+                && is_hidden
+                && !self.globs.is_empty()
+                && self.harvest.passed_over.is_none()
+            {
+                self.harvest.passed_over = self.find_passed_over(folder, &path);
+            }
+            if is_hidden && !self.globs.name_hidden_files() {
                 continue;
             }
             let is_taken = self.globs.take(&path);
@@ -123,14 +134,31 @@ impl Walk<'_> {
                     }
                 }
                 FileType::RegularFile if is_taken => self.take(folder, &name, path, &about)?,
-                FileType::RegularFile if !is_cache => self.note_uncollected(path, &about),
-                _ if is_given || is_cache => {}
+                FileType::RegularFile if !is_hidden => self.note_uncollected(path, &about),
+                _ if is_given || is_hidden => {}
                 // Links, pipes and sockets hold no data, so only one that a glob asks for is missed.
                 _ if is_taken => self.note_uncollected(path, &about),
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// At or below `path`, whose last name is one in `folder`.
+    fn find_passed_over(&self, folder: &File, path: &Path) -> Option<PathBuf> {
+        if is_cache(path) || !is_plain(path) || self.globs.take(path) {
+            return None;
+        }
+        let name = path.file_name()?;
+        let (kind, about) = describe(folder, name).ok()?;
+        if kind == FileType::RegularFile {
+            return (self.is_this_chunks(&about) && self.globs.pass_over(path))
+                .then(|| path.into());
+        }
+        let inner = open_folder(folder, name).ok()?;
+        let mut names = Vec::from_iter(names_in(&inner).ok()?.map_while(Result::ok));
+        names.sort();
+        names.iter().find_map(|name| self.find_passed_over(&inner, &path.join(name)))
     }
 
     fn require_room(&self, path: &Path, level: usize) -> Result<(), Error> {
@@ -144,9 +172,13 @@ impl Walk<'_> {
         Err(Error::Refused(format!("--collect cannot take {why}")))
     }
 
-    fn note_uncollected(&mut self, path: PathBuf, about: &Stat) {
+    fn is_this_chunks(&self, about: &Stat) -> bool {
         let changed = Timespec { tv_sec: about.st_ctime as _, tv_nsec: about.st_ctime_nsec as _ };
-        if changed >= self.folder.since {
+        changed >= self.folder.since
+    }
+
+    fn note_uncollected(&mut self, path: PathBuf, about: &Stat) {
+        if self.is_this_chunks(about) {
             self.harvest.uncollected.get_or_insert(path);
         }
     }
@@ -214,7 +246,8 @@ impl Harvest {
         let printed = File::open(format!("/proc/self/fd/{}", printed.as_raw_fd()))?;
         let printed_bytes = printed.metadata()?.len();
         append(&mut piece, &Entry::file(own(PRINTED_EXTENSION), printed_bytes), printed)?;
-        if let Some(name) = self.uncollected.as_ref().map(|path| path.as_os_str().as_bytes()) {
+        let left = self.uncollected.as_ref().or(self.passed_over.as_ref());
+        if let Some(name) = left.map(|path| path.as_os_str().as_bytes()) {
             let name = &name[..name.len().min(MOST_PATH_BYTES)];
             append(&mut piece, &Entry::file(own(UNCOLLECTED_EXTENSION), name.len() as u64), name)?;
         }

@@ -11,6 +11,7 @@
 //!
 //! The bytes thus depend only on what the kernel wrote, wherever it ran.
 
+mod caches;
 mod folders;
 mod globs;
 mod harvest;
@@ -25,6 +26,7 @@ use std::{
     path::{Component, Path},
 };
 
+pub use caches::is_cache;
 pub use globs::Globs;
 pub use harvest::{Harvest, WorkingFolder};
 pub use placing::Replaced;

@@ -132,6 +132,25 @@ fn a_file_that_only_its_dot_keeps_from_a_glob_is_named_and_a_cache_is_not() {
 }
 
 #[test]
+fn a_file_that_only_its_folders_dot_keeps_from_a_glob_is_named_last() {
+    let left_by = |texts: &[&str]| {
+        let globs = globs(texts);
+        let script = "mkdir -p .cache .config/matplotlib .empty .gridspan-own .zarr/a
+                      touch .cache/x.png .config/matplotlib/rc .gridspan-own/x .zarr/a/b.png a.out";
+        let folder = tempdir().unwrap();
+        let archive = archive_of(&globs, &[script]);
+        let staged = Staged::unpack(&archive, &globs, folder.path(), &mut io::sink()).unwrap();
+        staged.uncollected.clone().map(|left| left.first_path)
+    };
+    for texts in [&["*"][..], &["*", ".other"], &["*.out", "**/*.png"]] {
+        assert_eq!(left_by(texts), Some(".zarr/a/b.png".into()), "{texts:?}");
+    }
+    assert_eq!(left_by(&["**/*.png"]), Some("a.out".into()));
+    assert_eq!(left_by(&["*", ".zarr"]), None);
+    assert_eq!(left_by(&["*.out"]), None);
+}
+
+#[test]
 fn odd_and_long_names_keep_their_bytes() {
     let globs = globs(&["*"]);
     let long = "é".repeat(120);

@@ -125,6 +125,8 @@ impl Runner {
         if self.setup.acceptance.verify.is_some() {
             let is_repeatable = !self.setup.kernel.long_lived;
             harvest.uncollected = harvest.uncollected.filter(|_| is_repeatable).map(|_| "".into());
+            // One site's libraries may keep other folders in a home than another's.
+            harvest.passed_over = None;
         }
         self.setup.kernel.collecting.is_some().then_some(harvest)
     }

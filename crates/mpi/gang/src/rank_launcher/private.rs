@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use gridspan_collect::is_cache;
 use gridspan_executor::sandbox::{Sandbox, View};
 use gridspan_protocol::gang::{Contents, Loss};
 use walkdir::{DirEntry, WalkDir};
@@ -32,35 +33,6 @@ const MAX_SEARCHED: usize = 1 << 20;
 
 /// The ranks' own `/tmp` is their `/var/tmp` too.
 const TEMPORARY: &str = "[/var]/tmp";
-
-/// What libraries and tools leave in a home unasked, and make again when it is missing. So is all
-/// that has `cache` in a name under a dot.
-const CACHES: [&str; 24] = [
-    ".bash_history",
-    ".config/matplotlib",
-    ".config/pulse",
-    ".dbus",
-    ".fontconfig",
-    ".gridspan",
-    ".java",
-    ".julia/compiled",
-    ".julia/logs",
-    ".keras/keras.json",
-    ".lesshst",
-    ".matplotlib",
-    ".numba",
-    ".nv",
-    ".openmpi",
-    ".parallel",
-    ".pki",
-    ".pmix",
-    ".pocl",
-    ".python-eggs",
-    ".python_history",
-    ".theano",
-    ".triton",
-    ".wget-hsts",
-];
 
 /// Where one rank launcher's ranks may leave a file that would be lost.
 pub struct PrivateFolders {
@@ -198,11 +170,6 @@ impl PrivateFolders {
 
 fn is_hidden(name: &Path) -> bool {
     name.as_os_str().as_encoded_bytes().starts_with(b".")
-}
-
-fn is_cache(in_home: &Path) -> bool {
-    let says_so = is_hidden(in_home) && in_home.to_string_lossy().to_lowercase().contains("cache");
-    says_so || CACHES.iter().any(|cache| in_home.starts_with(cache))
 }
 
 /// A user who works in `/tmp/project/run` does not take `/tmp/project` for scratch.
