@@ -3,7 +3,7 @@
 use std::{
     env,
     ffi::{OsStr, OsString},
-    io,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -14,6 +14,10 @@ use crate::{
     sandbox::{Command, Sandbox},
     site_variables,
 };
+
+/// An image's wrapper shows a kernel no other place to write than its working folder. `--collect` takes no
+/// such name there, and nothing in it gets a warning.
+const TEMPORARY_IN_IMAGE: &str = ".gridspan-tmp";
 
 type Files = [(String, PathBuf)];
 
@@ -58,8 +62,11 @@ impl Setup {
         // Who may read a collected file is part of the result, so it must not depend on the node.
         command.umask = self.kernel.collecting.as_ref().map(|_| 0o022);
         command.envs(env::var_os("PATH").map(|path| ("PATH", path)));
-        let is_in_image = self.kernel.software == Some(software::Software::Image);
-        let temporary = if is_in_image { folder.to_owned() } else { sandbox.temporary() };
+        let mut temporary = sandbox.temporary();
+        if self.kernel.software == Some(software::Software::Image) {
+            temporary = folder.join(TEMPORARY_IN_IMAGE);
+            fs::create_dir_all(&temporary)?;
+        }
         command.env("HOME", folder).env("TMPDIR", temporary);
         if let Some(file) = &self.environment_file {
             command.envs(site_variables(file).map_err(|error| match error.kind() {

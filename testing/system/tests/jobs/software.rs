@@ -276,6 +276,23 @@ fn an_image_file_runs_only_at_the_site_that_names_a_wrapper() {
 }
 
 #[test]
+fn what_a_kernel_in_an_image_leaves_in_tmpdir_is_neither_collected_nor_warned_of() {
+    let lab = TestLab::up_with(BINARY, THREE_SITES, |options| {
+        options.node_configs.entry(site("west")).or_default().wrapper = vec!["env".into()];
+    });
+    let workstation = Workstation { lab };
+    workstation.run(&format!("{ROOT}; mksquashfs root root.sqfs -quiet -no-progress; mkdir got"));
+    let job = "gridspan run --tasks 8 --sites west --software root.sqfs";
+    let kernel = "sh -ec 'test ! -e $TMPDIR/work; echo 1 >$TMPDIR/work; echo 2 >$GRIDSPAN_CHUNK'";
+    for glob in ["[0-7]", "*"] {
+        let command = format!("{job} --collect '{glob}' -o got -- {kernel}");
+        let said = workstation.fails(&command, 0, &[]);
+        assert!(!said.contains("not collected"), "{said}");
+        assert_eq!(workstation.run("ls -A got | xargs; rm got/*"), "0 1 2 3 4 5 6 7\n");
+    }
+}
+
+#[test]
 fn software_that_is_missing_damaged_or_for_other_machines_makes_no_job() {
     let workstation = Workstation::new();
     workstation.run(&format!(
