@@ -76,8 +76,12 @@ async fn become_gateway(
     let root = SignedMembership::open_own(charter, "")?.root_pem().into();
     let credentials = Credentials::new(root, certificate.clone(), key)?;
     credentials.adopt_membership(charter)?;
-    announce(trust, gateway_addresses, charter, Some(certificate)).await?;
-    Ok(credentials)
+    match announce(trust, gateway_addresses, charter, Some(certificate)).await? {
+        Some(doubt) => {
+            bail!("this gateway has not joined, so try again when this is mended: {doubt}")
+        }
+        None => Ok(credentials),
+    }
 }
 
 fn certify_gateway(invitation: &Invitation, ticket: &str, key: &Key) -> Result<String> {
@@ -105,22 +109,27 @@ pub async fn introduce(gateway: &Credentials, invitation: &Invitation) -> Result
 }
 
 /// Tells those of the gateways that answer of a charter. Fails if one objects to the certificate.
+/// If some have answered and none would take it yet, returns the reason of one.
 pub async fn announce(
     trust: &Trust,
     addresses: &[String],
     charter: &str,
     certificate: Option<String>,
-) -> Result<()> {
+) -> Result<Option<String>> {
     let application = Application::Announce { charter: charter.into(), certificate };
     let tell = async |address: &String| {
         exchange(dial_as_applicant(trust, address).await?, &application).await
     };
-    for answer in join_all(addresses.iter().map(tell)).await {
-        if let Ok(Err(EnrolmentError::Refused(why))) = answer {
-            bail!(why);
+    let mut is_taken = false;
+    let mut doubt = None;
+    for answer in join_all(addresses.iter().map(tell)).await.into_iter().flatten() {
+        match answer {
+            Ok(_) => is_taken = true,
+            Err(EnrolmentError::Refused(why)) => bail!(why),
+            Err(EnrolmentError::Unavailable(why)) => doubt = Some(why),
         }
     }
-    Ok(())
+    Ok(doubt.filter(|_| !is_taken))
 }
 
 async fn apply(

@@ -151,16 +151,19 @@ fn a_gateway_that_has_started_alone_believes_no_new_gateway_or_certificate_until
     hosts.on_all(|_, host| format!("gridspan down --folder {host}"));
     world.run("", &format!("gridspan up --folder {host}"));
 
-    let join = |name: &str, address: &str| {
-        let invite = format!("invite a/gateway/{name}={address}:7400 --root offline/root");
-        world.run("", &format!("{} | gridspan join --home {name} -", hosts.order("a", &invite)));
+    let invite = "invite a/gateway/new=127.0.1.98:7400 --root offline/root";
+    world.run("", &format!("{} >invitation", hosts.order("a", invite)));
+    let join = "gridspan join --home new - <invitation";
+    let is_listed = || {
         std::fs::read_to_string(world.path(host).join("gateway/membership.toml"))
             .unwrap()
-            .contains(address)
+            .contains("127.0.1.98")
     };
-    assert!(!join("early", "127.0.1.98"));
+    world.fails("", join, "run `gridspan up` with the latest secret");
+    assert!(!is_listed());
     assert!(!is_believed());
     world.run("", &hosts.command("a", host));
-    assert!(join("late", "127.0.1.99"));
+    world.run("", join);
+    assert!(is_listed());
     assert!(is_believed());
 }
