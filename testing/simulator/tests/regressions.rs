@@ -126,3 +126,8 @@ fn a_resumed_job_does_not_wait_again_for_a_site_that_cannot_run_it() {
 fn a_partial_does_not_wait_for_a_sibling_that_another_site_has_delivered() {
     pass(&[500000044, 500000098]);
 }
+
+#[test]
+fn a_new_copy_that_rots_is_found_although_several_large_ones_are_ahead_of_it() {
+    pass(&[809300889, 809301135, 810301115]);
+}

@@ -39,6 +39,14 @@ const DROP_AFTER: Duration = Duration::from_secs(5);
 const SCRUB_MBIT: f64 = 16.0;
 pub const SCRUB_AGE: Duration = Duration::from_secs(30);
 
+/// A bad write shows early, and a new result is the likeliest to be wanted. So a copy that is younger
+/// than this need not wait for the round, whose rests would put it minutes behind a few others.
+const NEW_FOR: Duration = Duration::from_secs(10 * 60);
+
+/// New copies are reread at this average rate at most, which is a tenth of one spinning disk's. One that
+/// would take longer than `SCRUB_AGE` is left to the round, or it would take the disk from the next save.
+const NEW_COPIES_MBIT: f64 = 128.0;
+
 /// A host rereads all that it has in this time, however much that is.
 pub(super) const SCRUB_ROUND: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -106,6 +114,7 @@ pub(super) struct Scrubber {
     applied: Index,
     scrubbing: bool,
     next_scrub: Time,
+    next_scrub_of_new: Time,
     next_pass: Time,
     effects: VecDeque<Effect>,
 }
@@ -116,6 +125,8 @@ struct Held {
     /// The same for one that was found, and may be an upload that a job has yet to name.
     awaited_until: Time,
     checked_at: Option<Time>,
+    /// One that was found may be new too.
+    new_until: Time,
     damaged: bool,
 }
 
@@ -137,9 +148,11 @@ impl Scrubber {
     pub fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::Found(blob) => {
-                self.held
-                    .entry(blob)
-                    .or_insert(Held { awaited_until: now + UPLOAD_LEASE, ..Held::default() });
+                self.held.entry(blob).or_insert(Held {
+                    awaited_until: now + UPLOAD_LEASE,
+                    new_until: now + NEW_FOR,
+                    ..Held::default()
+                });
             }
             Event::Begun(blob) => {
                 let held =
@@ -288,7 +301,8 @@ impl Scrubber {
     fn hold(&mut self, now: Time, blob: Blob, lease: Duration) {
         let held = self.held.entry(blob).or_default();
         let keep_until = held.keep_until.max(now + lease);
-        *held = Held { keep_until, checked_at: Some(now), damaged: false, ..*held };
+        let new_until = now + NEW_FOR;
+        *held = Held { keep_until, checked_at: Some(now), new_until, damaged: false, ..*held };
     }
 
     fn answer_about(&self, blob: &Blob) -> CopyState {
@@ -333,19 +347,41 @@ impl Scrubber {
     }
 
     fn scrub(&mut self, now: Time) {
+        if !self.scrubbing
+            && let Some(blob) = self.take_turn_in_round(now).or_else(|| self.take_new_copy(now))
+        {
+            self.scrubbing = true;
+            self.effects.push_back(Effect::Scrub(blob));
+        }
+    }
+
+    /// The copy that has gone unread for longest, if the round has rested.
+    fn take_turn_in_round(&mut self, now: Time) -> Option<Blob> {
         let sound = self.held.iter().filter(|(_, held)| !held.damaged);
         let turn =
             |(blob, held): &(&Blob, &Held)| (held.checked_at, !self.wanted.contains_key(blob));
-        let Some((&blob, held)) = sound.min_by_key(turn) else {
-            return;
-        };
-        let due = held.checked_at.is_none_or(|at| now >= self.next_scrub.max(at + SCRUB_AGE));
-        if due && !self.scrubbing {
-            self.scrubbing = true;
-            let held_bytes = self.held.keys().map(|blob| blob.bytes).fold(0, u64::saturating_add);
-            self.next_scrub = now + scrub_rate(held_bytes).time_for(blob.bytes);
-            self.effects.push_back(Effect::Scrub(blob));
+        let (&blob, held) = sound.min_by_key(turn)?;
+        if held.checked_at.is_some_and(|at| now < self.next_scrub.max(at + SCRUB_AGE)) {
+            return None;
         }
+        let held_bytes = self.held.keys().map(|blob| blob.bytes).fold(0, u64::saturating_add);
+        self.next_scrub = now + scrub_rate(held_bytes).time_for(blob.bytes);
+        Some(blob)
+    }
+
+    /// The same among the new copies, which have a rate of their own.
+    fn take_new_copy(&mut self, now: Time) -> Option<Blob> {
+        if now < self.next_scrub_of_new {
+            return None;
+        }
+        let rest = |blob: &Blob| Rate::from_mbit(NEW_COPIES_MBIT).time_for(blob.bytes);
+        let is_due = |(blob, held): &(&Blob, &Held)| {
+            let is_unread = held.checked_at.is_some_and(|at| now >= at + SCRUB_AGE);
+            now < held.new_until && is_unread && !held.damaged && rest(blob) <= SCRUB_AGE
+        };
+        let (&blob, _) = self.held.iter().filter(is_due).min_by_key(|(_, held)| held.checked_at)?;
+        self.next_scrub_of_new = now + rest(&blob);
+        Some(blob)
     }
 }
 

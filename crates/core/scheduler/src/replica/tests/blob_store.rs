@@ -118,3 +118,41 @@ fn a_result_that_was_found_at_a_start_goes_with_its_job() {
     scrubber.follow(now, &catalog, 3);
     assert_eq!(repairs(&mut scrubber, &mut now, 10, true), [scrubber::Effect::Drop(RESULT)]);
 }
+
+/// The copies that a scrubber rereads in each minute, after it has been given these.
+fn scrubs_by_minute(blobs: &[Blob], minutes: u64) -> Vec<Vec<Blob>> {
+    let mut scrubber = Scrubber::default();
+    let mut now = Time::default();
+    blobs.iter().for_each(|&blob| scrubber.made(now, JobId(1), blob));
+    let mut scrubs = Vec::new();
+    for minute in 1..=minutes {
+        let mut read = Vec::new();
+        while now < Time::default() + Duration::from_secs(60 * minute) {
+            now = now + TICK;
+            scrubber.advance(now, true);
+            while let Some(scrubber::Effect::Scrub(blob)) = scrubber.poll() {
+                scrubber.handle(now, scrubber::Event::Scrubbed(blob));
+                read.push(blob);
+            }
+        }
+        scrubs.push(read);
+    }
+    scrubs
+}
+
+#[test]
+fn new_copies_are_reread_every_minute_and_old_ones_at_the_rounds_rate() {
+    let blobs = [1, 2, 3, 4, 5, 6].map(|n| Blob { digest: Digest([n; 32]), bytes: 64 << 20 });
+    let scrubs = scrubs_by_minute(&blobs, 20);
+    assert!(scrubs[..10].iter().all(|read| blobs.iter().all(|blob| read.contains(blob))));
+    assert!(scrubs[10..].iter().all(|read| read.len() <= 2));
+    assert!(blobs.iter().all(|blob| scrubs[10..].concat().contains(blob)));
+}
+
+#[test]
+fn many_new_copies_or_a_large_one_do_not_keep_the_disk_busy() {
+    let many = Vec::from_iter((0..100).map(|n| Blob { digest: Digest([n; 32]), bytes: 64 << 20 }));
+    assert!(scrubs_by_minute(&many, 10).iter().all(|read| read.len() <= 17));
+    let large = Blob { bytes: 2 << 30, ..RESULT };
+    assert_eq!(scrubs_by_minute(&[large], 10).concat(), [large]);
+}
