@@ -14,7 +14,7 @@ pub fn route_for(network: &Network, from: Site, to: Site, bytes: u64) -> Route {
     let widest = inward.map(|link| link.capacity.bytes_per_second).fold(0.0, f64::max);
     let is_enough = |link: &Link| {
         link.capacity.bytes_per_second * SLOW >= widest
-            && link.capacity.time_for(bytes) < Duration::from_secs(1)
+            && link.capacity.time_for(bytes) < Duration::from_millis(if std::env::var_os("GRIDSPAN_TRY_RELAYS").is_some() { 200 } else { 1000 })
     };
     let is_direct = bytes >= LARGE_BYTES && network.link(from, to).is_some_and(is_enough);
     if is_direct { Route::Direct } else { Route::Any }

@@ -20,6 +20,8 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
+static TRIED_SLACK: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| if std::env::var_os("GRIDSPAN_TRY_WINDOW").is_some() { WINDOW_SLACK / 4 } else { WINDOW_SLACK });
+
 /// A request that has not been answered.
 #[derive(Clone, Copy)]
 pub(crate) struct Flight {
@@ -81,7 +83,7 @@ impl Pipe {
     /// Whether to ask it for another block. After a failure it is tried with only one.
     pub fn has_room(&self, now: Time) -> bool {
         let round_trip = self.least_latency.unwrap_or(self.expected.round_trip);
-        let span = round_trip.max(self.expected.round_trip).mul_f64(1.25) + WINDOW_SLACK;
+        let span = round_trip.max(self.expected.round_trip).mul_f64(1.25) + *TRIED_SLACK;
         let window = match self.pause.is_zero() {
             true => span.div_duration_f64(self.block_time(now)) as usize + 2,
             false => usize::from(!self.is_paused(now)),

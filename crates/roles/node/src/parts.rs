@@ -53,7 +53,7 @@ pub async fn send(
             let job = job?;
             let partials = &job.partials;
             let outgoing = partials.outgoing(id)?;
-            let is_passed_on = to == Role::Gateway && PASSED_ON_BYTES.contains(&outgoing.bytes());
+            let is_passed_on = to == Role::Gateway && (PASSED_ON_BYTES.contains(&outgoing.bytes()) || std::env::var_os("GRIDSPAN_TRY_PASSING").is_some() && outgoing.bytes() >= 4 << 20);
             Some((is_passed_on.then(|| partials.index_of(id, &outgoing)).flatten(), outgoing))
         })
         .await
