@@ -16,6 +16,7 @@ mod policies;
 mod preemption;
 mod queue;
 mod ranks;
+mod recipients;
 mod room;
 mod shapes;
 mod shares;

@@ -435,7 +435,8 @@ impl Scheduler {
             (site, if self.jobs.is_empty() { cores } else { expected(site) })
         });
         let stuck = self.jobs.values().any(|run| run.is_stuck_saving(now));
-        self.selection.revise(now, view, &work.collect(), stuck);
+        let recipient = reducers::Recipient::of(self.jobs.values());
+        self.selection.revise(now, view, &work.collect(), recipient, stuck);
         let dense = Vec::from_iter(self.jobs.values().filter(|run| run.is_dense()));
         let expected = |&site| (site, dense.iter().map(|run| run.expected_of(site)).sum());
         let is_young = dense.iter().any(|run| run.is_young());

@@ -7,8 +7,10 @@ use std::{
 
 use gridspan_catalog::{View, copies::is_saved, tuning::SLOW};
 use gridspan_model::{ChunkSet, Network, Peer, Rate, Site, Time, planted::Bug, status::Outcome};
-use gridspan_protocol::message::Reducers;
+use gridspan_protocol::message::{LARGE_BYTES, Reducers};
 use gridspan_reduce::reducer::Inventory;
+
+use super::job::ScheduledJob;
 
 /// How often the flows from the sites to the replicas are worked out again.
 const FLOW_INTERVAL: Duration = Duration::from_secs(2);
@@ -41,29 +43,67 @@ fn majority(view: View) -> usize {
     view.voters.len() / 2 + 1
 }
 
+/// The one site at which the open jobs' large results will be fetched.
+#[derive(Clone, Copy)]
+pub struct Recipient {
+    site: Site,
+    /// No replica has any work of these jobs, so a new reducer has nothing to copy.
+    is_early: bool,
+}
+
+impl Recipient {
+    /// `None` if they were submitted at several sites, which would displace each other's replicas.
+    pub fn of<'a>(mut jobs: impl Iterator<Item = &'a ScheduledJob> + Clone) -> Option<Self> {
+        let is_large = |run: &&ScheduledJob| {
+            run.work.output.sections().is_some_and(|result| result.bytes() >= LARGE_BYTES)
+        };
+        let mut sites = jobs.clone().filter(is_large).map(|run| run.spec.owner.site);
+        let site = sites.next().filter(|&first| sites.all(|site| site == first))?;
+        let is_early = jobs.all(|run| {
+            !run.learning && run.inherited.all.is_empty() && run.ledger.kept().is_empty()
+        });
+        Some(Self { site, is_early })
+    }
+}
+
 impl ReducerSelection {
     /// Picks the replicas that the output can reach soonest, given how much `work` each site has.
     /// When a save is `stuck`, every replica is needed.
-    pub fn revise(&mut self, now: Time, view: View, work: &BTreeMap<Site, u64>, stuck: bool) {
+    pub fn revise(
+        &mut self,
+        now: Time,
+        view: View,
+        work: &BTreeMap<Site, u64>,
+        recipient: Option<Recipient>,
+        stuck: bool,
+    ) {
         self.refresh_flows(now, view, work.keys().copied());
+        // A new reducer has everything to copy, so an old one stays unless it is plainly slower.
+        let incumbency = |reducer: &Peer| match self.reducers.needed.contains(reducer) {
+            true => SLOW,
+            false if self.reducers.reserve == Some(*reducer) => SLOW.sqrt(),
+            false => 1.0,
+        };
         let cost = |reducer: &Peer| {
             let times =
                 work.iter().map(|(&site, &n)| n as f64 / self.flow(site, reducer).bytes_per_second);
-            // A new reducer has everything to copy, so an old one stays unless it is plainly slower.
-            let incumbency =
-                [self.reducers.needed.contains(reducer), self.reducers.reserve == Some(*reducer)];
-            (times.sum::<f64>() + f64::MIN_POSITIVE)
-                / match incumbency {
-                    [true, _] => SLOW,
-                    [_, true] => SLOW.sqrt(),
-                    _ => 1.0,
-                }
+            (times.sum::<f64>() + f64::MIN_POSITIVE) / incumbency(reducer)
         };
         let mut needed = view.voters.to_vec();
         needed.retain(|&voter| {
             stuck && view.network.reachable.contains(&voter) || view.can_reduce(voter)
         });
-        needed.sort_by(|a, b| cost(a).total_cmp(&cost(b)));
+        // A result that is not saved at its recipient's site crosses again while the user waits. So a
+        // replica there displaces another unless it is plainly slower, but only while that costs no copies.
+        let cost_with_fetch = |reducer: &Peer| {
+            let advantage = match recipient.filter(|recipient| recipient.site == reducer.site) {
+                Some(_) if self.reducers.needed.contains(reducer) => SLOW,
+                Some(Recipient { is_early: true, .. }) => SLOW * SLOW / incumbency(reducer),
+                _ => 1.0,
+            };
+            cost(reducer) / advantage
+        };
+        needed.sort_by(|a, b| cost_with_fetch(a).total_cmp(&cost_with_fetch(b)));
         let able = needed.clone();
         let reserve = needed.get(majority(view)).copied().filter(|_| !stuck);
         needed.truncate(if stuck { usize::MAX } else { majority(view) });
