@@ -468,6 +468,13 @@ impl Partials {
             let waits = can_grow && !is_due;
             let gets_mirror = waits && needs_mirror && self.mirror(cx, at).is_some();
             if !waits || is_leaving && !gets_mirror {
+                if gridspan_model::xp("UP") > 0.0 {
+                    let held = &self.held[&at];
+                    let span = self.tree.span(id);
+                    let sib = self.tree.sibling_and_parent(id).map(|it| self.tree.span(it.0)).unwrap_or(0..0);
+                    let why = if held.uploads > 0 { "again" } else if !coming.covers(&sib) { "foreign" } else if self.leaving.touches(&sib) || self.delivered.touches(&sib) { "sibleft" } else if policy.shortens_end(held.bytes, self.output_size.bytes(), wait_s) { "end" } else if is_due { "due" } else { "other" };
+                    eprintln!("UP {:?} {} {} {} {} {why} wait {wait_s:.1} age {:.1} int {:.1}", (cx.site.now - Time::default()).as_secs_f64(), cx.site.me.site, span.start, span.end - span.start, held.bytes, age.as_secs_f64(), policy.saving_interval.as_secs_f64());
+                }
                 self.upload(cx, at);
             }
         }
