@@ -114,5 +114,5 @@ pub fn is_tiled(partial_bytes: u64, result_bytes: Option<u64>) -> bool {
 /// Large partials rank with chunks, whose slots they would otherwise leave idle. Small ones overtake
 /// them, so that a small job does not wait behind a night.
 pub fn priority_of_partial(bytes: u64) -> Priority {
-    if bytes < LARGE_BYTES { Priority::Urgent } else { Priority::Normal }
+    if bytes < LARGE_BYTES && gridspan_model::xp("PRI") == 0.0 { Priority::Urgent } else { Priority::Normal }
 }

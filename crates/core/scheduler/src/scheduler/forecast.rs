@@ -199,7 +199,7 @@ impl ScheduledJob {
                 .files_time(routes, site, share)
                 .saturating_sub(report.stalled)
                 .as_secs_f64(),
-            return_s: return_s * outputs_a_split,
+            return_s: return_s * outputs_a_split * self.cut_outputs("RET"),
             last_return_s: return_s * growth,
             held: self.held_at(site, report.buffered.clone().with(self.cached_at(site, share))),
             assigned: share.queue.clone(),
@@ -258,6 +258,11 @@ impl ScheduledJob {
         self.shares.values().map(|share| share.report.output_bytes).fold(earlier, u64::max)
     }
 
+    pub(super) fn cut_outputs(&self, name: &str) -> f64 {
+        let overlap = self.shares.values().map(|share| share.report.overlap_bytes).max().unwrap_or(0);
+        (gridspan_model::xp(name) * overlap as f64 / self.output_bytes().max(1) as f64).max(1.0)
+    }
+
     /// Whether a further partial is worth avoiding: it is large, or it is slow to send.
     pub(super) fn has_costly_partials(&self) -> bool {
         self.output_bytes() >= LARGE_BYTES || self.has_slow_partials
@@ -290,7 +295,8 @@ impl ScheduledJob {
         let bytes = self.output_bytes();
         let has_output = bytes > 0 || self.shares.values().any(|share| !share.computed.is_empty());
         let costly_bytes = self.costly_output_bytes();
-        let chunks_per_save = INPUT_PER_PARTIAL * costly_bytes as f64 / self.chunk_bytes as f64;
+        let cut = self.cut_outputs("INT");
+        let chunks_per_save = cut * INPUT_PER_PARTIAL * costly_bytes as f64 / self.chunk_bytes as f64;
         let is_slow = |&&site: &&Site| selection.saving_time(site, costly_bytes) > JITTER;
         self.has_slow_partials = 2 * self.shares.keys().filter(is_slow).count() > self.shares.len();
         for (&site, share) in &mut self.shares {

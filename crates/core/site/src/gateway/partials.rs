@@ -49,6 +49,7 @@ pub struct Partials {
     /// `None` unless the result is cells.
     result_bytes: Option<u64>,
     output_size: OutputSize,
+    pub overlap_bytes: u64,
     growth: Growth,
     homes: Homes,
     /// By first chunk.
@@ -138,6 +139,7 @@ impl Partials {
             result_bytes,
             output_size: OutputSize::default(),
             growth,
+            overlap_bytes: 0,
             homes: Homes::default(),
             held,
             bytes: 0,
@@ -198,6 +200,10 @@ impl Partials {
             return;
         }
         let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
+        if descendants.len() > 1 {
+            let parts: u64 = descendants.iter().map(|at| self.held[at].bytes).sum();
+            self.overlap_bytes = self.overlap_bytes.max(parts.saturating_sub(extent.bytes) / (descendants.len() as u64 - 1));
+        }
         descendants.into_iter().for_each(|at| self.discard(cx, at));
         let (since, bytes) = (cx.site.now, extent.bytes);
         self.held.insert(
@@ -452,7 +458,7 @@ impl Partials {
                         wait_s + age.as_secs_f64(),
                     ));
             let is_due = held.uploads > 0
-                || policy.shortens_end(held.bytes, self.output_size.bytes(), wait_s)
+                || policy.shortens_end(held.bytes, self.output_size.bytes().max((self.overlap_bytes as f64 * gridspan_model::xp("END")) as u64), wait_s)
                 || held.late_combines >= MAX_FAILURES
                 || policy.is_due(span, held.bytes, age, wait_s);
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {

@@ -63,6 +63,7 @@ pub struct Tiles {
     goal: Option<Vec<TileName>>,
     /// Likewise: how far the replicas have got together, and since when.
     progress: Option<(u64, Time)>,
+    told: u64,
 }
 
 /// What a review has found.
@@ -104,7 +105,7 @@ impl Tiles {
             to_make: VecDeque::new(),
             making: BTreeMap::new(),
             goal: None,
-            progress: None,
+            progress: None, told: 0,
             layout,
         }
     }
@@ -204,6 +205,12 @@ impl Tiles {
         let lists = others.map(|&(peer, other)| (peer, &other.holding.described[..]));
         let lists = Vec::from_iter(lists.chain([(self.me, own)]));
         let recipe = self.begin_review(now, &lists, &arrivals, skipped, orders);
+        let slot = (now - Time::default()).as_secs() / 10;
+        if gridspan_model::xp("UP") > 0.0 && std::mem::replace(&mut self.told, slot) != slot {
+            let n = self.layout.count();
+            eprintln!("TL {} {} needed {} guard {} own {} in {:.3} current {} settled {} maychange {} empty {} of {n}", slot * 10, self.me.site, reducers.needed.contains(&self.me), self.is_guard, own.iter().map(|it| it.bytes).sum::<u64>() / 1000000, self.part_in,
+              (0..n).filter(|&t| self.held.names[t] == Some(recipe.tiles[t].name)).count(), (0..n).filter(|&t| !recipe.tiles[t].may_change).count(), (0..n).filter(|&t| recipe.tiles[t].may_change).count(), (0..n).filter(|&t| recipe.tiles[t].parts.is_empty()).count());
+        }
         let steps =
             inventories.iter().map(|(_, other)| other.progress()).fold(0, u64::wrapping_add);
         let unchanged = self.progress.filter(|&(earlier, _)| earlier == steps);
