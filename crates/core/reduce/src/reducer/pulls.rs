@@ -141,7 +141,8 @@ impl Pulls {
         }
         let first = || (ChunkSet::default(), now + first_after);
         let (due, next) = self.checkpoint.get_or_insert_with(first);
-        if now > *next {
+        let is_late = gridspan_model::xp("H") > 0.0 && self.me == keeper && anywhere.count() as f64 > gridspan_model::xp("H") * self.tree.chunks() as f64;
+        if now > *next || is_late {
             (*due, *next) = (anywhere, now + interval);
         }
         let mut lacking = due.clone().without(&held);
@@ -158,7 +159,7 @@ impl Pulls {
                     break;
                 } else if lacking.touches(&self.tree.span(partial)) {
                     lacking.remove(self.tree.span(partial));
-                    let priority = Priority::Background;
+                    let priority = if is_late { priority_of_partial(context.least_bytes().unwrap_or(0)) } else { Priority::Background };
                     self.under_way.insert(partial, (from, priority));
                     effects.push(Effect::Pull { job: self.job, partial, from, priority });
                 }

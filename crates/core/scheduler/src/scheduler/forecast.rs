@@ -200,7 +200,7 @@ impl ScheduledJob {
                 .saturating_sub(report.stalled)
                 .as_secs_f64(),
             return_s: return_s * outputs_a_split * self.cut_outputs("RET"),
-            last_return_s: return_s * growth,
+            last_return_s: return_s * (growth + (self.cut_outputs("LAST") - 1.0).min(slots)),
             held: self.held_at(site, report.buffered.clone().with(self.cached_at(site, share))),
             assigned: share.queue.clone(),
             finale: share.finale.clone(),

@@ -337,7 +337,7 @@ impl Tiles {
                 self.make(recipe, tile);
             } else if is_needed && has_all && self.would_rather_make(wanted.parts.len()) {
                 others_tiles.push(tile);
-            } else if self.is_guard && !recipe.is_complete {
+            } else if self.is_guard && !recipe.is_complete && !(gridspan_model::xp("G") > 0.0 && self.part_in > gridspan_model::xp("G")) {
                 continue;
             } else if is_needed && !owners::has_better_way(ways, self.me, &having, &takers) {
                 copies.push((Wanted::Tile(tile, wanted.name), having));
