@@ -27,12 +27,13 @@ const SLAB_BYTES: usize = 2 << 20;
 const SPARED_FRAMES: usize = 8;
 
 /// The memory in which all of a node's jobs keep partials.
-#[derive(Default)]
 pub struct Pool {
     /// For each size, the smallest first.
     free: [Mutex<FreeFrames>; SIZES],
     /// By pages and reservations.
     used_bytes: AtomicU64,
+    /// The most that the host can afford, whatever the jobs' limits are.
+    ceiling_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -114,7 +115,18 @@ impl Drop for Frame {
     }
 }
 
+impl Default for Pool {
+    fn default() -> Self {
+        Self { free: <_>::default(), used_bytes: 0.into(), ceiling_bytes: u64::MAX.into() }
+    }
+}
+
 impl Pool {
+    /// Until the next call, no more than these `bytes` are used beyond what is used now.
+    pub fn limit_growth(&self, bytes: u64) {
+        self.ceiling_bytes.store(self.used_bytes().saturating_add(bytes), Relaxed);
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes.load(Relaxed)
     }
@@ -169,7 +181,8 @@ impl Pool {
 
 impl MemoryBudget {
     pub fn reserve(&self, bytes: u64) -> Option<Reservation> {
-        let add = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.limit_bytes);
+        let limit_bytes = self.limit_bytes.min(self.pool.ceiling_bytes.load(Relaxed));
+        let add = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= limit_bytes);
         self.pool.used_bytes.fetch_update(Relaxed, Relaxed, add).ok()?;
         Some(Reservation { pool: self.pool.clone(), bytes })
     }
