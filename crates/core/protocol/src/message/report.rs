@@ -80,6 +80,8 @@ pub struct JobReport {
     pub compression_ratio: Option<f64>,
     /// The size of one chunk's output.
     pub output_bytes: u64,
+    /// The most that two neighbouring partials have both written.
+    pub overlap_bytes: u64,
     pub given_up: BTreeMap<Chunk, GivenUp>,
     /// Where and why the kernel last failed, if it seems to fail on all of the site's nodes.
     pub site_fault: Option<String>,

@@ -277,7 +277,8 @@ impl ScheduledJob {
     }
 
     pub(super) fn footprint(&self) -> Footprint {
-        Footprint::of(&self.work, self.output_bytes())
+        let overlap_bytes = self.shares.values().map(|share| share.report.overlap_bytes).max();
+        Footprint::of(&self.work, self.output_bytes()).with_overlap(overlap_bytes.unwrap_or(0))
     }
 
     /// What a partial adds to the traffic.

@@ -52,7 +52,7 @@ impl ScheduledJob {
     fn move_budget(&self) -> f64 {
         let chunks = self.tree.chunks() as f64;
         let for_bytes = chunks * self.chunk_bytes as f64
-            / (INPUT_PER_PARTIAL * self.costly_output_bytes() as f64);
+            / (INPUT_PER_PARTIAL * self.costly_output_bytes() as f64 * self.footprint().margin());
         let whole = for_bytes.max(MOVES_PER_SITE * self.shares.len() as f64);
         whole * (1.0 - 0.5 * self.ledger.unstarted().count() as f64 / chunks)
     }

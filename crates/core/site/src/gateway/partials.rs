@@ -27,7 +27,7 @@ use super::{
     context::Context,
     slices::{Budget, Walk},
     stripes::Upload,
-    uploading::{Destination, OutputSize, UploadPolicy, upload_targets},
+    uploading::{Destination, OutputSize, Overlap, UploadPolicy, upload_targets},
 };
 
 /// A mirror's node is sought among the holders of so many partials.
@@ -49,6 +49,7 @@ pub struct Partials {
     /// `None` unless the result is cells.
     result_bytes: Option<u64>,
     output_size: OutputSize,
+    pub overlap: Overlap,
     growth: Growth,
     homes: Homes,
     /// By first chunk.
@@ -137,6 +138,7 @@ impl Partials {
             tree,
             result_bytes,
             output_size: OutputSize::default(),
+            overlap: Overlap::default(),
             growth,
             homes: Homes::default(),
             held,
@@ -198,6 +200,8 @@ impl Partials {
             return;
         }
         let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
+        let parts_bytes = Vec::from_iter(descendants.iter().map(|at| self.held[at].bytes));
+        self.overlap.note_sum(&parts_bytes, extent.bytes);
         descendants.into_iter().for_each(|at| self.discard(cx, at));
         let (since, bytes) = (cx.site.now, extent.bytes);
         self.held.insert(
@@ -430,6 +434,7 @@ impl Partials {
             let limit = (worked / 4).clamp(LONG_IDLE, Duration::from_secs_f64(LONGEST_UNSAVED_S));
             policy.finish_in.saturating_add(cx.site.now - since) > limit
         });
+        let overlap_bytes = self.output_size.bytes().max(self.overlap.bytes);
         for at in std::mem::take(&mut self.changed) {
             let Some(held) = self.held.get(&at).filter(|h| h.state == State::Idle) else {
                 continue;
@@ -452,7 +457,7 @@ impl Partials {
                         wait_s + age.as_secs_f64(),
                     ));
             let is_due = held.uploads > 0
-                || policy.shortens_end(held.bytes, self.output_size.bytes(), wait_s)
+                || policy.shortens_end(held.bytes, overlap_bytes, wait_s)
                 || held.late_combines >= MAX_FAILURES
                 || policy.is_due(span, held.bytes, age, wait_s);
             let can_grow = self.tree.sibling_and_parent(id).is_some_and(|(sibling, parent)| {

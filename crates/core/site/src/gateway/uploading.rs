@@ -22,6 +22,21 @@ pub struct OutputSize {
     total_bytes: u128,
 }
 
+/// The most that two neighbouring partials have both written, which is sent twice if they leave apart.
+/// Along a line that is less than one output. Where lines lie side by side it is a whole line's boxes.
+#[derive(Default)]
+pub struct Overlap {
+    pub bytes: u64,
+}
+
+impl Overlap {
+    pub fn note_sum(&mut self, parts_bytes: &[u64], sum_bytes: u64) {
+        let all = parts_bytes.iter().copied().fold(0, u64::saturating_add);
+        let seams = parts_bytes.len().saturating_sub(1) as u64;
+        self.bytes = self.bytes.max(all.saturating_sub(sum_bytes).checked_div(seams).unwrap_or(0));
+    }
+}
+
 impl OutputSize {
     pub fn note(&mut self, level: u8, bytes: u64) {
         if self.count == 0 || level < self.level {
@@ -78,11 +93,11 @@ impl UploadPolicy<'_> {
     }
 
     /// Whether a partial should leave so that the job's end has less to send. That is so if its
-    /// sibling will take half of the time that is left, and if most of it lies beyond what one
-    /// chunk writes, which is all that the sibling may overlap along a line.
-    pub fn shortens_end(&self, bytes: u64, output_bytes: u64, wait_s: f64) -> bool {
+    /// sibling will take half of the time that is left, and if most of it lies beyond the
+    /// `overlap_bytes` that the sibling may write too.
+    pub fn shortens_end(&self, bytes: u64, overlap_bytes: u64, wait_s: f64) -> bool {
         !self.is_on_map
-            && bytes / 2 > output_bytes.max(LARGE_BYTES / 8)
+            && bytes / 2 > overlap_bytes.max(LARGE_BYTES / 8)
             && 2.0 * wait_s > self.finish_in.as_secs_f64()
     }
 

@@ -416,6 +416,7 @@ impl SiteJob {
                 true => Vec::new(),
                 false => self.lagging.clone(),
             },
+            overlap_bytes: self.partials.overlap.bytes,
             slots: self.counts.slots,
             dispatched: self.attempts.live_count() + self.runs.count() - absent.count(),
             charge: self.running,
