@@ -25,7 +25,9 @@ pub async fn give_back(context: Arc<Context>) {
     let (mut ticks, mut had_jobs) = (ticks(INTERVAL), false);
     for round in 0u64.. {
         ticks.tick().await;
-        host_usage().inspect(|&host| fit_to_host(&context.pool, host));
+        if let Some(host) = host_usage() {
+            fit_to_host(&context.pool, host);
+        }
         let has_jobs = !context.jobs.lock().unwrap().is_empty();
         if std::mem::replace(&mut had_jobs, has_jobs) || has_jobs {
             let pool = context.pool.clone();
