@@ -35,6 +35,7 @@ pub(super) struct Keeping {
     keeper: Peer,
     first_after: Duration,
     interval: Duration,
+    priority: Priority,
 }
 
 impl Keeping {
@@ -47,12 +48,27 @@ impl Keeping {
         let bytes = context.least_bytes().filter(|&bytes| bytes >= LARGE_BYTES);
         let copying = bytes.map(|bytes| context.network.inbound(keeper.site).time_for(bytes));
         let grace = copying.unwrap_or_default().saturating_mul(RUN_PER_COPY).min(LONGEST_GRACE);
-        Some(Self { keeper, first_after: interval.max(grace), interval })
+        Some(Self {
+            keeper,
+            first_after: interval.max(grace),
+            interval,
+            priority: Priority::Background,
+        })
     }
 
     /// For copies that cross in the place of their tiles.
     pub fn by_guard(keeper: Peer) -> Self {
-        Self { keeper, first_after: BACKUP_DELAY, interval: BACKUP_DELAY }
+        Self {
+            keeper,
+            first_after: BACKUP_DELAY,
+            interval: BACKUP_DELAY,
+            priority: Priority::Background,
+        }
+    }
+
+    /// For a guard that must catch up, since the save will wait for the tiles that it makes from these.
+    pub fn at_once(self, priority: Priority) -> Self {
+        Self { interval: Duration::ZERO, priority, ..self }
     }
 }
 
@@ -122,7 +138,7 @@ impl Pulls {
     pub(super) fn back_up(
         &mut self,
         context: Context,
-        Keeping { keeper, first_after, interval }: Keeping,
+        Keeping { keeper, first_after, interval, priority }: Keeping,
         held: ChunkSet,
         hosts: usize,
     ) -> Vec<Effect> {
@@ -158,7 +174,6 @@ impl Pulls {
                     break;
                 } else if lacking.touches(&self.tree.span(partial)) {
                     lacking.remove(self.tree.span(partial));
-                    let priority = Priority::Background;
                     self.under_way.insert(partial, (from, priority));
                     effects.push(Effect::Pull { job: self.job, partial, from, priority });
                 }

@@ -17,9 +17,7 @@ use gridspan_model::{
     job::{Divisible, Growth},
     tiles::{BLOCK_BYTES, Ingredient, ResultTiles, Tile},
 };
-use gridspan_protocol::message::{
-    HeldPartial, HeldTiles, LARGE_BYTES, is_dense, is_tiled, priority_of_partial,
-};
+use gridspan_protocol::message::{HeldPartial, HeldTiles, LARGE_BYTES, is_dense, is_tiled};
 
 use super::PartialSet;
 use crate::reducer::{
@@ -277,7 +275,7 @@ impl PartialSet {
             true => tiles.review(context, &own, &arriving, &self.skipped, &mut orders),
             false => tiles.review_alone(context.now, &own, &self.skipped, &mut orders),
         });
-        let priority = priority_of_partial(context.least_bytes().unwrap_or(0));
+        let priority = tiles.priority(context.least_bytes().unwrap_or(0));
         tiles.advance(context.network, self.tiling.hosts, priority, &mut orders);
         if is_reviewed && is_sharing {
             let told = context.inventories.iter().find(|&&(peer, _)| peer == self.me);
@@ -293,6 +291,8 @@ impl PartialSet {
                     && !tiles.is_guard
                     && tiles.has_busy_source(context.network);
                 let keeping = guard.map(Keeping::by_guard).or(Keeping::extra(context, is_dense));
+                let is_late = tiles.is_guard && tiles.is_catching_up();
+                let keeping = keeping.map(|it| if is_late { it.at_once(priority) } else { it });
                 if let Some(keeping) = keeping.filter(|_| !must_yield) {
                     // Nodes keep the second copies of these.
                     let at_home = context

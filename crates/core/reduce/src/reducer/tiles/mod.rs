@@ -16,7 +16,7 @@ use gridspan_model::{
     ChunkSet, InputDigest, Network, PartialId, Peer, Priority, Rate, Site, Time, Tree,
     tiles::{Ingredient, PartialVersion, ResultTiles, Slice, Tile, TileName, TileSet},
 };
-use gridspan_protocol::message::{HeldPartial, HeldTiles};
+use gridspan_protocol::message::{HeldPartial, HeldTiles, priority_of_partial};
 
 pub use self::transfers::Wanted;
 use self::{
@@ -282,6 +282,17 @@ impl Tiles {
             && earlier.is_none_or(|&earlier| self.missing * FEWER_MISSING <= earlier)
     }
 
+    /// Whether so much is in that what the save needs no longer gives way to the job's input.
+    pub fn is_catching_up(&self) -> bool {
+        self.part_in >= YIELDS_UNTIL
+    }
+
+    /// Of the transfers for tiles, if no partial has fewer than `least_bytes`. A large tile does not
+    /// overtake chunks, however small its parts are.
+    pub fn priority(&self, least_bytes: u64) -> Priority {
+        priority_of_partial(least_bytes.max(self.layout.tile_bytes()))
+    }
+
     /// Whether chunks are still to come, and the links out of some site of the survey are busy.
     pub fn has_busy_source(&self, network: &Network) -> bool {
         self.busy_sources(network).next().is_some()
@@ -379,7 +390,7 @@ impl Tiles {
         priority: Priority,
         orders: &mut Vec<TileOrder>,
     ) {
-        let yields = self.part_in < YIELDS_UNTIL && self.has_busy_source(network);
+        let yields = !self.is_catching_up() && self.has_busy_source(network);
         let priority = if yields { Priority::Background } else { priority };
         while let Some((wanted, from)) = self.transfers.begin_next(hosts, priority) {
             if let Wanted::Tile(tile, _) = wanted {
