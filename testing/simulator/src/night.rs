@@ -450,6 +450,24 @@ fn watch_unsaved(world: &mut World, job: Rc<SimulatedJob>, period: Duration) {
         return;
     }
     Timeline::record(world);
+    if gridspan_model::xp("UP") > 0.0 && world.totals.timeline.len() % 10 == 0 {
+        let (mut all, mut most, mut busy) = (0, 0, 0);
+        for process in &world.processes {
+            if let crate::process::Program::Node(node) = &process.program {
+                all += node.held_bytes(); most = most.max(node.held_bytes()); busy += node.busy_slots();
+            }
+        }
+        let t = &world.totals;
+        let tree = job.tree();
+        let on: ChunkSet = world.disks.values().flat_map(|disk| disk.partials.keys()).map(|&(_, p)| tree.span(p)).collect();
+        let (mut any, mut two) = (ChunkSet::default(), ChunkSet::default());
+        for disk in world.disks.values() {
+            let here: ChunkSet = disk.partials.keys().map(|&(_, p)| tree.span(p)).collect();
+            two.extend(any.shared_with(&here).ranges());
+            any.extend(here.ranges());
+        }
+        eprintln!("AT {:.0} busy {busy} computed {} delivered {} saved {:?} nodesGB {:.2} mostMB {} up {} copies {} slices {} tiles {} wide {:?}", world.now.as_secs_f64(), t.sites.iter().map(|s| s.chunks).sum::<u64>(), on.count(), two.count(), all as f64 / 1e9, most / 1000000, t.uploads, t.copies, t.slices, t.tiles, Vec::from_iter(t.wide_bytes.values().map(|b| (b / 1e9) as u64)));
+    }
     let tree = job.tree();
     for (index, site) in world.totals.sites.iter_mut().enumerate() {
         let elsewhere = world.disks.iter().filter(|(pid, _)| world.processes[**pid].site != index);

@@ -27,6 +27,7 @@ struct Snapshot {
 }
 
 impl Timeline {
+    pub fn len(&self) -> usize { self.snapshots.len() }
     pub(crate) fn record(world: &mut World) {
         let sites = &world.topology.sites;
         let (mut busy_slots, mut net_inflow_bytes) = (vec![0; sites.len()], vec![0.0; sites.len()]);

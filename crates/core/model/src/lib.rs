@@ -51,3 +51,8 @@ pub use sickness::*;
 pub use tiles::Extent;
 pub use tree::*;
 pub use units::*;
+
+pub fn xp(name: &str) -> f64 {
+    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_string(), v.parse().ok()?))).collect());
+    ALL.iter().find(|it| it.0 == name).map_or(0.0, |it| it.1)
+}

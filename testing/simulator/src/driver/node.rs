@@ -73,6 +73,10 @@ impl NodeDriver {
     }
 
     /// Those that are loading a chunk or computing one.
+    pub fn held_bytes(&self) -> u64 {
+        self.jobs.values().flat_map(|open| open.partials.values().map(|it| open.job.extent(it).bytes)).sum()
+    }
+
     pub fn busy_slots(&self) -> usize {
         self.jobs.values().map(|open| open.tasks.len()).sum()
     }

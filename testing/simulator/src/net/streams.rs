@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Bytes move in steps of this long, about one of the fabric's segments.
-const STEP: Duration = Duration::from_millis(5);
+fn step() -> Duration { Duration::from_millis(5.max(gridspan_model::xp("STEP") as u64)) }
 /// While the same flows keep sending, their rates stand for this many steps.
 const RATES_LAST_STEPS: u32 = 20;
 /// As the daemons': a transfer that makes no progress for this long is given up.
@@ -241,7 +241,7 @@ impl World {
         let flows = streams.flows.len();
         streams.flows.retain(|_, flow| !flow.queue.is_empty());
         let running_dry = |flow: &Flow| {
-            flow.waiting_bytes < 2.0 * flow.allotment.bytes_per_second * STEP.as_secs_f64()
+            flow.waiting_bytes < 2.0 * flow.allotment.bytes_per_second * step().as_secs_f64()
         };
         if streams.rates_last == 0
             || streams.flows.len() < flows
@@ -265,7 +265,7 @@ impl World {
         ended.into_iter().for_each(|(delay, done)| self.after(delay, |world| done(world, true)));
         self.net.streams.stepping = !self.net.streams.flows.is_empty();
         if self.net.streams.stepping {
-            self.after(STEP, Self::move_bytes);
+            self.after(step(), Self::move_bytes);
         }
     }
 
@@ -303,7 +303,7 @@ impl World {
             )
         };
         let (transfers, demands): (Vec<_>, Vec<_>) = moving.map(demand).unzip();
-        let allotments = allocate(&self.net, &demands, STEP);
+        let allotments = allocate(&self.net, &demands, step());
         let mut allotments = transfers.into_iter().zip(allotments).peekable();
         for (transfer, flow) in &mut self.net.streams.flows {
             let own = allotments.next_if(|(other, _)| other == transfer);
@@ -358,7 +358,7 @@ type Callback = Box<dyn FnOnce(&mut World, Option<Incarnation>)>;
 impl Flow {
     /// Sends for one step, notes which streams end how soon, and returns the bytes sent.
     fn advance(&mut self, now: Duration, ended: &mut Vec<(Duration, Done)>) -> f64 {
-        let budget = self.allotment.bytes_per_second * STEP.as_secs_f64();
+        let budget = self.allotment.bytes_per_second * step().as_secs_f64();
         let mut sent = 0.0;
         while let Some(mut oldest) = self.queue.first_entry().filter(|_| budget > 0.0) {
             self.moved_at = now;
@@ -369,7 +369,7 @@ impl Flow {
                 break;
             }
             sent += *bytes;
-            ended.push((STEP.mul_f64(sent / budget) + self.allotment.delay, oldest.remove().1));
+            ended.push((step().mul_f64(sent / budget) + self.allotment.delay, oldest.remove().1));
         }
         self.waiting_bytes -= sent;
         sent

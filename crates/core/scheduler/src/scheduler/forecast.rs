@@ -154,6 +154,7 @@ impl ScheduledJob {
         self.back_off_moves(now, self.least_guess, &mut moves);
         let any_move = !moves.is_empty();
         for Move { from, to, chunks } in moves {
+            if gridspan_model::xp("UP") > 0.0 { eprintln!("MV {:.1} {from:?} {to} {} {} grain {} finish {:.0} steps {}", self.elapsed_s(view), chunks.start, chunks.end - chunks.start, self.plan.grain, self.plan.finish_s, self.learner.estimate().costs.step_count()); }
             if let Some(from) = from {
                 self.job_history.note_move(
                     self.elapsed_s(view),

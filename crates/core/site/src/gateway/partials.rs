@@ -201,7 +201,7 @@ impl Partials {
         }
         let descendants: Vec<Chunk> = self.held.range(span.clone()).map(|(&at, _)| at).collect();
         let parts_bytes = Vec::from_iter(descendants.iter().map(|at| self.held[at].bytes));
-        self.overlap.note_sum(&parts_bytes, extent.bytes);
+        if gridspan_model::xp("NOO") == 0.0 { self.overlap.note_sum(&parts_bytes, extent.bytes); }
         descendants.into_iter().for_each(|at| self.discard(cx, at));
         let (since, bytes) = (cx.site.now, extent.bytes);
         self.held.insert(
@@ -473,6 +473,13 @@ impl Partials {
             let waits = can_grow && !is_due;
             let gets_mirror = waits && needs_mirror && self.mirror(cx, at).is_some();
             if !waits || is_leaving && !gets_mirror {
+                if gridspan_model::xp("UP") > 0.0 {
+                    let held = &self.held[&at];
+                    let span = self.tree.span(id);
+                    let sib = self.tree.sibling_and_parent(id).map(|it| self.tree.span(it.0)).unwrap_or(0..0);
+                    let why = if held.uploads > 0 { "again" } else if !coming.covers(&sib) { "foreign" } else if self.leaving.touches(&sib) || self.delivered.touches(&sib) { "sibleft" } else if policy.shortens_end(held.bytes, overlap_bytes, wait_s) { "end" } else if is_due { "due" } else { "other" };
+                    eprintln!("UP {:?} {} {} {} {} {why} wait {wait_s:.1} age {:.1} int {:.1}", (cx.site.now - Time::default()).as_secs_f64(), cx.site.me.site, span.start, span.end - span.start, held.bytes, age.as_secs_f64(), policy.saving_interval.as_secs_f64());
+                }
                 self.upload(cx, at);
             }
         }

@@ -291,7 +291,7 @@ impl PartialSet {
                     && !tiles.is_guard
                     && tiles.has_busy_source(context.network);
                 let keeping = guard.map(Keeping::by_guard).or(Keeping::extra(context, is_dense));
-                let is_late = tiles.is_guard && tiles.is_catching_up();
+                let is_late = gridspan_model::xp("NOH") == 0.0 && tiles.is_guard && tiles.is_catching_up();
                 let keeping = keeping.map(|it| if is_late { it.at_once(priority) } else { it });
                 if let Some(keeping) = keeping.filter(|_| !must_yield) {
                     // Nodes keep the second copies of these.
