@@ -57,3 +57,8 @@ Release builds ran in turn on 32 quiet cores, by `SECONDS_EACH=2 scripts/time-sh
 - **A command's sandboxes are two thirds of its time.** Eight took 42 ms of a core in `clone`, since the node is forked twice for each, and over 30 in the page faults that follow. Each also makes about 70 mounts and a network namespace, and a FUSE mount with two threads for each export.
   A small process that forks them in the node's place was not tried.
 - **The rate is bound by cores, and not by round trips.** In every run a thread of the busiest replica and one each of three to five nodes took a whole core, and 40% of the machine's time went to the kernel.
+
+## A stale answer that the draft allowed
+
+A second reader found it. A user who changed a file and submitted again under the same `--id`, within the draft's two seconds, was attached to the first job: the log had no reads to compare yet.
+Attaching now writes the draft, in the write that it needs anyway. `a_submission_that_attaches_to_a_job_is_told_of_what_its_draft_has_read` failed without that.

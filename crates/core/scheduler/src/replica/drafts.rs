@@ -66,10 +66,12 @@ impl Drafts {
         }
     }
 
-    /// Proposes the commands in one write, after the drafts of the jobs that they end or add reads to.
+    /// Proposes the commands in one write, after the drafts of the jobs that they end, attach to or add reads to.
     pub fn propose(&mut self, log: &mut Consensus<Catalog>, commands: &[Command]) -> Option<Index> {
         let concerned = commands.iter().flat_map(|command| match command {
             Command::End { job, .. } | Command::Read(job, ..) => vec![*job],
+            // Its client compares the job's reads with the files as they are now.
+            Command::Attach(job, _) => vec![*job],
             Command::Cancel { jobs, .. } => jobs.keys().copied().collect(),
             _ => Vec::new(),
         });

@@ -2,7 +2,7 @@
 
 use gridspan_catalog::{DRAFT_TIME, Entry};
 use gridspan_model::{
-    Digest, JobId,
+    Digest, JobId, SubmissionId,
     folder::RawPath,
     volume::{MountState, Volume},
 };
@@ -100,6 +100,15 @@ fn a_short_jobs_reads_are_written_with_its_end_or_its_cancellation() {
         assert!(entry.ending.is_some() && entry.is_whole() != is_cancelled);
         assert!(!entry.kept.reads.sites.is_empty() && !entry.kept.is_discredited);
     }
+}
+
+#[test]
+fn a_submission_that_attaches_to_a_job_is_told_of_what_its_draft_has_read() {
+    let (mut cluster, job) = Cluster::with_draft();
+    let mut again = spec("second", |work| work.choose_view(user("ada").site));
+    Arc::make_mut(&mut again).submission = Some(SubmissionId(7));
+    let Response::Job(status) = cluster.call("ada", Request::Submit(again)) else { panic!() };
+    assert_eq!((status.job, status.has_reads), (job, true));
 }
 
 #[test]
