@@ -76,3 +76,7 @@ A node already spilled to its disk beyond a sixth of its memory. But it took its
 - 40% of the 275 tiles are still open when the last round begins, since each place where a site works holds two or three open.
 - The first shares are dealt before any overlap has been seen.
 - Nodes hold as much as before, and nothing slows a site's kernels as their disks fill.
+
+## On separate machines
+
+**The question.** Does `league-gathers` now finish on real nodes that share their machines' memory, and how many bytes leave? The simulator explained only half of them, and one machine cannot hold these nodes.
