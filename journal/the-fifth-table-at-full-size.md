@@ -53,6 +53,7 @@ It ran on the same daemons, straight after the league. It was given up at 742 s,
 - Gateways sent 38 GB of partials for those 39% of a result of 20 GB, and relayed 274 GB, where the whole league relays 128.
 
 So the memory is that of this way of testing, but the backlog is Gridspan's: **partials leave at about five times their part of the result, on links that also carry the survey.** Why was not traced. Nothing slows a site's kernels when its partials cannot leave.
+[It was traced later](what-a-cut-costs.md): the factor is two to three, and most partials waited for their siblings and not for the links.
 
 ## `inversion` measured the machines
 

@@ -2,7 +2,7 @@
 
 **The problem.** [On 12,000 nodes](the-fifth-table-at-full-size.md#league-gathers-gives-way) `league-gathers` sent 38 GB of partials before it had saved 39% of a result of 20 GB, and its machines ran out of memory.
 
-All figures here are simulated, with seed 0 unless they say otherwise. The links' fluid was stepped every 50 or 100 ms in place of 5. The commits from "Try switches for the league's gathers" on have that, a switch for each change, and a line for each partial that leaves.
+All figures but [the last section's](#on-separate-machines) are simulated, with seed 0 unless they say otherwise. The links' fluid was stepped every 50 or 100 ms in place of 5. The commits from "Try switches for the league's gathers" on have that, a switch for each change, and a line for each partial that leaves.
 
 ## Where the bytes go
 
@@ -67,7 +67,7 @@ With its shots shuffled it took 2.29 before, and 2.15 and 2.32 after. These runs
 
 **My first guess was a backlog of partials that could not leave.** But the simulated nodes held 80 to 110 GB all through the job, while only 1 or 2 GB were on one replica and waited for their second copy. The rest are pieces that wait for their siblings. Holding kernels back would keep those waiting, so that was not built.
 
-A node already spilled to its disk beyond a sixth of its memory. But it took its host's memory for its own, and 130 nodes shared a host. Now it also looks at what the host has free, every 3 s, and takes none of the last sixteenth. That has a unit test, and has not run on a host that was short of memory.
+A node already spilled to its disk beyond a sixth of its memory. But it took its host's memory for its own, and 130 nodes shared a host. Now it also looks at what the host has free, every 3 s, and takes none of the last sixteenth. Only a unit test shows that by itself. A second reader found a cost: on such a host a chunk goes to the scratch disk too, and fails if that is full.
 
 ## What is left
 
@@ -80,3 +80,24 @@ A node already spilled to its disk beyond a sixth of its memory. But it took its
 ## On separate machines
 
 **The question.** Does `league-gathers` now finish on real nodes that share their machines' memory, and how many bytes leave? The simulator explained only half of them, and one machine cannot hold these nodes.
+
+a27ff118 ran it once, with `--scale 50 --shrink 4 --thin 2`: **6,000 nodes on 104 machines,** which is half the nodes of the run that failed, with the same bytes and links. A machine held at most 135 nodes, and bergen's six held 50.
+It was saved, and right in every cell. The earlier build was not run at this size, so this does not show which change let it finish, or that one did.
+
+| | |
+| --- | --- |
+| **saved after; over the limit of 627 s** | 817; **1.30** |
+| the first chunk starts: half, 90%, the last of 60 machines | 10 / 15 / 41 s |
+| the last chunk ends | 687 / 691 / 692 s |
+| **then the save takes** | 124 s |
+| slots up to the 90%: computing; the last chunks; waiting for input; loading | 91%; 3.4%; 2.2%; 0.8% |
+| attempts beyond one a chunk, of 400,000 | 26 |
+| saved when the last chunk ended | about 82% |
+| GB of partials that left the sites, for a result of 20 | 37 |
+| GB that store hosts wrote | 154 |
+| GB of partials that nodes sent each other; wrote to their disks | 1,930; 993 |
+
+The last machines got chunks of the usual length, and 5% of the nodes' time was stolen. The simulator's 1.33 floors, 36 GB and save of 138 s, for all 12,000 nodes, are close to these.
+
+**The save is what stands in the way of 1.2,** which needs 65 s less. The last 18% of the chunks were saved slowly: 8% in 90 s, and the rest at the end, after 30 s in which the count stood still. Which links were full then was not traced.
+Nodes wrote half of the partials that they handled to disk. Whether their own limit or their host's free memory made them do so was not recorded.
